@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.curie</groupId>
+    <artifactId>curie-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>curie-bench</artifactId>
+  <description>Workloads, trace replay, history checker and peer drivers</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+  </dependencies>
+</project>

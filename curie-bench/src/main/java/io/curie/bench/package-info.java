@@ -1,0 +1,2 @@
+/** Workloads, trace replay, history checker and peer drivers. */
+package io.curie.bench;

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.curie</groupId>
+    <artifactId>curie-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>curie-cli</artifactId>
+  <description>The curie command</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-bench</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

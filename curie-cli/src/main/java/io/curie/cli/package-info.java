@@ -1,0 +1,2 @@
+/** The curie command. */
+package io.curie.cli;

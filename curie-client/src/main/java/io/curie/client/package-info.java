@@ -1,0 +1,2 @@
+/** Java client. */
+package io.curie.client;

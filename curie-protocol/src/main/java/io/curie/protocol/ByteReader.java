@@ -1,0 +1,149 @@
+package io.curie.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what {@link ByteWriter} wrote. Truncated or invalid input throws {@link
+ * MalformedDataException}, and no length in the input can allocate more than the input's size. Not
+ * thread-safe.
+ */
+public final class ByteReader {
+  private final byte[] buffer;
+  private final int limit;
+  private int position;
+
+  public ByteReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public ByteReader(byte[] bytes, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    buffer = bytes;
+    position = offset;
+    limit = offset + length;
+  }
+
+  public byte[] array() {
+    return buffer;
+  }
+
+  /** Returns the index of the next byte in {@link #array}. */
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return limit - position;
+  }
+
+  public boolean hasRemaining() {
+    return position < limit;
+  }
+
+  /** Advances by {@code length} bytes and returns the previous position. */
+  public int skip(int length) {
+    if (length < 0 || length > remaining()) {
+      throw new MalformedDataException("length=" + length + " exceeds remaining=" + remaining());
+    }
+    position += length;
+    return position - length;
+  }
+
+  /** Returns the next byte as a value in [0, 255]. */
+  public int readByte() {
+    return buffer[skip(1)] & 0xFF;
+  }
+
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  /** Returns the next two bytes as a value in [0, 65535]. */
+  public int readShort() {
+    return (int) readFixed(Short.BYTES);
+  }
+
+  public int readInt() {
+    return (int) readFixed(Integer.BYTES);
+  }
+
+  public long readLong() {
+    return readFixed(Long.BYTES);
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (next & 0x7FL) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedDataException("variable-width integer is longer than 10 bytes");
+  }
+
+  public int readVarInt() {
+    long value = readVarLong();
+    if (value < 0 || value > Integer.MAX_VALUE) {
+      throw new MalformedDataException("variable-width integer is outside [0, 2^31)");
+    }
+    return (int) value;
+  }
+
+  public long readSignedVarLong() {
+    long value = readVarLong();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** Reads the count of following items, each of which occupies at least one byte. */
+  public int readCount() {
+    int count = readVarInt();
+    if (count > remaining()) {
+      throw new MalformedDataException("count=" + count + " exceeds remaining=" + remaining());
+    }
+    return count;
+  }
+
+  public byte[] readRaw(int length) {
+    int offset = skip(length);
+    return Arrays.copyOfRange(buffer, offset, offset + length);
+  }
+
+  public byte[] readBytes() {
+    return readRaw(readVarInt());
+  }
+
+  public String readString() {
+    int length = readVarInt();
+    return new String(buffer, skip(length), length, UTF_8);
+  }
+
+  public <T> List<T> readList(Function<ByteReader, T> decoder) {
+    int count = readCount();
+    List<T> items = new ArrayList<>(Math.min(count, 1024));
+    for (int index = 0; index < count; index++) {
+      items.add(decoder.apply(this));
+    }
+    return items;
+  }
+
+  public <T> @Nullable T readNullable(Function<ByteReader, T> decoder) {
+    return readBoolean() ? decoder.apply(this) : null;
+  }
+
+  private long readFixed(int byteCount) {
+    long value = 0;
+    for (int index = skip(byteCount); index < position; index++) {
+      value = value << Byte.SIZE | (buffer[index] & 0xFF);
+    }
+    return value;
+  }
+}

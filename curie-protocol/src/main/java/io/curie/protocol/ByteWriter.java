@@ -1,0 +1,138 @@
+package io.curie.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Growable buffer for all of Curie's binary formats; {@link ByteReader} is its inverse. Fixed-width
+ * integers are big-endian and variable-width integers are LEB128. Not thread-safe.
+ */
+public final class ByteWriter {
+  private byte[] buffer;
+  private int size;
+
+  public ByteWriter() {
+    this(64);
+  }
+
+  public ByteWriter(int initialCapacity) {
+    buffer = new byte[initialCapacity];
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Returns the backing array, which is valid up to {@link #size} and until the next write. */
+  public byte[] array() {
+    return buffer;
+  }
+
+  /** Discards the bytes from {@code newSize} on. */
+  public void truncate(int newSize) {
+    size = Math.min(size, newSize);
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  public ByteWriter writeByte(int value) {
+    reserve(1);
+    buffer[size++] = (byte) value;
+    return this;
+  }
+
+  public ByteWriter writeBoolean(boolean value) {
+    return writeByte(value ? 1 : 0);
+  }
+
+  public ByteWriter writeShort(int value) {
+    return writeFixed(value, Short.BYTES);
+  }
+
+  public ByteWriter writeInt(int value) {
+    return writeFixed(value, Integer.BYTES);
+  }
+
+  public ByteWriter writeLong(long value) {
+    return writeFixed(value, Long.BYTES);
+  }
+
+  /** Writes {@code value} as unsigned, in 1 to 10 bytes. */
+  public ByteWriter writeVarLong(long value) {
+    reserve(10);
+    long remaining = value;
+    while ((remaining & ~0x7FL) != 0) {
+      buffer[size++] = (byte) (remaining | 0x80);
+      remaining >>>= 7;
+    }
+    buffer[size++] = (byte) remaining;
+    return this;
+  }
+
+  /** Writes a non-negative {@code value}. */
+  public ByteWriter writeVarInt(int value) {
+    return writeVarLong(value);
+  }
+
+  /** Writes {@code value} in zigzag coding, so that small negative values are short. */
+  public ByteWriter writeSignedVarLong(long value) {
+    return writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  /** Writes {@code bytes} without a length prefix. */
+  public ByteWriter writeRaw(byte[] bytes) {
+    return writeRaw(bytes, 0, bytes.length);
+  }
+
+  public ByteWriter writeRaw(byte[] bytes, int offset, int length) {
+    reserve(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
+    return this;
+  }
+
+  /** Writes the length of {@code bytes}, then {@code bytes}. */
+  public ByteWriter writeBytes(byte[] bytes) {
+    return writeVarInt(bytes.length).writeRaw(bytes);
+  }
+
+  public ByteWriter writeString(String value) {
+    return writeBytes(value.getBytes(UTF_8));
+  }
+
+  public <T> ByteWriter writeList(Collection<T> items, BiConsumer<T, ByteWriter> encoder) {
+    writeVarInt(items.size());
+    for (T item : items) {
+      encoder.accept(item, this);
+    }
+    return this;
+  }
+
+  public <T> ByteWriter writeNullable(@Nullable T item, BiConsumer<T, ByteWriter> encoder) {
+    writeBoolean(item != null);
+    if (item != null) {
+      encoder.accept(item, this);
+    }
+    return this;
+  }
+
+  private ByteWriter writeFixed(long value, int byteCount) {
+    reserve(byteCount);
+    for (int shift = (byteCount - 1) * Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      buffer[size++] = (byte) (value >>> shift);
+    }
+    return this;
+  }
+
+  private void reserve(int byteCount) {
+    if (byteCount > buffer.length - size) {
+      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package io.curie.protocol;
+
+/** Signals bytes that do not follow their binary format. The message never contains the bytes. */
+public final class MalformedDataException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public MalformedDataException(String message) {
+    super(message);
+  }
+}

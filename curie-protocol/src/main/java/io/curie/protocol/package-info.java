@@ -1,0 +1,2 @@
+/** Data types and wire format shared by clients and servers. */
+package io.curie.protocol;

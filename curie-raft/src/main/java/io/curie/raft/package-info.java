@@ -1,0 +1,2 @@
+/** Raft core. */
+package io.curie.raft;

@@ -1,0 +1,22 @@
+package io.curie.replication.runtime;
+
+/**
+ * Size bounds of one shard. The simulator shrinks them to reach every overflow path.
+ *
+ * @param checkpointBytes log bytes or buffered store bytes that start a checkpoint
+ * @param retainedLogBytes applied log bytes kept for lagging replicas before they need a snapshot
+ * @param backlogBytes bytes of applied deltas kept, per partition and origin, for lagging sites
+ * @param changeFeedBytes bytes of change feed kept per partition
+ * @param chunkBytes target size of a snapshot, stream or catch-up chunk
+ * @param retainedEpochCount epoch vectors kept per origin for lagging sites
+ */
+public record Tuning(
+    long checkpointBytes,
+    long retainedLogBytes,
+    long backlogBytes,
+    long changeFeedBytes,
+    int chunkBytes,
+    int retainedEpochCount) {
+  public static final Tuning DEFAULT =
+      new Tuning(32 << 20, 32 << 20, 2 << 20, 16 << 20, 64 << 10, 100_000);
+}

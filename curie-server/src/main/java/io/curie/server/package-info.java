@@ -1,0 +1,2 @@
+/** Threads, transport, HTTP API, security and metrics. */
+package io.curie.server;

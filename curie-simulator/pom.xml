@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.curie</groupId>
+    <artifactId>curie-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>curie-simulator</artifactId>
+  <description>Seeded network, disk and clock for the production protocol code</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

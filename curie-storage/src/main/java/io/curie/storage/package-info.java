@@ -1,0 +1,2 @@
+/** Write-ahead log, record store and index store. */
+package io.curie.storage;
