@@ -1,0 +1,46 @@
+package io.curie.protocol;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodings that several types of this package share. */
+final class Codecs {
+  private Codecs() {}
+
+  @SuppressWarnings("EnumOrdinal") // Constants of the encoded enums are only ever appended.
+  static void writeEnum(Enum<?> constant, ByteWriter writer) {
+    writer.writeByte(constant.ordinal());
+  }
+
+  static <E extends Enum<E>> E readEnum(E[] constants, ByteReader reader) {
+    int ordinal = reader.readByte();
+    if (ordinal >= constants.length) {
+      throw new MalformedDataException(
+          constants[0].getDeclaringClass().getSimpleName() + " has no constant " + ordinal);
+    }
+    return constants[ordinal];
+  }
+
+  static void writeNullableBytes(byte @Nullable [] bytes, ByteWriter writer) {
+    writer.writeBoolean(bytes != null);
+    if (bytes != null) {
+      writer.writeBytes(bytes);
+    }
+  }
+
+  static byte @Nullable [] readNullableBytes(ByteReader reader) {
+    return reader.readBoolean() ? reader.readBytes() : null;
+  }
+
+  static void writeString(String text, ByteWriter writer) {
+    writer.writeString(text);
+  }
+
+  static void writePaths(List<FieldPath> paths, ByteWriter writer) {
+    writer.writeList(paths, FieldPath::writeTo);
+  }
+
+  static List<FieldPath> readPaths(ByteReader reader) {
+    return reader.readList(FieldPath::readFrom);
+  }
+}

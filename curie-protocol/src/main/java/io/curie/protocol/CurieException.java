@@ -1,0 +1,41 @@
+package io.curie.protocol;
+
+import java.util.Objects;
+
+/** A failed request. The message never contains a key or a field's value. */
+public final class CurieException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final ErrorCode code;
+
+  public CurieException(ErrorCode code, String message) {
+    super(message);
+    this.code = code;
+  }
+
+  public static CurieException invalidRequest(String message) {
+    return new CurieException(ErrorCode.INVALID_REQUEST, message);
+  }
+
+  public static CurieException tooLarge(String message) {
+    return new CurieException(ErrorCode.TOO_LARGE, message);
+  }
+
+  public ErrorCode getCode() {
+    return code;
+  }
+
+  @Override
+  public String getMessage() {
+    return Objects.requireNonNullElse(super.getMessage(), "");
+  }
+
+  public void writeTo(ByteWriter writer) {
+    code.writeTo(writer);
+    writer.writeString(getMessage());
+  }
+
+  public static CurieException readFrom(ByteReader reader) {
+    return new CurieException(ErrorCode.readFrom(reader), reader.readString());
+  }
+}

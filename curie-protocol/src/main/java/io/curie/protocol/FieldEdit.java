@@ -1,0 +1,103 @@
+package io.curie.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** What an {@link Update} does to one field. */
+public sealed interface FieldEdit {
+  FieldPath path();
+
+  void writeTo(ByteWriter writer);
+
+  static FieldEdit readFrom(ByteReader reader) {
+    int tag = reader.readByte();
+    FieldPath path = FieldPath.readFrom(reader);
+    return switch (tag) {
+      case SetValue.TAG -> new SetValue(path, Value.readFrom(reader));
+      case Unset.TAG -> new Unset(path);
+      case EditElements.TAG ->
+          new EditElements(
+              path, reader.readList(Value::readFrom), reader.readList(Value::readFrom));
+      case Increment.TAG -> new Increment(path, reader.readSignedVarLong());
+      default -> throw new MalformedDataException("field edit has an unknown tag");
+    };
+  }
+
+  /** Writes a register, or replaces a whole nested map if {@code value} is an object. */
+  record SetValue(FieldPath path, Value value) implements FieldEdit {
+    private static final int TAG = 1;
+
+    public SetValue {
+      checkDepth(value, path.segments().size());
+    }
+
+    /** Each object or array that encloses a value, the record included, is a level of nesting. */
+    private static void checkDepth(Value value, int depth) {
+      if (value instanceof Value.ArrayValue array) {
+        Limits.checkNestingDepth(depth + 1);
+        array.elements().forEach(element -> checkDepth(element, depth + 1));
+      } else if (value instanceof Value.ObjectValue object) {
+        Limits.checkNestingDepth(depth + 1);
+        object.members().forEach((name, member) -> checkDepth(member, depth + 1));
+      }
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      path.writeTo(writer.writeByte(TAG));
+      value.writeTo(writer);
+    }
+  }
+
+  /** Removes a field of any type. */
+  record Unset(FieldPath path) implements FieldEdit {
+    private static final int TAG = 2;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      path.writeTo(writer.writeByte(TAG));
+    }
+  }
+
+  /** Adds and removes elements of a set: strings or numbers, all distinct by value. */
+  record EditElements(FieldPath path, List<Value> added, List<Value> removed) implements FieldEdit {
+    private static final int TAG = 3;
+
+    public EditElements {
+      added = List.copyOf(added);
+      removed = List.copyOf(removed);
+      List<Value> elements = new ArrayList<>(added);
+      elements.addAll(removed);
+      for (Value element : elements) {
+        if (!(element instanceof Value.StringValue || element instanceof Value.NumberValue)) {
+          throw CurieException.invalidRequest(
+              "elements of add and remove must be strings or numbers");
+        }
+      }
+      elements.sort(Value::compareScalars);
+      for (int index = 1; index < elements.size(); index++) {
+        if (Value.compareScalars(elements.get(index - 1), elements.get(index)) == 0) {
+          throw CurieException.invalidRequest(
+              "add and remove name the same element of a set twice");
+        }
+      }
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      path.writeTo(writer.writeByte(TAG));
+      writer.writeList(added, Value::writeTo).writeList(removed, Value::writeTo);
+    }
+  }
+
+  /** Adds {@code amount}, which may be negative, to a counter. */
+  record Increment(FieldPath path, long amount) implements FieldEdit {
+    private static final int TAG = 4;
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      path.writeTo(writer.writeByte(TAG));
+      writer.writeSignedVarLong(amount);
+    }
+  }
+}

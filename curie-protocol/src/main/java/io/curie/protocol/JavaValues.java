@@ -1,0 +1,38 @@
+package io.curie.protocol;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Converts plain Java objects to {@link Value}s. */
+final class JavaValues {
+  private JavaValues() {}
+
+  static Value toValue(@Nullable Object object, int depth) {
+    Limits.checkNestingDepth(depth);
+    if (object == null) {
+      return Value.NULL;
+    } else if (object instanceof Value value) {
+      return value;
+    } else if (object instanceof String text) {
+      return Value.of(text);
+    } else if (object instanceof Boolean flag) {
+      return Value.of(flag);
+    } else if (object instanceof Number number) {
+      return new Value.NumberValue(number.toString());
+    } else if (object instanceof Iterable<?> items) {
+      List<Value> elements = new ArrayList<>();
+      items.forEach(item -> elements.add(toValue(item, depth + 1)));
+      return new Value.ArrayValue(elements);
+    } else if (object instanceof Map<?, ?> map) {
+      Map<String, Value> members = new HashMap<>();
+      map.forEach(
+          (name, member) ->
+              members.put(toValue(name, depth).asString(), toValue(member, depth + 1)));
+      return new Value.ObjectValue(members);
+    }
+    throw CurieException.invalidRequest(object.getClass().getName() + " has no JSON equivalent");
+  }
+}

@@ -1,0 +1,96 @@
+package io.curie.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/** The API's limits, and checks that throw {@link CurieException} when a request exceeds one. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 1024;
+  public static final int MAX_BODY_BYTES = 16 << 20;
+  public static final int MAX_RECORD_BYTES = 4 << 20;
+
+  /**
+   * Limits the segments of a path plus the nested objects and arrays of the value written there.
+   */
+  public static final int MAX_NESTING_DEPTH = 32;
+
+  /** Limits bulk operations, multi-get keys, page sizes and the values of an {@code in}. */
+  public static final int MAX_ITEM_COUNT = 10_000;
+
+  public static final int DEFAULT_PAGE_SIZE = 100;
+  public static final int MAX_NAME_LENGTH = 64;
+  public static final int MAX_INDEX_FIELD_COUNT = 8;
+  public static final int MAX_IDEMPOTENCY_KEY_BYTES = 256;
+  public static final int MAX_NUMBER_LENGTH = 1000;
+  public static final int MAX_NUMBER_EXPONENT = 10_000;
+  public static final int MAX_WAIT_MILLIS = 300_000;
+
+  /** The table of the catalog. Its name is valid, but servers refuse it in client requests. */
+  public static final String SYSTEM_TABLE = "_system";
+
+  private Limits() {}
+
+  public static void checkKey(String key) {
+    checkText("key", key, MAX_KEY_BYTES);
+  }
+
+  public static void checkIdempotencyKey(@Nullable String idempotencyKey) {
+    if (idempotencyKey != null) {
+      checkText("idempotency key", idempotencyKey, MAX_IDEMPOTENCY_KEY_BYTES);
+    }
+  }
+
+  public static void checkTableName(String table) {
+    if (!table.equals(SYSTEM_TABLE)) {
+      checkName("table", table);
+    }
+  }
+
+  /** Checks that {@code name} matches {@code [A-Za-z0-9][A-Za-z0-9_.-]*} and is not too long. */
+  public static void checkName(String parameter, String name) {
+    boolean isValid = !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;
+    for (int index = 0; isValid && index < name.length(); index++) {
+      char next = name.charAt(index);
+      isValid =
+          (next < 0x80 && Character.isLetterOrDigit(next))
+              || (index > 0 && (next == '_' || next == '-' || next == '.'));
+    }
+    if (!isValid) {
+      throw CurieException.invalidRequest(
+          parameter
+              + " must match [A-Za-z0-9][A-Za-z0-9_.-]* and have at most "
+              + MAX_NAME_LENGTH
+              + " characters");
+    }
+  }
+
+  public static void checkItemCount(String parameter, long itemCount) {
+    if (itemCount > MAX_ITEM_COUNT) {
+      throw CurieException.tooLarge(
+          parameter + " is " + itemCount + "; the maximum is " + MAX_ITEM_COUNT);
+    }
+  }
+
+  public static void checkPageSize(long limit) {
+    if (limit < 1) {
+      throw CurieException.invalidRequest("limit is " + limit + "; the minimum is 1");
+    }
+    checkItemCount("limit", limit);
+  }
+
+  public static void checkNestingDepth(int depth) {
+    if (depth > MAX_NESTING_DEPTH) {
+      throw CurieException.tooLarge("nesting depth exceeds " + MAX_NESTING_DEPTH);
+    }
+  }
+
+  private static void checkText(String parameter, String text, int maxBytes) {
+    if (text.isEmpty()) {
+      throw CurieException.invalidRequest(parameter + " is empty");
+    }
+    int byteCount = Utf8.checkEncodable(parameter, text);
+    if (byteCount > maxBytes) {
+      throw CurieException.tooLarge(
+          parameter + " has " + byteCount + " bytes; the maximum is " + maxBytes);
+    }
+  }
+}

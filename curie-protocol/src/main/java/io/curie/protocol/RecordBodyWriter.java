@@ -1,0 +1,74 @@
+package io.curie.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/**
+ * Writes an encoded {@link RecordBody} in one pass, copying stored names and values without
+ * decoding them. Not thread-safe. The calls must follow this grammar:
+ *
+ * <pre>
+ * body     = (writeName value)* endFields conflict* finish
+ * conflict = beginConflict (beginCandidate value)* endConflict
+ * value    = writeValue | writeEncodedValue | beginArray value* end | beginObject (writeName value)* end
+ * </pre>
+ */
+public final class RecordBodyWriter {
+  private final ByteWriter writer;
+
+  public RecordBodyWriter(int initialCapacity) {
+    writer = new ByteWriter(initialCapacity).writeByte(ValueCodec.OBJECT);
+  }
+
+  public void writeName(String name) {
+    byte[] bytes = name.getBytes(UTF_8);
+    writeName(bytes, 0, bytes.length);
+  }
+
+  /** Writes a member name that is given as UTF-8. */
+  public void writeName(byte[] bytes, int offset, int length) {
+    ValueCodec.writeName(bytes, offset, length, writer);
+  }
+
+  public void writeValue(Value value) {
+    value.writeTo(writer);
+  }
+
+  /** Copies one value that {@link Value#writeTo} encoded. */
+  public void writeEncodedValue(byte[] bytes, int offset, int length) {
+    writer.writeRaw(bytes, offset, length);
+  }
+
+  public void beginObject() {
+    writer.writeByte(ValueCodec.OBJECT);
+  }
+
+  public void beginArray() {
+    writer.writeByte(ValueCodec.ARRAY);
+  }
+
+  /** Ends the innermost object or array. */
+  public void end() {
+    writer.writeByte(ValueCodec.END);
+  }
+
+  public void endFields() {
+    end();
+  }
+
+  public void beginConflict(FieldPath path) {
+    path.writeTo(writer.writeBoolean(true));
+  }
+
+  public void beginCandidate(String site, long timeMillis) {
+    writer.writeBoolean(true).writeString(site).writeVarLong(timeMillis);
+  }
+
+  public void endConflict() {
+    writer.writeBoolean(false);
+  }
+
+  /** Returns the encoded body. */
+  public byte[] finish(boolean deletedConcurrently) {
+    return writer.writeBoolean(false).writeBoolean(deletedConcurrently).toByteArray();
+  }
+}

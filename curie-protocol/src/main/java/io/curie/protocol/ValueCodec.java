@@ -1,0 +1,106 @@
+package io.curie.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The binary form of a {@link Value}. Containers end with a terminator instead of starting with a
+ * count, so a server can assemble them in one pass from stored encodings.
+ *
+ * <pre>
+ * value  = NULL | FALSE | TRUE | NUMBER string | STRING string | ARRAY value* END | OBJECT member* END
+ * member = varint(name length + 1) name value
+ * string = varint(length) UTF-8 bytes
+ * </pre>
+ */
+public final class ValueCodec {
+  public static final int END = 0;
+  public static final int NULL = 1;
+  public static final int FALSE = 2;
+  public static final int TRUE = 3;
+  public static final int NUMBER = 4;
+  public static final int STRING = 5;
+  public static final int ARRAY = 6;
+  public static final int OBJECT = 7;
+
+  /** Bounds recursion. A record's fields and its sets each add a level to what an update wrote. */
+  private static final int MAX_DEPTH = Limits.MAX_NESTING_DEPTH + 2;
+
+  private ValueCodec() {}
+
+  static void write(Value value, ByteWriter writer) {
+    if (value instanceof Value.StringValue string) {
+      writer.writeByte(STRING).writeString(string.value());
+    } else if (value instanceof Value.NumberValue number) {
+      writer.writeByte(NUMBER).writeString(number.text());
+    } else if (value instanceof Value.BooleanValue flag) {
+      writer.writeByte(flag.value() ? TRUE : FALSE);
+    } else if (value instanceof Value.ArrayValue array) {
+      writer.writeByte(ARRAY);
+      for (Value element : array.elements()) {
+        write(element, writer);
+      }
+      writer.writeByte(END);
+    } else if (value instanceof Value.ObjectValue object) {
+      writer.writeByte(OBJECT);
+      object
+          .members()
+          .forEach(
+              (name, member) -> {
+                byte[] nameBytes = name.getBytes(UTF_8);
+                writeName(nameBytes, 0, nameBytes.length, writer);
+                write(member, writer);
+              });
+      writer.writeByte(END);
+    } else {
+      writer.writeByte(NULL);
+    }
+  }
+
+  static void writeName(byte[] bytes, int offset, int length, ByteWriter writer) {
+    writer.writeVarInt(length + 1).writeRaw(bytes, offset, length);
+  }
+
+  static Value read(ByteReader reader, int depth) {
+    return readTagged(reader.readByte(), reader, depth);
+  }
+
+  private static Value readTagged(int tag, ByteReader reader, int depth) {
+    if (depth > MAX_DEPTH) {
+      Limits.checkNestingDepth(depth);
+    }
+    return switch (tag) {
+      case NULL -> Value.NULL;
+      case FALSE -> Value.FALSE;
+      case TRUE -> Value.TRUE;
+      case NUMBER -> new Value.NumberValue(reader.readString());
+      case STRING -> new Value.StringValue(Utf8.readString(reader));
+      case ARRAY -> readArray(reader, depth + 1);
+      case OBJECT -> readObject(reader, depth + 1);
+      default -> throw new MalformedDataException("value has an unknown tag");
+    };
+  }
+
+  private static Value readArray(ByteReader reader, int depth) {
+    List<Value> elements = new ArrayList<>();
+    for (int tag = reader.readByte(); tag != END; tag = reader.readByte()) {
+      elements.add(readTagged(tag, reader, depth));
+    }
+    return new Value.ArrayValue(elements);
+  }
+
+  private static Value readObject(ByteReader reader, int depth) {
+    // ObjectValue copies a map with this comparator in linear time.
+    Map<String, Value> members = new TreeMap<>(Utf8.CODE_POINT_ORDER);
+    for (int prefix = reader.readVarInt(); prefix != END; prefix = reader.readVarInt()) {
+      if (members.put(Utf8.readRaw(reader, prefix - 1), read(reader, depth)) != null) {
+        throw CurieException.invalidRequest("object has a duplicate member");
+      }
+    }
+    return new Value.ObjectValue(members);
+  }
+}
