@@ -1,0 +1,148 @@
+package io.curie.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.curie.replication.runtime.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Generates the files of a new cluster. Each node's directory is self-contained and can be copied
+ * to its machine.
+ *
+ * <pre>
+ * admin-token
+ * ca.pem, ca-key.pem                                (with TLS)
+ * SITE/nodeID/curie.yaml
+ * SITE/nodeID/ca.pem, node.pem, node-key.pem        (with TLS)
+ * SITE/nodeID/data/                                 (created by the node)
+ * </pre>
+ */
+public final class ClusterInitializer {
+  private static final String TOKEN_FILE = "admin-token";
+  private static final int SECRET_BYTES = 32;
+
+  /** A node's configuration and the file that holds it. */
+  public record NodeFile(Path file, NodeConfig config) {}
+
+  /** The bootstrap token, the authority's certificate (with TLS), and all nodes in site order. */
+  public record Result(String adminToken, @Nullable Path caCertificate, List<NodeFile> nodes) {}
+
+  private ClusterInitializer() {}
+
+  /**
+   * Writes a new cluster's secret, first token, configurations and certificates.
+   *
+   * @throws FileAlreadyExistsException if {@code directory} already holds a cluster
+   */
+  public static Result initialize(
+      Path directory,
+      List<ClusterConfig.Site> sites,
+      int partitionCount,
+      int shardCount,
+      boolean useTls)
+      throws IOException {
+    Path tokenFile = directory.resolve(TOKEN_FILE);
+    if (Files.exists(tokenFile)) {
+      throw new FileAlreadyExistsException(
+          tokenFile.toString(), null, "the directory already holds a cluster");
+    }
+    String token =
+        "curie_" + Base64.getUrlEncoder().withoutPadding().encodeToString(generateSecret());
+    var cluster = new ClusterConfig(sites, partitionCount, shardCount, generateSecret());
+    var template =
+        new NodeConfig(
+            0,
+            sites.getFirst().nodes().getFirst(),
+            directory,
+            cluster,
+            hashToken(token),
+            null,
+            null,
+            NodeConfig.DEFAULT_CACHE_MEBIBYTES,
+            NodeConfig.DEFAULT_AUDIT_MEBIBYTES,
+            List.of());
+    CertificateAuthority authority = useTls ? CertificateAuthority.create(directory) : null;
+    List<NodeFile> nodes = new ArrayList<>();
+    for (int site = 0; site < sites.size(); site++) {
+      for (ClusterConfig.Node node : sites.get(site).nodes()) {
+        nodes.add(writeNode(directory, template, site, node, authority));
+      }
+    }
+    PrivateFiles.write(tokenFile, token + "\n");
+    return new Result(
+        token,
+        useTls ? directory.resolve(CertificateAuthority.CERTIFICATE_FILE) : null,
+        List.copyOf(nodes));
+  }
+
+  /**
+   * Writes the files of a further node, or renews those of an existing one. Its other settings are
+   * those of {@code template}, which is any node of the cluster in {@code directory}.
+   */
+  public static NodeFile addNode(
+      Path directory, NodeConfig template, int site, ClusterConfig.Node node) throws IOException {
+    CertificateAuthority authority =
+        template.tls() == null ? null : CertificateAuthority.load(directory);
+    return writeNode(directory, template, site, node, authority);
+  }
+
+  /** Returns the path of a node's configuration file under {@code directory}. */
+  public static Path getConfigFile(Path directory, String siteName, int nodeId) {
+    return directory
+        .toAbsolutePath()
+        .resolve(siteName)
+        .resolve("node" + nodeId)
+        .resolve("curie.yaml");
+  }
+
+  private static NodeFile writeNode(
+      Path directory,
+      NodeConfig template,
+      int site,
+      ClusterConfig.Node node,
+      @Nullable CertificateAuthority authority)
+      throws IOException {
+    String siteName = template.cluster().sites().get(site).name();
+    Path file = getConfigFile(directory, siteName, node.id());
+    NodeConfig config = template.withNode(site, node, file.resolveSibling("data"));
+    if (authority != null) {
+      var hosts = new TreeSet<>(List.of("localhost", "127.0.0.1"));
+      hosts.add(Endpoint.parse(node.peerEndpoint()).host());
+      hosts.add(Endpoint.parse(node.clientEndpoint()).host());
+      config =
+          config.withTls(
+              authority.issueCertificate(
+                  siteName + " node " + node.id(), hosts, PrivateFiles.getDirectory(file)));
+    }
+    config.write(file);
+    // Reading the file back validates the caller's names, endpoints and counts.
+    return new NodeFile(file, NodeConfig.read(file));
+  }
+
+  private static byte[] generateSecret() {
+    byte[] secret = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    return secret;
+  }
+
+  static String hashToken(String token) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK lacks SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.curie.server;
+
+import io.curie.replication.runtime.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The configuration of one node; docs/configuration.md describes its file.
+ *
+ * @param site the index of this node's site in {@code cluster}
+ * @param node this node; one that is absent from {@code cluster} joins a running site
+ * @param adminTokenSha256 the hexadecimal hash of the bootstrap token, or null to disable it
+ * @param listenHost the address to bind, or null for the hosts of the node's own endpoints
+ * @param tls null for plain text, which is allowed on loopback only
+ * @param cacheMebibytes memory for caches, divided among the shards
+ * @param auditMebibytes disk space for the audit log; 0 disables it
+ */
+public record NodeConfig(
+    int site,
+    ClusterConfig.Node node,
+    Path dataDirectory,
+    ClusterConfig cluster,
+    @Nullable String adminTokenSha256,
+    @Nullable String listenHost,
+    @Nullable Tls tls,
+    int cacheMebibytes,
+    int auditMebibytes,
+    List<DialOverride> dialOverrides) {
+  public static final int DEFAULT_CACHE_MEBIBYTES = 256;
+  public static final int DEFAULT_AUDIT_MEBIBYTES = 1024;
+
+  /** The PEM files that secure both listeners and all outgoing connections. */
+  public record Tls(Path caCertificate, Path certificate, Path privateKey) {}
+
+  /** Makes this node dial {@code endpoint}, such as a proxy, to reach the given node. */
+  public record DialOverride(int site, int node, String endpoint) {}
+
+  /**
+   * Reads and validates a YAML or JSON file. Relative paths start at the file's directory.
+   *
+   * @throws ConfigurationException if the file is unreadable or a setting is invalid
+   */
+  public static NodeConfig read(Path file) {
+    return NodeConfigFile.read(file);
+  }
+
+  /** Writes a YAML file that only its owner can read, because it holds the cluster secret. */
+  public void write(Path file) throws IOException {
+    NodeConfigFile.write(this, file);
+  }
+
+  /** Returns the same configuration for another node of the cluster. */
+  public NodeConfig withNode(int newSite, ClusterConfig.Node newNode, Path newDataDirectory) {
+    return new NodeConfig(
+        newSite,
+        newNode,
+        newDataDirectory,
+        cluster,
+        adminTokenSha256,
+        listenHost,
+        tls,
+        cacheMebibytes,
+        auditMebibytes,
+        dialOverrides);
+  }
+
+  public NodeConfig withTls(@Nullable Tls newTls) {
+    return new NodeConfig(
+        site,
+        node,
+        dataDirectory,
+        cluster,
+        adminTokenSha256,
+        listenHost,
+        newTls,
+        cacheMebibytes,
+        auditMebibytes,
+        dialOverrides);
+  }
+
+  public NodeConfig withBudgets(int newCacheMebibytes, int newAuditMebibytes) {
+    return new NodeConfig(
+        site,
+        node,
+        dataDirectory,
+        cluster,
+        adminTokenSha256,
+        listenHost,
+        tls,
+        newCacheMebibytes,
+        newAuditMebibytes,
+        dialOverrides);
+  }
+
+  public NodeConfig withDialOverrides(List<DialOverride> newOverrides) {
+    return new NodeConfig(
+        site,
+        node,
+        dataDirectory,
+        cluster,
+        adminTokenSha256,
+        listenHost,
+        tls,
+        cacheMebibytes,
+        auditMebibytes,
+        List.copyOf(newOverrides));
+  }
+
+  /** Returns the base URL of this node's HTTP API. */
+  public String getClientUrl() {
+    return (tls == null ? "http://" : "https://") + node.clientEndpoint();
+  }
+
+  /**
+   * Returns the address to bind for one of this node's own endpoints.
+   *
+   * @throws ConfigurationException if it would accept plain text from another machine
+   */
+  Endpoint getListenEndpoint(String setting, String ownEndpoint) {
+    Endpoint advertised = Endpoint.parse(ownEndpoint);
+    Endpoint bound = listenHost == null ? advertised : new Endpoint(listenHost, advertised.port());
+    if (tls == null && !bound.isLoopback()) {
+      throw new ConfigurationException(
+          "tls: is required, because %s is %s, which is not a loopback address"
+              .formatted(listenHost == null ? setting : "listen_host", bound.host()));
+    }
+    return bound;
+  }
+}

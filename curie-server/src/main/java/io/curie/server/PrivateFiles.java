@@ -1,0 +1,35 @@
+package io.curie.server;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+
+/** Creates files and directories that only their owner can access. */
+public final class PrivateFiles {
+  private PrivateFiles() {}
+
+  /** Creates {@code directory} and its missing parents with mode 0700. */
+  public static Path createDirectories(Path directory) throws IOException {
+    return Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
+  /** Atomically replaces {@code file} by one with mode 0600. */
+  public static void write(Path file, String content) throws IOException {
+    Path directory = createDirectories(getDirectory(file));
+    Path temporaryFile = Files.createTempFile(directory, null, null);
+    Files.writeString(temporaryFile, content, WRITE, SYNC);
+    Files.move(temporaryFile, file, ATOMIC_MOVE);
+  }
+
+  static Path getDirectory(Path file) {
+    return Objects.requireNonNull(file.toAbsolutePath().getParent());
+  }
+}
