@@ -1,6 +1,8 @@
 package io.curie.protocol;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Encodings that several types of this package share. */
@@ -42,5 +44,26 @@ final class Codecs {
 
   static List<FieldPath> readPaths(ByteReader reader) {
     return reader.readList(FieldPath::readFrom);
+  }
+
+  static void writeProjection(@Nullable List<FieldPath> fields, ByteWriter writer) {
+    writer.writeNullable(fields, Codecs::writePaths);
+  }
+
+  static @Nullable List<FieldPath> readProjection(ByteReader reader) {
+    return reader.readNullable(Codecs::readPaths);
+  }
+
+  static void writeAsOf(Map<String, Long> asOfMillis, ByteWriter writer) {
+    writer.writeVarInt(asOfMillis.size());
+    asOfMillis.forEach((site, timeMillis) -> writer.writeString(site).writeVarLong(timeMillis));
+  }
+
+  static Map<String, Long> readAsOf(ByteReader reader) {
+    Map<String, Long> asOfMillis = new LinkedHashMap<>();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      asOfMillis.put(reader.readString(), reader.readVarLong());
+    }
+    return asOfMillis;
   }
 }

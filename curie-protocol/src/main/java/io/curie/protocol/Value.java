@@ -19,10 +19,33 @@ public sealed interface Value {
   BooleanValue FALSE = new BooleanValue(false);
 
   /** JSON {@code null}. */
-  record NullValue() implements Value {}
+  final class NullValue implements Value {
+    // Private, because initializing this class concurrently with Value would deadlock.
+    private NullValue() {}
+
+    @Override
+    public String toString() {
+      return "null";
+    }
+  }
 
   /** JSON {@code true} or {@code false}. */
-  record BooleanValue(boolean value) implements Value {}
+  final class BooleanValue implements Value {
+    private final boolean value;
+
+    private BooleanValue(boolean value) {
+      this.value = value;
+    }
+
+    public boolean value() {
+      return value;
+    }
+
+    @Override
+    public String toString() {
+      return Boolean.toString(value);
+    }
+  }
 
   /** A number in JSON syntax. */
   record NumberValue(String text) implements Value {

@@ -1,0 +1,274 @@
+package io.curie.protocol;
+
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation of the API. Constructors throw {@link CurieException} for invalid arguments, so an
+ * instance is always well formed. Contexts, versions and cursors are opaque. A null {@code fields}
+ * selects the whole record, and a null {@code cursor} the first page.
+ */
+public sealed interface Request {
+  default void writeTo(ByteWriter writer) {
+    RequestCodec.write(this, writer);
+  }
+
+  /**
+   * Decodes a request.
+   *
+   * @throws MalformedDataException if the bytes are not an encoded request
+   * @throws CurieException if the request is invalid
+   */
+  static Request readFrom(ByteReader reader) {
+    return RequestCodec.read(reader);
+  }
+
+  /** Returns this request without its {@link After} wrapper, if it has one. */
+  default Request unwrap() {
+    return this;
+  }
+
+  /** A request about one table. */
+  sealed interface TableRequest extends Request {
+    String table();
+  }
+
+  /** A request about one record. */
+  sealed interface RecordRequest extends TableRequest {
+    String key();
+  }
+
+  /** A change to records. Requests with one idempotency key apply once within a site. */
+  sealed interface Write extends TableRequest {
+    @Nullable String idempotencyKey();
+
+    /** Returns a 16-byte digest of everything but the idempotency key. */
+    default byte[] computeDigest() {
+      return RequestCodec.computeDigest(this);
+    }
+  }
+
+  /** A change to one record; returns {@link Response.Written}. */
+  sealed interface RecordWrite extends RecordRequest, Write {}
+
+  /** Runs {@code request} once the site has everything that each of {@code versions} saw. */
+  record After(List<byte[]> versions, Request request) implements Request {
+    public After {
+      Limits.checkItemCount("version count", versions.size());
+      if (request instanceof After) {
+        throw CurieException.invalidRequest("after must not be nested");
+      }
+    }
+
+    @Override
+    public Request unwrap() {
+      return request;
+    }
+  }
+
+  /** Returns {@link Response.Found}, or fails with {@code not_found}. */
+  record Get(String table, String key, @Nullable List<FieldPath> fields) implements RecordRequest {
+    public Get {
+      Limits.checkTableName(table);
+      Limits.checkKey(key);
+      checkProjection(fields);
+    }
+  }
+
+  /** Creates or updates a record. */
+  record UpdateRecord(String table, String key, Update update, @Nullable String idempotencyKey)
+      implements RecordWrite {
+    public UpdateRecord {
+      checkRecordWrite(table, key, idempotencyKey);
+    }
+  }
+
+  /** Removes what {@code context} saw of a record or, without one, what the site holds. */
+  record DeleteRecord(
+      String table, String key, byte @Nullable [] context, @Nullable String idempotencyKey)
+      implements RecordWrite {
+    public DeleteRecord {
+      checkRecordWrite(table, key, idempotencyKey);
+    }
+  }
+
+  /** Removes a record for good, defeating concurrent and later writes. */
+  record EraseRecord(String table, String key, @Nullable String idempotencyKey)
+      implements RecordWrite {
+    public EraseRecord {
+      checkRecordWrite(table, key, idempotencyKey);
+    }
+  }
+
+  /**
+   * Applies each operation atomically; returns {@link Response.BulkResults}.
+   *
+   * @param operations updates and deletes in {@code table}, without idempotency keys of their own
+   */
+  record Bulk(String table, List<RecordWrite> operations, @Nullable String idempotencyKey)
+      implements Write {
+    public Bulk {
+      Limits.checkTableName(table);
+      Limits.checkIdempotencyKey(idempotencyKey);
+      Limits.checkItemCount("operation count", operations.size());
+      operations = List.copyOf(operations);
+      for (RecordWrite operation : operations) {
+        if (operation instanceof EraseRecord
+            || !operation.table().equals(table)
+            || operation.idempotencyKey() != null) {
+          throw CurieException.invalidRequest(
+              "operations must be updates or deletes in the bulk's table, without idempotency keys");
+        }
+      }
+    }
+  }
+
+  /** Returns {@link Response.Records} that are causally consistent with each other. */
+  record MultiGet(String table, List<String> keys, @Nullable List<FieldPath> fields)
+      implements TableRequest {
+    public MultiGet {
+      Limits.checkTableName(table);
+      Limits.checkItemCount("key count", keys.size());
+      keys = List.copyOf(keys);
+      keys.forEach(Limits::checkKey);
+      checkProjection(fields);
+    }
+  }
+
+  /** Returns a {@link Response.RecordPage} of a full scan. */
+  record Scan(String table, int limit, byte @Nullable [] cursor, @Nullable List<FieldPath> fields)
+      implements TableRequest {
+    public Scan {
+      Limits.checkTableName(table);
+      Limits.checkPageSize(limit);
+      checkProjection(fields);
+    }
+  }
+
+  /** Returns a {@link Response.KeyPage} of records with unresolved conflicts. */
+  record ListConflicts(String table, int limit, byte @Nullable [] cursor) implements TableRequest {
+    public ListConflicts {
+      Limits.checkTableName(table);
+      Limits.checkPageSize(limit);
+    }
+  }
+
+  /** Returns a {@link Response.ChangePage}, after waiting up to {@code waitMillis} for a change. */
+  record ReadChanges(String table, int limit, byte @Nullable [] cursor, long waitMillis)
+      implements TableRequest {
+    public ReadChanges {
+      Limits.checkTableName(table);
+      Limits.checkPageSize(limit);
+      if (waitMillis < 0 || waitMillis > Limits.MAX_WAIT_MILLIS) {
+        throw CurieException.invalidRequest(
+            "wait_s must be between 0 and " + Limits.MAX_WAIT_MILLIS / 1000);
+      }
+    }
+  }
+
+  /** Returns a {@link Response.QueryPage}, which has records only if {@code fields} is not null. */
+  record Query(
+      String table,
+      String index,
+      Where where,
+      Order order,
+      int limit,
+      byte @Nullable [] cursor,
+      @Nullable List<FieldPath> fields)
+      implements TableRequest {
+    public Query {
+      checkIndex(table, index);
+      Limits.checkPageSize(limit);
+      checkProjection(fields);
+    }
+  }
+
+  /** Returns {@link Response.Counts}. */
+  record Count(String table, String index, Where where, @Nullable FieldPath groupBy)
+      implements TableRequest {
+    public Count {
+      checkIndex(table, index);
+    }
+  }
+
+  /** Declares a table for all sites, idempotently; returns {@link Response.Done}. */
+  record PutTable(String table, boolean requireContext) implements TableRequest {
+    public PutTable {
+      Limits.checkName("table", table);
+    }
+  }
+
+  /** Returns {@link Response.TableInfo}. */
+  record GetTable(String table) implements TableRequest {
+    public GetTable {
+      Limits.checkTableName(table);
+    }
+  }
+
+  /** Returns {@link Response.Tables}. */
+  record ListTables() implements Request {}
+
+  /** Defines an index for all sites, idempotently; returns {@link Response.Done}. */
+  record PutIndex(String table, String index, List<FieldPath> fields) implements TableRequest {
+    public PutIndex {
+      checkIndex(table, index);
+      fields = List.copyOf(fields);
+      if (fields.isEmpty()
+          || fields.size() > Limits.MAX_INDEX_FIELD_COUNT
+          || new HashSet<>(fields).size() < fields.size()) {
+        throw CurieException.invalidRequest(
+            "fields must name 1 to " + Limits.MAX_INDEX_FIELD_COUNT + " distinct fields");
+      }
+    }
+  }
+
+  /** Returns {@link Response.IndexInfo}. */
+  record GetIndex(String table, String index) implements TableRequest {
+    public GetIndex {
+      checkIndex(table, index);
+    }
+  }
+
+  /** Drops an index in all sites; returns {@link Response.Done}. */
+  record DropIndex(String table, String index) implements TableRequest {
+    public DropIndex {
+      checkIndex(table, index);
+    }
+  }
+
+  /** Returns {@link Response.Indexes}. */
+  record ListIndexes(String table) implements TableRequest {
+    public ListIndexes {
+      Limits.checkTableName(table);
+    }
+  }
+
+  /**
+   * Returns {@link Topology} from the node's memory, for any valid token. Clients also use it as a
+   * liveness probe, so it never waits for another node.
+   */
+  record GetTopology() implements Request {}
+
+  /** An administrative operation, such as {@code status}; returns {@link Response.Admin}. */
+  record Admin(String operation, Value arguments) implements Request {
+    public Admin {
+      Limits.checkName("operation", operation);
+    }
+  }
+
+  private static void checkRecordWrite(String table, String key, @Nullable String idempotencyKey) {
+    Limits.checkTableName(table);
+    Limits.checkKey(key);
+    Limits.checkIdempotencyKey(idempotencyKey);
+  }
+
+  private static void checkIndex(String table, String index) {
+    Limits.checkTableName(table);
+    Limits.checkName("index", index);
+  }
+
+  private static void checkProjection(@Nullable List<FieldPath> fields) {
+    Limits.checkItemCount("field count", fields == null ? 0 : fields.size());
+  }
+}

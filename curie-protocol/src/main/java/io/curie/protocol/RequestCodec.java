@@ -1,0 +1,290 @@
+package io.curie.protocol;
+
+import io.curie.protocol.Request.Admin;
+import io.curie.protocol.Request.After;
+import io.curie.protocol.Request.Bulk;
+import io.curie.protocol.Request.Count;
+import io.curie.protocol.Request.DeleteRecord;
+import io.curie.protocol.Request.DropIndex;
+import io.curie.protocol.Request.EraseRecord;
+import io.curie.protocol.Request.Get;
+import io.curie.protocol.Request.GetIndex;
+import io.curie.protocol.Request.GetTable;
+import io.curie.protocol.Request.GetTopology;
+import io.curie.protocol.Request.ListConflicts;
+import io.curie.protocol.Request.ListIndexes;
+import io.curie.protocol.Request.ListTables;
+import io.curie.protocol.Request.MultiGet;
+import io.curie.protocol.Request.PutIndex;
+import io.curie.protocol.Request.PutTable;
+import io.curie.protocol.Request.Query;
+import io.curie.protocol.Request.ReadChanges;
+import io.curie.protocol.Request.Scan;
+import io.curie.protocol.Request.UpdateRecord;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The binary form of a {@link Request}: a tag, then the record's components in order. A write's
+ * idempotency key comes last, after the bytes that its digest covers.
+ */
+final class RequestCodec {
+  private static final int BULK_TAG = 4;
+  private static final int AFTER_TAG = 21;
+  private static final int DIGEST_BYTES = 16;
+  private static final TaggedCodec<Request> CODEC = new TaggedCodec<>("request");
+
+  static {
+    registerWrites();
+    registerRecordReads();
+    registerIndexReads();
+    registerCatalogRequests();
+    registerSiteRequests();
+  }
+
+  private RequestCodec() {}
+
+  static void write(Request request, ByteWriter writer) {
+    CODEC.write(request, writer);
+    if (request instanceof Request.Write write) {
+      writer.writeNullable(write.idempotencyKey(), Codecs::writeString);
+    }
+  }
+
+  static Request read(ByteReader reader) {
+    return CODEC.read(reader.readByte(), reader);
+  }
+
+  static byte[] computeDigest(Request.Write write) {
+    var writer = new ByteWriter(256);
+    CODEC.write(write, writer);
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(writer.array(), 0, writer.size());
+      return Arrays.copyOf(digest.digest(), DIGEST_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JVM provides SHA-256", e);
+    }
+  }
+
+  private static void registerWrites() {
+    CODEC.register(
+        1,
+        UpdateRecord.class,
+        (request, out) -> {
+          out.writeString(request.table()).writeString(request.key());
+          request.update().writeTo(out);
+        },
+        in ->
+            new UpdateRecord(
+                Utf8.readString(in),
+                Utf8.readString(in),
+                Update.readFrom(in),
+                readIdempotencyKey(in)));
+    CODEC.register(
+        2,
+        DeleteRecord.class,
+        (request, out) -> {
+          out.writeString(request.table()).writeString(request.key());
+          Codecs.writeNullableBytes(request.context(), out);
+        },
+        in ->
+            new DeleteRecord(
+                Utf8.readString(in),
+                Utf8.readString(in),
+                Codecs.readNullableBytes(in),
+                readIdempotencyKey(in)));
+    CODEC.register(
+        3,
+        EraseRecord.class,
+        (request, out) -> out.writeString(request.table()).writeString(request.key()),
+        in -> new EraseRecord(Utf8.readString(in), Utf8.readString(in), readIdempotencyKey(in)));
+    CODEC.register(
+        BULK_TAG,
+        Bulk.class,
+        (request, out) ->
+            out.writeString(request.table()).writeList(request.operations(), RequestCodec::write),
+        in ->
+            new Bulk(
+                Utf8.readString(in),
+                in.readList(RequestCodec::readBulkOperation),
+                readIdempotencyKey(in)));
+  }
+
+  private static void registerRecordReads() {
+    CODEC.register(
+        5,
+        Get.class,
+        (request, out) -> {
+          out.writeString(request.table()).writeString(request.key());
+          Codecs.writeProjection(request.fields(), out);
+        },
+        in -> new Get(Utf8.readString(in), Utf8.readString(in), Codecs.readProjection(in)));
+    CODEC.register(
+        6,
+        MultiGet.class,
+        (request, out) -> {
+          out.writeString(request.table()).writeList(request.keys(), Codecs::writeString);
+          Codecs.writeProjection(request.fields(), out);
+        },
+        in ->
+            new MultiGet(
+                Utf8.readString(in), in.readList(Utf8::readString), Codecs.readProjection(in)));
+    CODEC.register(
+        7,
+        Scan.class,
+        (request, out) -> {
+          out.writeString(request.table()).writeVarInt(request.limit());
+          Codecs.writeNullableBytes(request.cursor(), out);
+          Codecs.writeProjection(request.fields(), out);
+        },
+        in ->
+            new Scan(
+                Utf8.readString(in),
+                in.readVarInt(),
+                Codecs.readNullableBytes(in),
+                Codecs.readProjection(in)));
+    CODEC.register(
+        8,
+        ListConflicts.class,
+        (request, out) -> {
+          out.writeString(request.table()).writeVarInt(request.limit());
+          Codecs.writeNullableBytes(request.cursor(), out);
+        },
+        in ->
+            new ListConflicts(Utf8.readString(in), in.readVarInt(), Codecs.readNullableBytes(in)));
+    CODEC.register(
+        9,
+        ReadChanges.class,
+        (request, out) -> {
+          out.writeString(request.table()).writeVarInt(request.limit());
+          Codecs.writeNullableBytes(request.cursor(), out);
+          out.writeVarLong(request.waitMillis());
+        },
+        in ->
+            new ReadChanges(
+                Utf8.readString(in),
+                in.readVarInt(),
+                Codecs.readNullableBytes(in),
+                in.readVarLong()));
+  }
+
+  private static void registerIndexReads() {
+    CODEC.register(
+        10,
+        Query.class,
+        (request, out) -> {
+          out.writeString(request.table()).writeString(request.index());
+          request.where().writeTo(out);
+          Codecs.writeEnum(request.order(), out);
+          out.writeVarInt(request.limit());
+          Codecs.writeNullableBytes(request.cursor(), out);
+          Codecs.writeProjection(request.fields(), out);
+        },
+        in ->
+            new Query(
+                Utf8.readString(in),
+                Utf8.readString(in),
+                Where.readFrom(in),
+                Codecs.readEnum(Order.values(), in),
+                in.readVarInt(),
+                Codecs.readNullableBytes(in),
+                Codecs.readProjection(in)));
+    CODEC.register(
+        11,
+        Count.class,
+        (request, out) -> {
+          out.writeString(request.table()).writeString(request.index());
+          request.where().writeTo(out);
+          out.writeNullable(request.groupBy(), FieldPath::writeTo);
+        },
+        in ->
+            new Count(
+                Utf8.readString(in),
+                Utf8.readString(in),
+                Where.readFrom(in),
+                in.readNullable(FieldPath::readFrom)));
+  }
+
+  private static void registerCatalogRequests() {
+    CODEC.register(
+        12,
+        PutTable.class,
+        (request, out) -> out.writeString(request.table()).writeBoolean(request.requireContext()),
+        in -> new PutTable(Utf8.readString(in), in.readBoolean()));
+    CODEC.register(
+        13,
+        GetTable.class,
+        (request, out) -> out.writeString(request.table()),
+        in -> new GetTable(Utf8.readString(in)));
+    CODEC.register(14, ListTables.class, (request, out) -> {}, in -> new ListTables());
+    CODEC.register(
+        15,
+        PutIndex.class,
+        (request, out) -> {
+          out.writeString(request.table()).writeString(request.index());
+          Codecs.writePaths(request.fields(), out);
+        },
+        in -> new PutIndex(Utf8.readString(in), Utf8.readString(in), Codecs.readPaths(in)));
+    CODEC.register(
+        16,
+        GetIndex.class,
+        (request, out) -> out.writeString(request.table()).writeString(request.index()),
+        in -> new GetIndex(Utf8.readString(in), Utf8.readString(in)));
+    CODEC.register(
+        17,
+        DropIndex.class,
+        (request, out) -> out.writeString(request.table()).writeString(request.index()),
+        in -> new DropIndex(Utf8.readString(in), Utf8.readString(in)));
+    CODEC.register(
+        18,
+        ListIndexes.class,
+        (request, out) -> out.writeString(request.table()),
+        in -> new ListIndexes(Utf8.readString(in)));
+  }
+
+  private static void registerSiteRequests() {
+    CODEC.register(19, GetTopology.class, (request, out) -> {}, in -> new GetTopology());
+    CODEC.register(
+        20,
+        Admin.class,
+        (request, out) -> {
+          out.writeString(request.operation());
+          request.arguments().writeTo(out);
+        },
+        in -> new Admin(Utf8.readString(in), Value.readFrom(in)));
+    CODEC.register(
+        AFTER_TAG,
+        After.class,
+        (request, out) -> {
+          out.writeList(request.versions(), (version, unused) -> out.writeBytes(version));
+          write(request.request(), out);
+        },
+        in -> new After(in.readList(ByteReader::readBytes), readWrapped(in)));
+  }
+
+  private static @Nullable String readIdempotencyKey(ByteReader reader) {
+    return reader.readNullable(Utf8::readString);
+  }
+
+  // Nested tags are checked before decoding, which bounds the recursion.
+  private static Request readWrapped(ByteReader reader) {
+    int tag = reader.readByte();
+    if (tag == AFTER_TAG) {
+      throw new MalformedDataException("after is nested");
+    }
+    return CODEC.read(tag, reader);
+  }
+
+  private static Request.RecordWrite readBulkOperation(ByteReader reader) {
+    int tag = reader.readByte();
+    if (tag != BULK_TAG
+        && tag != AFTER_TAG
+        && CODEC.read(tag, reader) instanceof Request.RecordWrite operation) {
+      return operation;
+    }
+    throw new MalformedDataException("bulk operation is not a record write");
+  }
+}

@@ -1,0 +1,126 @@
+package io.curie.protocol;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a {@link Request}; any request can return {@link Failure}. A null {@code cursor}
+ * marks the last page.
+ *
+ * <p>Versions are opaque except for their order: of two versions from one site, the greater in
+ * unsigned byte order saw everything that the other saw.
+ */
+public sealed interface Response
+    permits Response.Done,
+        Response.WriteResult,
+        Response.BulkResults,
+        Response.Found,
+        Response.Records,
+        Response.RecordPage,
+        Response.KeyPage,
+        Response.ChangePage,
+        Response.QueryPage,
+        Response.Counts,
+        Response.TableInfo,
+        Response.Tables,
+        Response.IndexInfo,
+        Response.Indexes,
+        Response.Admin,
+        Topology {
+  default void writeTo(ByteWriter writer) {
+    ResponseCodec.write(this, writer);
+  }
+
+  static Response readFrom(ByteReader reader) {
+    return ResponseCodec.read(reader);
+  }
+
+  /** Success with no data. */
+  record Done() implements Response {}
+
+  /** The result of one {@link Request.RecordWrite}. */
+  sealed interface WriteResult extends Response {}
+
+  /** A write that is durable in the site. */
+  record Written(byte[] version) implements WriteResult {}
+
+  /** An error. The message never contains a key or a field's value. */
+  record Failure(ErrorCode code, String message) implements WriteResult {
+    public static Failure of(CurieException exception) {
+      return new Failure(exception.getCode(), exception.getMessage());
+    }
+
+    public CurieException toException() {
+      return new CurieException(code, message);
+    }
+  }
+
+  /** One result for each operation of a bulk, in order. */
+  record BulkResults(List<WriteResult> results) implements Response {
+    public int countFailures() {
+      int failureCount = 0;
+      for (WriteResult result : results) {
+        failureCount += result instanceof Failure ? 1 : 0;
+      }
+      return failureCount;
+    }
+  }
+
+  /** A record that exists. */
+  record Found(RecordData record) implements Response {}
+
+  /** One element for each requested key, in order; null for an absent record. */
+  record Records(List<@Nullable RecordData> records) implements Response {}
+
+  /** A page of a scan. */
+  record RecordPage(List<RecordData> records, byte @Nullable [] cursor) implements Response {}
+
+  /** A page of the conflict list. */
+  record KeyPage(List<String> keys, byte @Nullable [] cursor) implements Response {}
+
+  /** A changed key and its current record, which is null after a delete. */
+  record Change(String key, @Nullable RecordData record) {}
+
+  /** A page of the change feed, which has no end. */
+  record ChangePage(List<Change> changes, byte[] cursor) implements Response {}
+
+  /**
+   * A page of an index query.
+   *
+   * @param records one for each key if the query selected fields, otherwise null
+   * @param indexing whether admitted changes are still being indexed
+   * @param asOfMillis for each other site's name, the wall time up to which its writes are included
+   */
+  record QueryPage(
+      List<String> keys,
+      @Nullable List<RecordData> records,
+      byte @Nullable [] cursor,
+      boolean indexing,
+      Map<String, Long> asOfMillis)
+      implements Response {}
+
+  /** The number of matching records whose {@code group_by} field has {@code value}. */
+  record Group(Value value, long count) {}
+
+  /**
+   * The result of a count; {@code groups} is empty without {@code group_by}. See {@link QueryPage}.
+   */
+  record Counts(long count, List<Group> groups, boolean indexing, Map<String, Long> asOfMillis)
+      implements Response {}
+
+  /** A table's definition. */
+  record TableInfo(String name, boolean requireContext) implements Response {}
+
+  /** All tables, sorted by name. */
+  record Tables(List<TableInfo> tables) implements Response {}
+
+  /** An index's definition, and whether this site has finished building it. */
+  record IndexInfo(String name, List<FieldPath> fields, boolean ready) implements Response {}
+
+  /** A table's indexes, sorted by name. */
+  record Indexes(List<IndexInfo> indexes) implements Response {}
+
+  /** The result of an administrative operation. */
+  record Admin(Value result) implements Response {}
+}
