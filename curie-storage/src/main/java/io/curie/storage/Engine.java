@@ -1,0 +1,26 @@
+package io.curie.storage;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The durable half of a {@link Store}. All calls and callbacks run on the store's thread. */
+interface Engine extends StoreReader, AutoCloseable {
+  /**
+   * Starts to apply {@code buffers}, oldest first, as one atomic and durable write. Reads may see
+   * the write before {@code onDurable} runs. At most one write is in progress.
+   */
+  void write(List<WriteBuffer> buffers, Runnable onDurable);
+
+  StoreSnapshot openSnapshot();
+
+  /** Starts to rewrite the files that hold the range, without its deleted and replaced values. */
+  void compact(StoreTable table, byte[] from, byte @Nullable [] toExclusive, Runnable onCompacted);
+
+  /** Returns whether the write in progress is waiting for disk space. */
+  boolean isOutOfSpace();
+
+  long getDiskBytes();
+
+  @Override
+  void close();
+}

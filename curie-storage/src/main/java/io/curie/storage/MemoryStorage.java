@@ -1,0 +1,120 @@
+package io.curie.storage;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A deterministic, single-threaded stand-in for a store's data directory, for tests and the
+ * simulator. It outlives the stores opened on it: closing a store, or opening the next one, is a
+ * crash that loses every write after the last checkpoint that reached this storage.
+ */
+public final class MemoryStorage {
+  private MemoryTables tables = new MemoryTables();
+  private @Nullable MemoryEngine openEngine;
+  private boolean isFull;
+
+  /**
+   * Opens a store on the durable contents, and crashes the previous one.
+   *
+   * @param executor receives two tasks per checkpoint, one after the other: the first makes it
+   *     durable and the second reports that. {@code Runnable::run} makes checkpoints synchronous.
+   */
+  public Store openStore(Executor executor) {
+    openEngine = new MemoryEngine(executor);
+    return new Store(openEngine);
+  }
+
+  /** Returns an independent copy of the durable contents, as a disk image would be. */
+  public MemoryStorage copy() {
+    var copy = new MemoryStorage();
+    copy.tables = tables;
+    return copy;
+  }
+
+  /** Simulates a full disk: while {@code isFull}, checkpoints wait. */
+  public void setFull(boolean isFull) {
+    this.isFull = isFull;
+    if (!isFull && openEngine != null) {
+      openEngine.retryWrite();
+    }
+  }
+
+  private final class MemoryEngine implements Engine {
+    private final Executor executor;
+    private @Nullable Runnable blockedWrite;
+
+    MemoryEngine(Executor executor) {
+      this.executor = executor;
+    }
+
+    @Override
+    public byte @Nullable [] get(StoreTable table, byte[] key) {
+      return tables.get(table, key);
+    }
+
+    @Override
+    public StoreCursor openCursor(
+        StoreTable table, byte[] from, byte @Nullable [] toExclusive, boolean reverse) {
+      return tables.openCursor(table, from, toExclusive, reverse);
+    }
+
+    @Override
+    public void write(List<WriteBuffer> buffers, Runnable onDurable) {
+      executeUnlessCrashed(
+          () -> {
+            if (isFull) {
+              blockedWrite = () -> write(buffers, onDurable);
+            } else {
+              tables = tables.apply(buffers);
+              executeUnlessCrashed(onDurable);
+            }
+          });
+    }
+
+    @Override
+    public StoreSnapshot openSnapshot() {
+      return tables;
+    }
+
+    @Override
+    public void compact(
+        StoreTable table, byte[] from, byte @Nullable [] toExclusive, Runnable onCompacted) {
+      executeUnlessCrashed(onCompacted);
+    }
+
+    @Override
+    public boolean isOutOfSpace() {
+      return blockedWrite != null;
+    }
+
+    @Override
+    public long getDiskBytes() {
+      return tables.getSizeBytes();
+    }
+
+    @Override
+    public void close() {
+      if (equals(openEngine)) {
+        openEngine = null;
+      }
+    }
+
+    private void retryWrite() {
+      Runnable write = blockedWrite;
+      blockedWrite = null;
+      if (write != null) {
+        write.run();
+      }
+    }
+
+    private void executeUnlessCrashed(Runnable task) {
+      executor.execute(
+          () -> {
+            if (equals(openEngine)) {
+              task.run();
+            }
+          });
+    }
+  }
+}

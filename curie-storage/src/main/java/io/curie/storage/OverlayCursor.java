@@ -1,0 +1,94 @@
+package io.curie.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges one table buffer with the data older than it. Older data is read only in the gaps between
+ * the buffer's deleted ranges, so skipping a deleted range costs one seek.
+ */
+final class OverlayCursor implements StoreCursor {
+  private final TableBuffer buffer;
+  private final KeyRange range;
+  private final boolean reverse;
+  private final Function<KeyRange, StoreCursor> olderCursorFactory;
+  private final Iterator<KeyRange> gaps;
+
+  private TableBuffer.@Nullable Entry entry;
+  private @Nullable StoreCursor olderCursor;
+
+  // The sources that are positioned at the current key. They advance only in the following call to
+  // next(), because advancing may have to skip many deletions that the caller never needs.
+  private boolean isAtEntry = true;
+  private boolean isAtOlderKey = true;
+
+  OverlayCursor(
+      TableBuffer buffer,
+      KeyRange range,
+      boolean reverse,
+      Function<KeyRange, StoreCursor> olderCursorFactory) {
+    this.buffer = buffer;
+    this.range = range;
+    this.reverse = reverse;
+    this.olderCursorFactory = olderCursorFactory;
+    List<KeyRange> ascendingGaps =
+        range.isEmpty() ? List.of() : buffer.getDeletedRanges().listGaps(range);
+    gaps = (reverse ? ascendingGaps.reversed() : ascendingGaps).iterator();
+  }
+
+  @Override
+  public boolean next() {
+    do {
+      if (isAtEntry) {
+        entry = buffer.findNext(range, entry, reverse);
+      }
+      if (isAtOlderKey) {
+        advanceOlderCursor();
+      }
+      if (entry == null || olderCursor == null) {
+        isAtEntry = entry != null;
+        isAtOlderKey = olderCursor != null;
+      } else {
+        int order = Arrays.compareUnsigned(entry.getKey(), olderCursor.getKey());
+        isAtEntry = order == 0 || (order < 0) != reverse;
+        isAtOlderKey = order == 0 || !isAtEntry;
+      }
+    } while (isAtEntry && requireNonNull(entry).isDeletion());
+    return isAtEntry || isAtOlderKey;
+  }
+
+  @Override
+  public byte[] getKey() {
+    return isAtEntry ? requireNonNull(entry).getKey() : requireNonNull(olderCursor).getKey();
+  }
+
+  @Override
+  public byte[] getValue() {
+    return isAtEntry
+        ? requireNonNull(requireNonNull(entry).getValue(), "the current key was deleted")
+        : requireNonNull(olderCursor).getValue();
+  }
+
+  @Override
+  public void close() {
+    if (olderCursor != null) {
+      olderCursor.close();
+      olderCursor = null;
+    }
+  }
+
+  private void advanceOlderCursor() {
+    while (olderCursor == null || !olderCursor.next()) {
+      close();
+      if (!gaps.hasNext()) {
+        return;
+      }
+      olderCursor = olderCursorFactory.apply(gaps.next());
+    }
+  }
+}

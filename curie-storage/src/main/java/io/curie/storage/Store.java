@@ -1,0 +1,194 @@
+package io.curie.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's ordered key-value tables: a write-back buffer over a durable engine. Writes are visible
+ * at once and never block. They become durable only through {@link #checkpoint}, and a crash
+ * returns all tables together to the state at one call of it.
+ *
+ * <p>The store keeps the arrays that it is given; callers must not modify them afterward. It is not
+ * thread-safe, and neither are its cursors and snapshots. {@link RocksStorage} and {@link
+ * MemoryStorage} open stores.
+ */
+public final class Store implements StoreReader, AutoCloseable {
+  private final Engine engine;
+
+  /** Oldest first. The last one is {@link #activeBuffer}; the others are frozen. */
+  private final List<WriteBuffer> buffers = new ArrayList<>();
+
+  private final List<Runnable> waitingCallbacks = new ArrayList<>();
+  private WriteBuffer activeBuffer = new WriteBuffer();
+  private OverlayReader reader;
+  private long frozenBytes;
+
+  /** The number of oldest buffers that the waiting checkpoints cover. */
+  private int requestedBufferCount;
+
+  private boolean isWriting;
+
+  Store(Engine engine) {
+    this.engine = engine;
+    buffers.add(activeBuffer);
+    reader = new OverlayReader(List.copyOf(buffers), engine);
+  }
+
+  @Override
+  public byte @Nullable [] get(StoreTable table, byte[] key) {
+    return reader.get(table, key);
+  }
+
+  @Override
+  public StoreCursor openCursor(
+      StoreTable table, byte[] from, byte @Nullable [] toExclusive, boolean reverse) {
+    return reader.openCursor(table, from, toExclusive, reverse);
+  }
+
+  public void put(StoreTable table, byte[] key, byte[] value) {
+    activeBuffer.getTable(table).put(key, value, false);
+  }
+
+  /**
+   * Like {@link #put}, for a {@code key} that the caller knows to be absent. If the key is deleted
+   * before the next checkpoint, neither write reaches the disk.
+   */
+  public void insert(StoreTable table, byte[] key, byte[] value) {
+    activeBuffer.getTable(table).put(key, value, true);
+  }
+
+  /**
+   * Writes a value of about {@code valueBytes} that is encoded only if it is read or checkpointed.
+   * {@code encoder} must be thread-safe and always return the same bytes.
+   *
+   * @param isAbsent whether the caller knows that {@code key} is absent, as for {@link #insert}
+   */
+  void putDeferred(
+      StoreTable table, byte[] key, Supplier<byte[]> encoder, int valueBytes, boolean isAbsent) {
+    activeBuffer.getTable(table).putDeferred(key, encoder, valueBytes, isAbsent);
+  }
+
+  public void delete(StoreTable table, byte[] key) {
+    activeBuffer.getTable(table).delete(key);
+  }
+
+  /**
+   * Deletes the keys in [{@code from}, {@code toExclusive}); null means the end of the table. The
+   * cost does not depend on how many of them are on disk.
+   */
+  public void deleteRange(StoreTable table, byte[] from, byte @Nullable [] toExclusive) {
+    var range = new KeyRange(from, toExclusive);
+    if (!range.isEmpty()) {
+      activeBuffer.getTable(table).deleteRange(range);
+    }
+  }
+
+  /** Deletes the keys that start with {@code prefix}. */
+  public void deletePrefix(StoreTable table, byte[] prefix) {
+    deleteRange(table, prefix, StoreKeys.getPrefixEnd(prefix));
+  }
+
+  /** Opens a snapshot without copying data. Each one slows reads a little until a checkpoint. */
+  public StoreSnapshot openSnapshot() {
+    freezeActiveBuffer();
+    StoreSnapshot base = engine.openSnapshot();
+    var overlay = new OverlayReader(List.copyOf(buffers.subList(0, buffers.size() - 1)), base);
+    return new Snapshot(overlay, base);
+  }
+
+  /**
+   * Persists exactly the writes made so far, atomically and in the background, then runs {@code
+   * onDurable} on the store's thread. Checkpoints complete in order. One that finds the disk full
+   * is retried until it succeeds; any other failure is thrown on the store's executor.
+   */
+  public void checkpoint(Runnable onDurable) {
+    freezeActiveBuffer();
+    requestedBufferCount = buffers.size() - 1;
+    waitingCallbacks.add(onDurable);
+    startWrite();
+  }
+
+  /** Returns the approximate heap size of the writes that are not durable yet. */
+  public long getBufferedBytes() {
+    return frozenBytes + activeBuffer.getSizeBytes();
+  }
+
+  /** Returns whether a checkpoint is waiting for disk space, so that the buffer cannot shrink. */
+  public boolean isOutOfSpace() {
+    return engine.isOutOfSpace();
+  }
+
+  /** Returns the size of the data files. */
+  public long getDiskBytes() {
+    return engine.getDiskBytes();
+  }
+
+  /**
+   * Rewrites the files that hold [{@code from}, {@code toExclusive}) in the background, then runs
+   * {@code onCompacted} on the store's thread. By then the files no longer contain values that a
+   * checkpoint completed before this call deleted or replaced, unless an open snapshot reads them.
+   */
+  public void compactRange(
+      StoreTable table, byte[] from, byte @Nullable [] toExclusive, Runnable onCompacted) {
+    engine.compact(table, from, toExclusive, onCompacted);
+  }
+
+  /** Discards the buffered writes and invalidates all cursors and snapshots. */
+  @Override
+  public void close() {
+    engine.close();
+  }
+
+  private void freezeActiveBuffer() {
+    long activeBytes = activeBuffer.getSizeBytes();
+    if (activeBytes > 0) {
+      frozenBytes += activeBytes;
+      activeBuffer = new WriteBuffer();
+      buffers.add(activeBuffer);
+      reader = new OverlayReader(List.copyOf(buffers), engine);
+    }
+  }
+
+  private void startWrite() {
+    if (isWriting || waitingCallbacks.isEmpty()) {
+      return;
+    }
+    isWriting = true;
+    List<WriteBuffer> written = List.copyOf(buffers.subList(0, requestedBufferCount));
+    List<Runnable> callbacks = List.copyOf(waitingCallbacks);
+    waitingCallbacks.clear();
+    engine.write(written, () -> finishWrite(written, callbacks));
+  }
+
+  private void finishWrite(List<WriteBuffer> written, List<Runnable> callbacks) {
+    for (WriteBuffer buffer : written) {
+      frozenBytes -= buffer.getSizeBytes();
+    }
+    buffers.subList(0, written.size()).clear();
+    requestedBufferCount -= written.size();
+    reader = new OverlayReader(List.copyOf(buffers), engine);
+    callbacks.forEach(Runnable::run);
+    isWriting = false;
+    startWrite();
+  }
+
+  private record Snapshot(StoreReader overlay, StoreSnapshot base) implements StoreSnapshot {
+    @Override
+    public byte @Nullable [] get(StoreTable table, byte[] key) {
+      return overlay.get(table, key);
+    }
+
+    @Override
+    public StoreCursor openCursor(
+        StoreTable table, byte[] from, byte @Nullable [] toExclusive, boolean reverse) {
+      return overlay.openCursor(table, from, toExclusive, reverse);
+    }
+
+    @Override
+    public void close() {
+      base.close();
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package io.curie.storage;
+
+import org.jspecify.annotations.Nullable;
+
+/** Stored data is missing or fails its checksum. The replica must be rebuilt from its peers. */
+public final class StoreCorruptedException extends StoreException {
+  private static final long serialVersionUID = 1;
+
+  StoreCorruptedException(String message, @Nullable Throwable cause) {
+    super(message, cause);
+  }
+}

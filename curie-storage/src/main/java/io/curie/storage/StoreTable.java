@@ -1,0 +1,27 @@
+package io.curie.storage;
+
+/**
+ * The independent key spaces of a {@link Store}. The names are part of the disk format. Keys of
+ * data that a partition owns start with the partition as two big-endian bytes.
+ */
+public enum StoreTable {
+  /** Merged records; written only by {@code RecordStore}. */
+  RECORDS,
+  /** Index postings and the lists of flagged records; written only by {@code RecordStore}. */
+  POSTINGS,
+  /** Record counts per index term; written only by {@code RecordStore}. */
+  TERM_COUNTS,
+  /** Sequence logs: the replication backlog, the change feed and the epoch history. */
+  STREAMS,
+  /** The change index that catch-up reads. */
+  CHANGES,
+  /** Remote changes that are durable and not yet applied. */
+  STAGING,
+  /** Results of writes that carried an idempotency key. */
+  IDEMPOTENCY,
+  /**
+   * Small state. The first key byte names the owner: 'g' Raft groups, 'c' control plane, 'p'
+   * partitions, 'i' indexes, 'k' catalog.
+   */
+  METADATA
+}

@@ -1,0 +1,25 @@
+package io.curie.storage;
+
+import java.util.Arrays;
+
+/** Buffered writes to all tables. Once frozen it is never modified, so any thread may read it. */
+final class WriteBuffer {
+  private final TableBuffer[] tables = new TableBuffer[StoreTable.values().length];
+
+  WriteBuffer() {
+    Arrays.setAll(tables, _ -> new TableBuffer());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // An in-memory array index on the path of every read and write.
+  TableBuffer getTable(StoreTable table) {
+    return tables[table.ordinal()];
+  }
+
+  long getSizeBytes() {
+    long sizeBytes = 0;
+    for (TableBuffer table : tables) {
+      sizeBytes += table.getSizeBytes();
+    }
+    return sizeBytes;
+  }
+}
