@@ -1,0 +1,38 @@
+package io.curie.crdt;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.MalformedDataException;
+
+/**
+ * Identifies one delta within a partition.
+ *
+ * @param actor the {@link Actor} that created the delta
+ * @param sequence counts the actor's deltas in the partition, from 1
+ */
+public record Dot(int actor, long sequence) implements Comparable<Dot> {
+  public Dot {
+    if (actor < 0 || sequence <= 0) {
+      throw new MalformedDataException("actor=" + actor + " sequence=" + sequence + " is no dot");
+    }
+  }
+
+  public boolean isCoveredBy(VersionVector sequences) {
+    return sequence <= sequences.get(actor);
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeInt(actor).writeVarLong(sequence);
+  }
+
+  public static Dot decode(ByteReader reader) {
+    return new Dot(reader.readInt(), reader.readVarLong());
+  }
+
+  @Override
+  public int compareTo(Dot other) {
+    return actor != other.actor
+        ? Integer.compare(actor, other.actor)
+        : Long.compare(sequence, other.sequence);
+  }
+}
