@@ -1,0 +1,76 @@
+package io.curie.client;
+
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Response;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The newest version that the client saw in each site, and the sites that may still lack it. */
+final class CausalHistory {
+  private final List<byte[]> newestVersions = new ArrayList<>();
+
+  /** For each target site, the versions that it has not confirmed, by the index of their origin. */
+  private final List<Map<Integer, byte[]>> unconfirmedVersions = new ArrayList<>();
+
+  CausalHistory(int siteCount) {
+    for (int siteIndex = 0; siteIndex < siteCount; siteIndex++) {
+      newestVersions.add(new byte[0]);
+      unconfirmedVersions.add(new TreeMap<>());
+    }
+  }
+
+  /** Returns the versions that a request to the site must wait for. */
+  List<byte[]> getUnconfirmedVersions(int siteIndex) {
+    Map<Integer, byte[]> versions = unconfirmedVersions.get(siteIndex);
+    return versions.isEmpty() ? List.of() : List.copyOf(versions.values());
+  }
+
+  /** Records a successful {@code response} to a request that waited for {@code awaitedVersions}. */
+  void recordResponse(int siteIndex, List<byte[]> awaitedVersions, Response response) {
+    if (newestVersions.size() > 1) {
+      // Arrays compare by identity, so a version that advanced meanwhile stays unconfirmed.
+      unconfirmedVersions.get(siteIndex).values().removeAll(awaitedVersions);
+      recordVersions(siteIndex, response);
+    }
+  }
+
+  private void recordVersions(int siteIndex, Response response) {
+    if (response instanceof Response.Written written) {
+      recordVersion(siteIndex, written.version());
+    } else if (response instanceof Response.Found found) {
+      recordRecord(siteIndex, found.record());
+    } else if (response instanceof Response.BulkResults bulk) {
+      bulk.results().forEach(result -> recordVersions(siteIndex, result));
+    } else if (response instanceof Response.Records records) {
+      records.records().forEach(record -> recordRecord(siteIndex, record));
+    } else if (response instanceof Response.RecordPage page) {
+      page.records().forEach(record -> recordRecord(siteIndex, record));
+    } else if (response instanceof Response.ChangePage page) {
+      page.changes().forEach(change -> recordRecord(siteIndex, change.record()));
+    } else if (response instanceof Response.QueryPage page && page.records() != null) {
+      page.records().forEach(record -> recordRecord(siteIndex, record));
+    }
+  }
+
+  private void recordRecord(int siteIndex, @Nullable RecordData record) {
+    if (record != null) {
+      recordVersion(siteIndex, record.version());
+    }
+  }
+
+  private void recordVersion(int originIndex, byte[] version) {
+    if (Arrays.compareUnsigned(version, newestVersions.get(originIndex)) > 0) {
+      byte[] copy = version.clone();
+      newestVersions.set(originIndex, copy);
+      for (int targetIndex = 0; targetIndex < unconfirmedVersions.size(); targetIndex++) {
+        if (targetIndex != originIndex) {
+          unconfirmedVersions.get(targetIndex).put(originIndex, copy);
+        }
+      }
+    }
+  }
+}

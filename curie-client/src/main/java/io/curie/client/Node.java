@@ -1,0 +1,86 @@
+package io.curie.client;
+
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A server, with one connection for each shard in use. A node that is down gets no calls. */
+final class Node {
+  private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final EventLoop loop;
+  private final ClientOptions options;
+  private final InetSocketAddress address;
+  private @Nullable Connection[] connectionsByShard = new Connection[1];
+  private @Nullable String failureReason;
+  private long reconnectAtNanos;
+
+  Node(EventLoop loop, ClientOptions options, InetSocketAddress address) {
+    this.loop = loop;
+    this.options = options;
+    this.address = address;
+  }
+
+  /** Returns the unresolved address. */
+  InetSocketAddress getAddress() {
+    return address;
+  }
+
+  boolean isUp() {
+    return failureReason == null;
+  }
+
+  @Nullable String getFailureReason() {
+    return failureReason;
+  }
+
+  void markUp() {
+    failureReason = null;
+  }
+
+  void markDown(String reason) {
+    failureReason = reason;
+    reconnectAtNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
+  }
+
+  Connection getConnection(int shardIndex) {
+    if (shardIndex >= connectionsByShard.length) {
+      connectionsByShard = Arrays.copyOf(connectionsByShard, shardIndex + 1);
+    }
+    Connection connection = connectionsByShard[shardIndex];
+    if (connection == null || connection.isClosed()) {
+      connection = new Connection(loop, options, this, shardIndex);
+      connectionsByShard[shardIndex] = connection;
+    }
+    return connection;
+  }
+
+  /** Checks each connection and, while the node is down, reopens those that failed. */
+  void checkTimeouts(long nowNanos) {
+    for (int shardIndex = 0; shardIndex < connectionsByShard.length; shardIndex++) {
+      Connection connection = connectionsByShard[shardIndex];
+      if (connection == null) {
+        continue;
+      }
+      if (!connection.isClosed()) {
+        connection.checkTimeouts(nowNanos);
+      } else if (!isUp() && nowNanos - reconnectAtNanos >= 0) {
+        connectionsByShard[shardIndex] = new Connection(loop, options, this, shardIndex);
+      }
+    }
+  }
+
+  void close(String reason) {
+    for (Connection connection : connectionsByShard) {
+      if (connection != null) {
+        connection.close(reason);
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return address.getHostString() + ":" + address.getPort();
+  }
+}

@@ -1,0 +1,117 @@
+package io.curie.client;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which attempts may be repeated, and what a series of attempts proves. */
+final class RetryPolicy {
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final int MAX_BACKOFF_DOUBLINGS = 5;
+  private static final Set<String> READ_ONLY_ADMIN_OPERATIONS =
+      Set.of("status", "verify", "credential.list");
+
+  private static final Set<ErrorCode> TRANSIENT_CODES =
+      EnumSet.of(
+          ErrorCode.OVERLOADED,
+          ErrorCode.NO_QUORUM,
+          ErrorCode.SITE_BEHIND,
+          ErrorCode.OUTCOME_UNKNOWN);
+
+  /** Decided in the partition's log after the idempotency check, so they hold for all attempts. */
+  private static final Set<ErrorCode> REPLICATED_REJECTIONS =
+      EnumSet.of(
+          ErrorCode.TYPE_MISMATCH,
+          ErrorCode.PRECONDITION_FAILED,
+          ErrorCode.ERASED,
+          ErrorCode.TOO_LARGE,
+          ErrorCode.IDEMPOTENCY_KEY_REUSED);
+
+  private RetryPolicy() {}
+
+  static boolean hasSideEffects(Request request) {
+    return request instanceof Request.Write
+        || request instanceof Request.PutTable
+        || request instanceof Request.PutIndex
+        || request instanceof Request.DropIndex
+        || (request instanceof Request.Admin admin
+            && !READ_ONLY_ADMIN_OPERATIONS.contains(admin.operation()));
+  }
+
+  /** Returns whether to repeat {@code request} in the same site after {@code response}. */
+  static boolean isRetryable(Request request, Response response) {
+    if (response instanceof Response.BulkResults bulk) {
+      return bulk.results().stream().anyMatch(RetryPolicy::isTransient);
+    }
+    // Administrative operations have no idempotency key.
+    return isTransient(response)
+        && !(request instanceof Request.Admin && mayBeApplied(request, response));
+  }
+
+  /** Returns whether any part of {@code request} may have taken effect, given {@code outcome}. */
+  static boolean mayBeApplied(Request request, @Nullable Response outcome) {
+    if (outcome instanceof Response.BulkResults bulk) {
+      return bulk.results().stream().anyMatch(result -> mayBeApplied(request, result));
+    }
+    return outcome != null
+        && hasSideEffects(request)
+        && (!(outcome instanceof Response.Failure) || isUnknown(outcome));
+  }
+
+  /**
+   * Combines the outcome of earlier attempts with the {@code next} attempt's response. "Not
+   * applied" describes one attempt only, so it never replaces an unknown outcome.
+   */
+  static Response combine(@Nullable Response previous, Response next) {
+    if (previous == null) {
+      return next;
+    }
+    if (previous instanceof Response.BulkResults || next instanceof Response.BulkResults) {
+      return combineBulkResults(previous, next);
+    }
+    if (!isTransient(previous)) {
+      return previous;
+    }
+    return isUnknown(previous)
+            && next instanceof Response.Failure failure
+            && !REPLICATED_REJECTIONS.contains(failure.code())
+        ? previous
+        : next;
+  }
+
+  /** Returns an exponential delay with jitter, which keeps clients from retrying in step. */
+  static long computeBackoffNanos(int failureCount) {
+    long maxNanos = MIN_BACKOFF_NANOS << Math.min(failureCount - 1, MAX_BACKOFF_DOUBLINGS);
+    return ThreadLocalRandom.current().nextLong(maxNanos / 2, maxNanos);
+  }
+
+  /** A failure of a whole attempt counts as the result of each operation. */
+  private static Response combineBulkResults(Response previous, Response next) {
+    var bulk = (Response.BulkResults) (next instanceof Response.BulkResults ? next : previous);
+    List<Response.WriteResult> results = new ArrayList<>();
+    for (int index = 0; index < bulk.results().size(); index++) {
+      results.add(
+          (Response.WriteResult) combine(getResult(previous, index), getResult(next, index)));
+    }
+    return new Response.BulkResults(results);
+  }
+
+  private static Response getResult(Response response, int index) {
+    return response instanceof Response.BulkResults bulk ? bulk.results().get(index) : response;
+  }
+
+  private static boolean isTransient(Response response) {
+    return response instanceof Response.Failure failure && TRANSIENT_CODES.contains(failure.code());
+  }
+
+  private static boolean isUnknown(Response response) {
+    return response instanceof Response.Failure failure && failure.code().isOutcomeUnknown();
+  }
+}

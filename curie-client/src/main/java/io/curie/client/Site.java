@@ -1,0 +1,163 @@
+package io.curie.client;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Partitioner;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Topology;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes of one site, and the choice of a node and shard for each call. */
+final class Site {
+  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final EventLoop loop;
+  private final ClientOptions options;
+  private final Map<InetSocketAddress, Node> nodesByAddress = new HashMap<>();
+
+  /** The configured nodes. They remain a fallback, since the advertised ones may be unreachable. */
+  private final List<Node> seeds = new ArrayList<>();
+
+  private List<Node> members = List.of();
+  private @Nullable Node[] leadersByPartition = new Node[1];
+  private int shardCount = 1;
+  private int rotation = ThreadLocalRandom.current().nextInt();
+  private boolean isRefreshing;
+  private boolean isTopologyStale = true;
+  private long refreshedAtNanos = System.nanoTime() - REFRESH_INTERVAL_NANOS;
+
+  Site(EventLoop loop, ClientOptions options, List<InetSocketAddress> seedAddresses) {
+    this.loop = loop;
+    this.options = options;
+    seedAddresses.forEach(address -> seeds.add(getNode(address)));
+  }
+
+  /**
+   * Sends {@code call} to the leader of its partition if there is one, and otherwise to the next
+   * node in turn. It uses {@code avoidedNode} only if no other node is up.
+   *
+   * @return the chosen node, or null if none is up, in which case the call is not sent
+   */
+  @Nullable Node send(Call call, @Nullable Node avoidedNode) {
+    Node node = null;
+    int shardIndex;
+    if (call.getRequest() instanceof Request.RecordRequest request) {
+      int partition =
+          Partitioner.getPartition(request.table(), request.key(), leadersByPartition.length);
+      node = leadersByPartition[partition];
+      shardIndex = partition % shardCount;
+    } else {
+      shardIndex = Math.floorMod(rotation / Math.max(members.size(), 1), shardCount);
+    }
+    if (node == null || !node.isUp() || node.equals(avoidedNode)) {
+      node = chooseNode(avoidedNode);
+    }
+    if (node != null) {
+      node.getConnection(shardIndex).send(call);
+    }
+    return node;
+  }
+
+  /** Explains why {@link #send} found no node. */
+  String getFailureReason() {
+    return "no node of the site is reachable; " + seeds.get(0).getFailureReason();
+  }
+
+  void markTopologyStale() {
+    isTopologyStale = true;
+  }
+
+  void refreshTopologyIfDue(long nowNanos) {
+    long intervalNanos = isTopologyStale ? MIN_REFRESH_INTERVAL_NANOS : REFRESH_INTERVAL_NANOS;
+    if (!isRefreshing && nowNanos - refreshedAtNanos >= intervalNanos) {
+      refreshedAtNanos = nowNanos;
+      isTopologyStale = false;
+      var call =
+          new Call(
+              new Request.GetTopology(),
+              nowNanos + options.requestTimeoutNanos(),
+              this::handleTopology);
+      isRefreshing = send(call, null) != null;
+    }
+  }
+
+  void checkTimeouts(long nowNanos) {
+    nodesByAddress.values().forEach(node -> node.checkTimeouts(nowNanos));
+  }
+
+  void close(String reason) {
+    nodesByAddress.values().forEach(node -> node.close(reason));
+  }
+
+  private void handleTopology(Response response) {
+    isRefreshing = false;
+    if (!(response instanceof Topology topology)) {
+      // Asking again sooner cannot fix a rejected token.
+      isTopologyStale |=
+          response instanceof Response.Failure failure
+              && failure.code() != ErrorCode.UNAUTHENTICATED;
+      return;
+    }
+    Map<Integer, Node> nodesById = new TreeMap<>();
+    for (Topology.Node member : topology.nodes()) {
+      InetSocketAddress address = parseEndpoint(member.clientEndpoint());
+      if (address != null) {
+        nodesById.put(member.id(), getNode(address));
+      }
+    }
+    members = List.copyOf(nodesById.values());
+    shardCount = topology.shardCount();
+    leadersByPartition = new Node[topology.getPartitionCount()];
+    for (int partition = 0; partition < leadersByPartition.length; partition++) {
+      leadersByPartition[partition] = nodesById.get(topology.leaderNodeIds()[partition]);
+    }
+    // A removed node finishes its calls; it is forgotten once its connections fail.
+    for (Node node : List.copyOf(nodesByAddress.values())) {
+      if (!node.isUp() && !members.contains(node) && !seeds.contains(node)) {
+        nodesByAddress.remove(node.getAddress());
+        node.close("node " + node + " left the site");
+      }
+    }
+  }
+
+  private @Nullable Node chooseNode(@Nullable Node avoidedNode) {
+    Node node = findNextNode(members, avoidedNode);
+    node = node != null ? node : findNextNode(seeds, avoidedNode);
+    return node == null && avoidedNode != null && avoidedNode.isUp() ? avoidedNode : node;
+  }
+
+  private @Nullable Node findNextNode(List<Node> candidates, @Nullable Node avoidedNode) {
+    for (int remaining = candidates.size(); remaining > 0; remaining--) {
+      Node node = candidates.get(Math.floorMod(rotation++, candidates.size()));
+      if (node.isUp() && !node.equals(avoidedNode)) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  private Node getNode(InetSocketAddress address) {
+    return nodesByAddress.computeIfAbsent(address, unused -> new Node(loop, options, address));
+  }
+
+  /** Returns the unresolved address of {@code host:port}, or null if the syntax is invalid. */
+  private static @Nullable InetSocketAddress parseEndpoint(String endpoint) {
+    int separatorIndex = endpoint.lastIndexOf(':');
+    try {
+      return InetSocketAddress.createUnresolved(
+          endpoint.substring(0, Math.max(separatorIndex, 0)),
+          Integer.parseInt(endpoint.substring(separatorIndex + 1)));
+    } catch (IllegalArgumentException e) {
+      return null;
+    }
+  }
+}

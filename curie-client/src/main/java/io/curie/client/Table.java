@@ -1,0 +1,214 @@
+package io.curie.client;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Limits;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations on one table; thread-safe. Fields are dotted names, and writes return their
+ * version. {@link CurieClient} describes failures and asynchronous calls.
+ */
+public final class Table {
+  private final CurieClient client;
+  private final String name;
+
+  Table(CurieClient client, String name) {
+    Limits.checkTableName(name);
+    this.client = client;
+    this.name = name;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Declares the table for all sites; idempotent. */
+  public Response.Done create() {
+    return create(false);
+  }
+
+  /** Declares the table; with {@code requireContext} it refuses writes that have no context. */
+  public Response.Done create(boolean requireContext) {
+    return client.await(() -> createAsync(requireContext));
+  }
+
+  public CompletableFuture<Response.Done> createAsync(boolean requireContext) {
+    return client.submit(
+        new Request.PutTable(name, requireContext), Response.Done.class, done -> done);
+  }
+
+  /** Reads the whole record. */
+  public Optional<CurieRecord> get(String key) {
+    return get(key, null);
+  }
+
+  /** Reads {@code fields} of the record, or all if that is null. */
+  public Optional<CurieRecord> get(String key, @Nullable List<String> fields) {
+    return client.await(() -> getAsync(key, fields));
+  }
+
+  public CompletableFuture<Optional<CurieRecord>> getAsync(String key) {
+    return getAsync(key, null);
+  }
+
+  public CompletableFuture<Optional<CurieRecord>> getAsync(
+      String key, @Nullable List<String> fields) {
+    return client.submit(
+        new Request.Get(name, key, parseFields(fields)),
+        response ->
+            response instanceof Response.Failure failure && failure.code() == ErrorCode.NOT_FOUND
+                ? Optional.empty()
+                : Optional.of(
+                    wrapRecord(CurieClient.castResponse(response, Response.Found.class).record())));
+  }
+
+  /** Reads records that are causally consistent with each other, in the order of {@code keys}. */
+  public List<Optional<CurieRecord>> multiGet(List<String> keys, @Nullable List<String> fields) {
+    return client.await(() -> multiGetAsync(keys, fields));
+  }
+
+  public CompletableFuture<List<Optional<CurieRecord>>> multiGetAsync(
+      List<String> keys, @Nullable List<String> fields) {
+    return client.submit(
+        new Request.MultiGet(name, keys, parseFields(fields)),
+        Response.Records.class,
+        response ->
+            response.records().stream()
+                .map(record -> Optional.ofNullable(record).map(this::wrapRecord))
+                .toList());
+  }
+
+  /** Creates or updates the record atomically. */
+  public byte[] update(String key, Update update) {
+    return update(key, update, null);
+  }
+
+  /**
+   * Updates with the caller's {@code idempotencyKey}, so that the caller can repeat the write after
+   * {@code outcome_unknown}. Such a write always goes to the first site.
+   */
+  public byte[] update(String key, Update update, @Nullable String idempotencyKey) {
+    return client.await(() -> updateAsync(key, update, idempotencyKey));
+  }
+
+  public CompletableFuture<byte[]> updateAsync(String key, Update update) {
+    return updateAsync(key, update, null);
+  }
+
+  public CompletableFuture<byte[]> updateAsync(
+      String key, Update update, @Nullable String idempotencyKey) {
+    return submitWrite(new Request.UpdateRecord(name, key, update, idempotencyKey));
+  }
+
+  /** Deletes what the site holds of the record. */
+  public byte[] delete(String key) {
+    return delete(key, null);
+  }
+
+  /** Deletes what the read that returned {@code context} saw of the record. */
+  public byte[] delete(String key, byte @Nullable [] context) {
+    return client.await(() -> deleteAsync(key, context));
+  }
+
+  public CompletableFuture<byte[]> deleteAsync(String key) {
+    return deleteAsync(key, null);
+  }
+
+  public CompletableFuture<byte[]> deleteAsync(String key, byte @Nullable [] context) {
+    return submitWrite(new Request.DeleteRecord(name, key, context, null));
+  }
+
+  /** Erases the record for good: concurrent and later writes of this key fail in every site. */
+  public byte[] erase(String key) {
+    return client.await(() -> eraseAsync(key));
+  }
+
+  public CompletableFuture<byte[]> eraseAsync(String key) {
+    return submitWrite(new Request.EraseRecord(name, key, null));
+  }
+
+  public BulkWriter createBulk() {
+    return new BulkWriter(client, name);
+  }
+
+  /** Returns all records, {@code pageSize} at a time. A scan is not a snapshot. */
+  public Pages<CurieRecord> scan(int pageSize) {
+    return new Pages<>(
+        client,
+        cursor ->
+            client.submit(
+                new Request.Scan(name, pageSize, cursor, null),
+                Response.RecordPage.class,
+                page -> new Pages.Page<>(wrapRecords(page.records()), page.cursor())));
+  }
+
+  /** Returns the keys of records with unresolved conflicts, {@code pageSize} at a time. */
+  public Pages<String> listConflicts(int pageSize) {
+    return new Pages<>(
+        client,
+        cursor ->
+            client.submit(
+                new Request.ListConflicts(name, pageSize, cursor),
+                Response.KeyPage.class,
+                page -> new Pages.Page<>(page.keys(), page.cursor())));
+  }
+
+  /**
+   * Reads up to {@code limit} keys that changed in this site, at least once each, waiting up to
+   * {@code maxWait} for the first. A null {@code cursor} starts with every record.
+   */
+  public Response.ChangePage readChanges(byte @Nullable [] cursor, int limit, Duration maxWait) {
+    return client.await(() -> readChangesAsync(cursor, limit, maxWait));
+  }
+
+  public CompletableFuture<Response.ChangePage> readChangesAsync(
+      byte @Nullable [] cursor, int limit, Duration maxWait) {
+    return client.submit(
+        new Request.ReadChanges(name, limit, cursor, maxWait.toMillis()),
+        Response.ChangePage.class,
+        page -> page);
+  }
+
+  /** Returns a handle, without checking that the index exists. */
+  public Index getIndex(String indexName) {
+    return new Index(this, indexName);
+  }
+
+  public List<Response.IndexInfo> listIndexes() {
+    return client.await(this::listIndexesAsync);
+  }
+
+  public CompletableFuture<List<Response.IndexInfo>> listIndexesAsync() {
+    return client.submit(
+        new Request.ListIndexes(name), Response.Indexes.class, Response.Indexes::indexes);
+  }
+
+  CurieClient getClient() {
+    return client;
+  }
+
+  List<CurieRecord> wrapRecords(List<RecordData> records) {
+    return records.stream().map(this::wrapRecord).toList();
+  }
+
+  private CurieRecord wrapRecord(RecordData record) {
+    return new CurieRecord(this, record);
+  }
+
+  private CompletableFuture<byte[]> submitWrite(Request.RecordWrite write) {
+    return client.submit(write, Response.Written.class, Response.Written::version);
+  }
+
+  static @Nullable List<FieldPath> parseFields(@Nullable List<String> fields) {
+    return fields == null ? null : FieldPath.parseAll(fields);
+  }
+}
