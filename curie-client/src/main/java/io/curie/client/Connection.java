@@ -184,7 +184,7 @@ final class Connection {
   }
 
   private void read() throws IOException {
-    ByteBuffer input = loop.borrowReadBuffer();
+    ByteBuffer input = ByteBuffer.wrap(loop.borrowReadBuffer());
     int byteCount = Objects.requireNonNull(transport).read(input);
     splitter.split(input.array(), input.position(), this::handleFrame);
     if (byteCount < 0) {

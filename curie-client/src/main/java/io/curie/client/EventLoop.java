@@ -4,7 +4,6 @@ import io.curie.protocol.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
@@ -39,7 +38,7 @@ final class EventLoop {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
   private final AtomicBoolean isSleeping = new AtomicBoolean();
-  private final ByteBuffer readBuffer = ByteBuffer.allocate(Transport.READ_BUFFER_BYTES);
+  private final byte[] readBuffer = new byte[Transport.READ_BUFFER_BYTES];
   private final ByteWriter writeBuffer = new ByteWriter();
   private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
   private final ExecutorService resolver =
@@ -99,9 +98,9 @@ final class EventLoop {
     unflushedConnections.add(connection);
   }
 
-  /** Returns an empty buffer that all connections share, valid until the next call. */
-  ByteBuffer borrowReadBuffer() {
-    return readBuffer.clear();
+  /** Returns a buffer that all connections share, valid until the next call. */
+  byte[] borrowReadBuffer() {
+    return readBuffer;
   }
 
   /** Returns an empty buffer that all connections share, valid until the next call. */

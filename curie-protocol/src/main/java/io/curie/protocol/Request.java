@@ -88,8 +88,14 @@ public sealed interface Request {
   record DeleteRecord(
       String table, String key, byte @Nullable [] context, @Nullable String idempotencyKey)
       implements RecordWrite {
-    public DeleteRecord {
+    // Explicit, because a compact constructor loses @Nullable on arrays in the class file.
+    public DeleteRecord(
+        String table, String key, byte @Nullable [] context, @Nullable String idempotencyKey) {
       checkRecordWrite(table, key, idempotencyKey);
+      this.table = table;
+      this.key = key;
+      this.context = context;
+      this.idempotencyKey = idempotencyKey;
     }
   }
 
@@ -139,31 +145,43 @@ public sealed interface Request {
   /** Returns a {@link Response.RecordPage} of a full scan. */
   record Scan(String table, int limit, byte @Nullable [] cursor, @Nullable List<FieldPath> fields)
       implements TableRequest {
-    public Scan {
+    public Scan(
+        String table, int limit, byte @Nullable [] cursor, @Nullable List<FieldPath> fields) {
       Limits.checkTableName(table);
       Limits.checkPageSize(limit);
       checkProjection(fields);
+      this.table = table;
+      this.limit = limit;
+      this.cursor = cursor;
+      this.fields = fields;
     }
   }
 
   /** Returns a {@link Response.KeyPage} of records with unresolved conflicts. */
   record ListConflicts(String table, int limit, byte @Nullable [] cursor) implements TableRequest {
-    public ListConflicts {
+    public ListConflicts(String table, int limit, byte @Nullable [] cursor) {
       Limits.checkTableName(table);
       Limits.checkPageSize(limit);
+      this.table = table;
+      this.limit = limit;
+      this.cursor = cursor;
     }
   }
 
   /** Returns a {@link Response.ChangePage}, after waiting up to {@code waitMillis} for a change. */
   record ReadChanges(String table, int limit, byte @Nullable [] cursor, long waitMillis)
       implements TableRequest {
-    public ReadChanges {
+    public ReadChanges(String table, int limit, byte @Nullable [] cursor, long waitMillis) {
       Limits.checkTableName(table);
       Limits.checkPageSize(limit);
       if (waitMillis < 0 || waitMillis > Limits.MAX_WAIT_MILLIS) {
         throw CurieException.invalidRequest(
             "wait_s must be between 0 and " + Limits.MAX_WAIT_MILLIS / 1000);
       }
+      this.table = table;
+      this.limit = limit;
+      this.cursor = cursor;
+      this.waitMillis = waitMillis;
     }
   }
 
@@ -177,10 +195,24 @@ public sealed interface Request {
       byte @Nullable [] cursor,
       @Nullable List<FieldPath> fields)
       implements TableRequest {
-    public Query {
+    public Query(
+        String table,
+        String index,
+        Where where,
+        Order order,
+        int limit,
+        byte @Nullable [] cursor,
+        @Nullable List<FieldPath> fields) {
       checkIndex(table, index);
       Limits.checkPageSize(limit);
       checkProjection(fields);
+      this.table = table;
+      this.index = index;
+      this.where = where;
+      this.order = order;
+      this.limit = limit;
+      this.cursor = cursor;
+      this.fields = fields;
     }
   }
 

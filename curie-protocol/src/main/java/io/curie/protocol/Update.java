@@ -20,7 +20,9 @@ public record Update(
   private static final Comparator<FieldEdit> PATH_ORDER = Comparator.comparing(FieldEdit::path);
   private static final Requirement[] REQUIREMENTS = Requirement.values();
 
-  public Update {
+  // Explicit, because a compact constructor loses @Nullable on arrays in the class file.
+  public Update(
+      List<FieldEdit> edits, boolean keep, byte @Nullable [] context, Requirement require) {
     FieldEdit[] sorted = edits.toArray(new FieldEdit[0]);
     Arrays.sort(sorted, PATH_ORDER);
     for (int index = 1; index < sorted.length; index++) {
@@ -29,10 +31,13 @@ public record Update(
             "update has two operations on the same path, or on a path and its descendant");
       }
     }
-    edits = List.of(sorted);
+    this.edits = List.of(sorted);
     if (require == Requirement.UNCHANGED && context == null) {
       throw CurieException.invalidRequest("require=unchanged needs a context");
     }
+    this.keep = keep;
+    this.context = context;
+    this.require = require;
   }
 
   public static Builder builder() {
