@@ -5,7 +5,10 @@ package io.curie.replication.runtime;
  *
  * @param checkpointBytes log bytes or buffered store bytes that start a checkpoint
  * @param retainedLogBytes applied log bytes kept for lagging replicas before they need a snapshot
- * @param backlogBytes bytes of applied deltas kept, per partition and origin, for lagging sites
+ * @param backlogBytes bytes of applied deltas kept, per partition and origin, for a site that is
+ *     cut off; the bounds for connected sites and for staged deltas are multiples of it
+ * @param changeIndexWriteCount writes to a partition's change index after which it is dropped, so
+ *     that lagging sites need a full sync
  * @param changeFeedBytes bytes of change feed kept per partition
  * @param chunkBytes target size of a snapshot, stream or catch-up chunk
  * @param retainedEpochCount epoch vectors kept per origin for lagging sites
@@ -14,9 +17,10 @@ public record Tuning(
     long checkpointBytes,
     long retainedLogBytes,
     long backlogBytes,
+    long changeIndexWriteCount,
     long changeFeedBytes,
     int chunkBytes,
     int retainedEpochCount) {
   public static final Tuning DEFAULT =
-      new Tuning(32 << 20, 32 << 20, 2 << 20, 16 << 20, 64 << 10, 100_000);
+      new Tuning(32 << 20, 32 << 20, 256 << 10, 1 << 28, 16 << 20, 64 << 10, 100_000);
 }

@@ -1,0 +1,68 @@
+package io.curie.replication.partition;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A local replica of a partition, as requests see it. Every callback runs exactly once, possibly
+ * during the call. The state may be read from the moment that a callback receives true: it only
+ * becomes newer, unless {@link #isIntact} turns false.
+ */
+public interface Partition {
+  /** A stored record and its key. */
+  record KeyedRecord(RecordKey key, CrdtRecord record) {}
+
+  /** Changed keys in the order of their changes, with repetitions, and the last one's position. */
+  record ChangePage(List<RecordKey> keys, long position) {}
+
+  boolean isLeader();
+
+  /** Returns the leader's node id, or -1 if it is unknown. */
+  int getLeaderNode();
+
+  /** Returns false while a snapshot replaces the state, and after the replica is destroyed. */
+  boolean isIntact();
+
+  /** Replicates and applies {@code command} if this replica is the leader. */
+  void write(WriteCommand command, Consumer<WriteResult> callback);
+
+  /**
+   * Waits until this replica, leader or follower, holds everything that was visible in the site
+   * before this call.
+   *
+   * @param key the key to be read, or null for all keys
+   * @param callback receives false if the replica cannot serve now
+   */
+  void awaitReadable(@Nullable RecordKey key, Consumer<Boolean> callback);
+
+  /**
+   * Runs {@code callback} on the leader at the moment when the state is exactly the end of the
+   * future epoch {@code epoch}. It receives false if that moment was missed.
+   */
+  void runAtEndOfEpoch(long epoch, Consumer<Boolean> callback);
+
+  /** Returns the record with all admitted changes, which is empty if nothing is stored. */
+  CrdtRecord getRecord(RecordKey key);
+
+  /** Returns epochs that cover every change in this partition's state. */
+  VersionVector getVersion();
+
+  /** Returns whether the postings lag behind {@link #getRecord}, because of a catch-up. */
+  boolean isIndexing();
+
+  /**
+   * Returns the records of {@code table} that follow {@code after}, in key order. Some may be
+   * absent or empty. Fewer than {@code limit} are returned only at the end of the table.
+   */
+  List<KeyedRecord> scanRecords(String table, @Nullable RecordKey after, int limit);
+
+  /** Returns the position of the last change, which is the same on all replicas. */
+  long getChangePosition();
+
+  /** Returns changes of all tables that follow {@code position}, or null if some have expired. */
+  @Nullable ChangePage readChanges(long position, int limit);
+}

@@ -1,0 +1,261 @@
+package io.curie.storage;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Entries by increasing positive sequence number, with gaps allowed. Entries stay in memory until
+ * {@link #save}, so those that are truncated between two checkpoints never reach the store. Not
+ * thread-safe.
+ *
+ * <p>Layout in {@link StoreTable#STREAMS}: the row {@code keyPrefix} lists the chunks, and the row
+ * {@code keyPrefix + id} holds one chunk's length-prefixed entries.
+ */
+public final class SequenceLog {
+  /** Consecutive entries. The id is the sequence number of the first entry that it ever held. */
+  private static final class Chunk {
+    final long id;
+    long firstSequence;
+    int entryCount;
+    long byteCount;
+    @Nullable List<byte[]> entries;
+    boolean isDirty;
+    boolean isStored;
+
+    Chunk(long id) {
+      this.id = id;
+    }
+
+    long getLastSequence() {
+      return firstSequence + entryCount - 1;
+    }
+  }
+
+  private final Store store;
+  private final byte[] keyPrefix;
+  private final int chunkBytes;
+  private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
+
+  /** The first and last sequence number of each maximal run of consecutive entries. */
+  private final List<long[]> runs = new ArrayList<>();
+
+  private @Nullable Chunk lastChunk;
+  private long byteCount;
+  private boolean isDirty;
+
+  /** Opens the log at {@code keyPrefix}, which must not be a prefix of another log's. */
+  public SequenceLog(Store store, byte[] keyPrefix, int chunkBytes) {
+    this.store = store;
+    this.keyPrefix = keyPrefix;
+    this.chunkBytes = chunkBytes;
+    byte[] directory = store.get(StoreTable.STREAMS, keyPrefix);
+    if (directory != null) {
+      for (Chunk chunk : new ByteReader(directory).readList(SequenceLog::decodeChunkHeader)) {
+        chunks.put(chunk.id, chunk);
+        byteCount += chunk.byteCount;
+        extendRuns(chunk.firstSequence, chunk.getLastSequence());
+        lastChunk = chunk;
+      }
+    }
+  }
+
+  public boolean isEmpty() {
+    return runs.isEmpty();
+  }
+
+  /** Returns the lowest sequence number, or 0 if the log is empty. */
+  public long getFirstSequence() {
+    return isEmpty() ? 0 : runs.getFirst()[0];
+  }
+
+  /** Returns the highest sequence number, or 0 if the log is empty. */
+  public long getLastSequence() {
+    return isEmpty() ? 0 : runs.getLast()[1];
+  }
+
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns the highest {@code end} such that the log holds all of {@code (sequence, end]}. */
+  public long getContiguousEnd(long sequence) {
+    for (long[] run : runs) {
+      if (run[0] <= sequence + 1 && sequence < run[1]) {
+        return run[1];
+      }
+    }
+    return sequence;
+  }
+
+  /** Returns the lowest sequence number above {@code sequence}, or {@code Long.MAX_VALUE}. */
+  public long getNextSequence(long sequence) {
+    for (long[] run : runs) {
+      if (sequence < run[1]) {
+        return Math.max(run[0], sequence + 1);
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns the entry at {@code sequence}, which the log must hold. */
+  public byte[] get(long sequence) {
+    Chunk chunk = lastChunk;
+    if (chunk == null || sequence < chunk.firstSequence) {
+      chunk = Objects.requireNonNull(chunks.floorEntry(sequence), "entry is truncated").getValue();
+    }
+    return loadEntries(chunk).get(Math.toIntExact(sequence - chunk.firstSequence));
+  }
+
+  /** Appends {@code entry}. Its {@code sequence} must exceed {@link #getLastSequence}. */
+  public void append(long sequence, byte[] entry) {
+    if (sequence <= getLastSequence()) {
+      throw new IllegalArgumentException(
+          "sequence=%d does not exceed lastSequence=%d".formatted(sequence, getLastSequence()));
+    }
+    Chunk chunk = lastChunk;
+    if (chunk == null
+        || chunk.entries == null
+        || chunk.byteCount >= chunkBytes
+        || sequence != chunk.getLastSequence() + 1) {
+      chunk = new Chunk(sequence);
+      chunk.firstSequence = sequence;
+      chunk.entries = new ArrayList<>();
+      chunks.put(sequence, chunk);
+      lastChunk = chunk;
+    }
+    loadEntries(chunk).add(entry);
+    chunk.entryCount++;
+    recordChange(chunk, entry.length);
+    extendRuns(sequence, sequence);
+  }
+
+  /**
+   * Returns the highest chunk boundary that leaves at least {@code retainedBytes} of the entries up
+   * to {@code sequence} when the prefix is truncated there, or 0 if there is none.
+   */
+  public long findTruncationPoint(long sequence, long retainedBytes) {
+    long seenBytes = 0;
+    if (byteCount > retainedBytes) {
+      for (Chunk chunk : chunks.headMap(sequence, true).descendingMap().values()) {
+        if (seenBytes >= retainedBytes) {
+          return chunk.getLastSequence();
+        }
+        seenBytes += chunk.getLastSequence() <= sequence ? chunk.byteCount : 0;
+      }
+    }
+    return 0;
+  }
+
+  /** Removes the entries up to and including {@code sequence}. */
+  public void truncatePrefix(long sequence) {
+    while (!chunks.isEmpty() && chunks.firstEntry().getValue().firstSequence <= sequence) {
+      Chunk chunk = chunks.firstEntry().getValue();
+      int removedCount = (int) Math.min(chunk.entryCount, sequence - chunk.firstSequence + 1);
+      removeEntries(chunk, 0, removedCount);
+      chunk.firstSequence += removedCount;
+    }
+    runs.removeIf(run -> run[1] <= sequence);
+    if (!isEmpty()) {
+      runs.getFirst()[0] = Math.max(runs.getFirst()[0], sequence + 1);
+    }
+  }
+
+  /** Removes the entries above {@code sequence}. */
+  public void truncateSuffix(long sequence) {
+    while (lastChunk != null && lastChunk.getLastSequence() > sequence) {
+      int keptCount = (int) Math.max(0, sequence - lastChunk.firstSequence + 1);
+      removeEntries(lastChunk, keptCount, lastChunk.entryCount);
+    }
+    runs.removeIf(run -> run[0] > sequence);
+    if (!isEmpty()) {
+      runs.getLast()[1] = Math.min(runs.getLast()[1], sequence);
+    }
+  }
+
+  /** Writes the changes to the store and releases the memory of all chunks but the last. */
+  public void save() {
+    for (Chunk chunk : chunks.values()) {
+      if (chunk.isDirty) {
+        var writer = new ByteWriter(Math.toIntExact(chunk.byteCount + 4L * chunk.entryCount + 16));
+        writer.writeList(loadEntries(chunk), (entry, output) -> output.writeBytes(entry));
+        store.put(StoreTable.STREAMS, getKey(chunk), writer.toByteArray());
+        chunk.isDirty = false;
+        chunk.isStored = true;
+      }
+      if (chunk.id != chunks.lastKey()) {
+        chunk.entries = null;
+      }
+    }
+    if (isDirty) {
+      var directory = new ByteWriter().writeList(chunks.values(), SequenceLog::encodeChunkHeader);
+      store.put(StoreTable.STREAMS, keyPrefix, directory.toByteArray());
+      isDirty = false;
+    }
+  }
+
+  private void extendRuns(long firstSequence, long lastSequence) {
+    if (!isEmpty() && runs.getLast()[1] + 1 == firstSequence) {
+      runs.getLast()[1] = lastSequence;
+    } else {
+      runs.add(new long[] {firstSequence, lastSequence});
+    }
+  }
+
+  private void removeEntries(Chunk chunk, int fromIndex, int toIndex) {
+    if (toIndex - fromIndex == chunk.entryCount) {
+      recordChange(chunk, -chunk.byteCount);
+      chunks.remove(chunk.id);
+      Map.Entry<Long, Chunk> last = chunks.lastEntry();
+      lastChunk = last == null ? null : last.getValue();
+      if (chunk.isStored) {
+        store.delete(StoreTable.STREAMS, getKey(chunk));
+      }
+      return;
+    }
+    List<byte[]> removed = loadEntries(chunk).subList(fromIndex, toIndex);
+    for (byte[] entry : removed) {
+      recordChange(chunk, -entry.length);
+    }
+    chunk.entryCount -= removed.size();
+    removed.clear();
+  }
+
+  private void recordChange(Chunk chunk, long addedBytes) {
+    chunk.byteCount += addedBytes;
+    chunk.isDirty = true;
+    byteCount += addedBytes;
+    isDirty = true;
+  }
+
+  private List<byte[]> loadEntries(Chunk chunk) {
+    if (chunk.entries == null) {
+      byte[] row = Objects.requireNonNull(store.get(StoreTable.STREAMS, getKey(chunk)), "chunk");
+      chunk.entries = new ByteReader(row).readList(ByteReader::readBytes);
+    }
+    return chunk.entries;
+  }
+
+  private byte[] getKey(Chunk chunk) {
+    return new ByteWriter().writeRaw(keyPrefix).writeLong(chunk.id).toByteArray();
+  }
+
+  private static void encodeChunkHeader(Chunk chunk, ByteWriter writer) {
+    writer.writeVarLong(chunk.id).writeVarLong(chunk.firstSequence - chunk.id);
+    writer.writeVarInt(chunk.entryCount).writeVarLong(chunk.byteCount);
+  }
+
+  private static Chunk decodeChunkHeader(ByteReader reader) {
+    var chunk = new Chunk(reader.readVarLong());
+    chunk.firstSequence = chunk.id + reader.readVarLong();
+    chunk.entryCount = reader.readVarInt();
+    chunk.byteCount = reader.readVarLong();
+    chunk.isStored = true;
+    return chunk;
+  }
+}

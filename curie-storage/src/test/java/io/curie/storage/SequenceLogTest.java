@@ -1,0 +1,80 @@
+package io.curie.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+final class SequenceLogTest {
+  private static final byte[] KEY_PREFIX = {0, 1};
+  private static final int CHUNK_BYTES = 40;
+
+  @Test
+  void matchesSortedMapAcrossSavesAndReopens() {
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new Random(seed);
+      Store store = new MemoryStorage().openStore(Runnable::run);
+      var log = new SequenceLog(store, KEY_PREFIX, CHUNK_BYTES);
+      var expected = new TreeMap<Long, byte[]>();
+      for (int step = 0; step < 300; step++) {
+        long last = expected.isEmpty() ? random.nextInt(50) : expected.lastKey();
+        long point = last - random.nextInt(30);
+        switch (random.nextInt(20)) {
+          case 0 -> {
+            log.truncatePrefix(point);
+            expected.headMap(point, true).clear();
+          }
+          case 1 -> {
+            log.truncateSuffix(point);
+            expected.tailMap(point, false).clear();
+          }
+          case 2 -> log.save();
+          case 3 -> {
+            log.save();
+            log = new SequenceLog(store, KEY_PREFIX, CHUNK_BYTES);
+          }
+          default -> {
+            long sequence = last + 1 + (random.nextInt(15) == 0 ? 3 : 0);
+            var entry = new byte[random.nextInt(1, 20)];
+            random.nextBytes(entry);
+            log.append(sequence, entry);
+            expected.put(sequence, entry);
+          }
+        }
+        verifyContents(log, expected, point, "seed=" + seed + " step=" + step);
+      }
+    }
+  }
+
+  @Test
+  void truncationPointRetainsTheRequestedBytes() {
+    var log = new SequenceLog(new MemoryStorage().openStore(Runnable::run), KEY_PREFIX, 40);
+    for (long sequence = 1; sequence <= 20; sequence++) {
+      log.append(sequence, new byte[10]);
+    }
+    assertThat(log.findTruncationPoint(20, 80)).isEqualTo(12);
+    assertThat(log.findTruncationPoint(14, 40)).isEqualTo(8);
+    assertThat(log.findTruncationPoint(20, 200)).isZero();
+  }
+
+  private static void verifyContents(
+      SequenceLog log, TreeMap<Long, byte[]> expected, long point, String description) {
+    long byteCount = 0;
+    for (Map.Entry<Long, byte[]> entry : expected.entrySet()) {
+      assertThat(log.get(entry.getKey())).as(description).isEqualTo(entry.getValue());
+      byteCount += entry.getValue().length;
+    }
+    long contiguousEnd = point;
+    while (expected.containsKey(contiguousEnd + 1)) {
+      contiguousEnd++;
+    }
+    assertThat(log.getByteCount()).as(description).isEqualTo(byteCount);
+    assertThat(log.getContiguousEnd(point)).as(description).isEqualTo(contiguousEnd);
+    assertThat(log.getNextSequence(point))
+        .as(description)
+        .isEqualTo(Objects.requireNonNullElse(expected.higherKey(point), Long.MAX_VALUE));
+  }
+}
