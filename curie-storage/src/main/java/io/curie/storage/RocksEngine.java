@@ -1,0 +1,357 @@
+package io.curie.storage;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.DBOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * An engine with one RocksDB column family per table and no RocksDB write-ahead log. A checkpoint
+ * is one write batch followed by an atomic flush. RocksDB switches memtables only between batches,
+ * so a flush that it starts by itself also ends at a checkpoint.
+ */
+final class RocksEngine implements Engine {
+  /** Covers the layout of all keys and values that this package writes. */
+  private static final String FORMAT_VERSION = "1";
+
+  private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(US_ASCII);
+  private static final Duration OUT_OF_SPACE_RETRY_INTERVAL = Duration.ofMillis(500);
+
+  private final RocksDB database;
+
+  /** The default family, which holds only the format version, then one family per table. */
+  private final List<ColumnFamilyHandle> families;
+
+  private final Executor storeExecutor;
+  private final ExecutorService checkpointExecutor = createExecutor("curie-checkpoint");
+  private final ExecutorService compactionExecutor = createExecutor("curie-compaction");
+  private final ReadOptions liveOptions = new ReadOptions();
+  private final Set<RocksCursor> openCursors = ConcurrentHashMap.newKeySet();
+  private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+  private volatile boolean isOutOfSpace;
+  private volatile boolean isClosed;
+
+  private RocksEngine(RocksDB database, List<ColumnFamilyHandle> families, Executor storeExecutor) {
+    this.database = database;
+    this.families = families;
+    this.storeExecutor = storeExecutor;
+  }
+
+  static byte[] getFamilyName(StoreTable table) {
+    return table.name().toLowerCase(Locale.ROOT).getBytes(US_ASCII);
+  }
+
+  static RocksEngine open(
+      Path directory,
+      DBOptions options,
+      List<ColumnFamilyDescriptor> descriptors,
+      Executor storeExecutor) {
+    try {
+      prepareDirectory(directory);
+      List<ColumnFamilyHandle> families = new ArrayList<>();
+      RocksDB database = RocksDB.open(options, directory.toString(), descriptors, families);
+      var engine = new RocksEngine(database, families, storeExecutor);
+      try {
+        engine.checkFormatVersion(directory);
+      } catch (RocksDBException | StoreException e) {
+        engine.close();
+        throw e;
+      }
+      return engine;
+    } catch (RocksDBException e) {
+      throw RocksErrors.translate("open the store in directory=" + directory, e);
+    } catch (IOException e) {
+      throw new StoreException("cannot open the store in directory=" + directory, e);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(StoreTable table, byte[] key) {
+    return getWithOptions(liveOptions, table, key);
+  }
+
+  @Override
+  public StoreCursor openCursor(
+      StoreTable table, byte[] from, byte @Nullable [] toExclusive, boolean reverse) {
+    return openCursorWithOptions(liveOptions, table, new KeyRange(from, toExclusive), reverse);
+  }
+
+  @Override
+  public StoreSnapshot openSnapshot() {
+    checkOpen(liveOptions);
+    var snapshot = new RocksSnapshot();
+    openSnapshots.add(snapshot);
+    return snapshot;
+  }
+
+  @Override
+  public void write(List<WriteBuffer> buffers, Runnable onDurable) {
+    runInBackground(
+        checkpointExecutor, "write a checkpoint", () -> writeBuffers(buffers), onDurable);
+  }
+
+  @Override
+  public void compact(
+      StoreTable table, byte[] from, byte @Nullable [] toExclusive, Runnable onCompacted) {
+    RocksTask compaction =
+        () -> {
+          try (var options = new CompactRangeOptions()) {
+            options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+            retryWhileOutOfSpace(
+                () -> database.compactRange(getFamily(table), from, toExclusive, options),
+                () -> {});
+          }
+        };
+    runInBackground(compactionExecutor, "compact table=" + table, compaction, onCompacted);
+  }
+
+  @Override
+  public boolean isOutOfSpace() {
+    return isOutOfSpace;
+  }
+
+  @Override
+  public long getDiskBytes() {
+    checkOpen(liveOptions);
+    try {
+      return database.getAggregatedLongProperty("rocksdb.total-sst-files-size");
+    } catch (RocksDBException e) {
+      throw RocksErrors.translate("read the size of the store", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    database.cancelAllBackgroundWork(false);
+    for (ExecutorService executor : List.of(checkpointExecutor, compactionExecutor)) {
+      executor.shutdownNow();
+      executor.close();
+    }
+    openCursors.forEach(RocksCursor::close);
+    openSnapshots.forEach(RocksSnapshot::close);
+    liveOptions.close();
+    families.forEach(ColumnFamilyHandle::close);
+    database.close();
+  }
+
+  /** Without CURRENT, RocksDB would create an empty database and delete the data files. */
+  private static void prepareDirectory(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    try (var dataFiles = Files.newDirectoryStream(directory, "*.sst")) {
+      if (dataFiles.iterator().hasNext() && Files.notExists(directory.resolve("CURRENT"))) {
+        throw new StoreCorruptedException("directory=" + directory + " has no CURRENT file", null);
+      }
+    }
+  }
+
+  private void checkFormatVersion(Path directory) throws RocksDBException {
+    byte[] expectedVersion = FORMAT_VERSION.getBytes(US_ASCII);
+    byte[] version = database.get(FORMAT_VERSION_KEY);
+    if (version == null) {
+      try (var batch = new WriteBatch()) {
+        batch.put(FORMAT_VERSION_KEY, expectedVersion);
+        writeDurably(batch);
+      }
+    } else if (!Arrays.equals(version, expectedVersion)) {
+      throw new StoreException(
+          "directory=%s has format version %s, but this release reads only version %s"
+              .formatted(directory, new String(version, US_ASCII), FORMAT_VERSION),
+          null);
+    }
+  }
+
+  private byte @Nullable [] getWithOptions(ReadOptions options, StoreTable table, byte[] key) {
+    checkOpen(options);
+    try {
+      return database.get(getFamily(table), options, key);
+    } catch (RocksDBException e) {
+      throw RocksErrors.translate("read table=" + table, e);
+    }
+  }
+
+  private StoreCursor openCursorWithOptions(
+      ReadOptions options, StoreTable table, KeyRange range, boolean reverse) {
+    checkOpen(options);
+    var cursor =
+        new RocksCursor(database, getFamily(table), options, range, reverse, openCursors::remove);
+    openCursors.add(cursor);
+    return cursor;
+  }
+
+  /** A call on a released native handle would crash the process. */
+  private static void checkOpen(ReadOptions options) {
+    if (!options.isOwningHandle()) {
+      throw new IllegalStateException("the store or snapshot is closed");
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // RocksStorage lists the families in the order of the tables.
+  private ColumnFamilyHandle getFamily(StoreTable table) {
+    return families.get(1 + table.ordinal());
+  }
+
+  private void writeBuffers(List<WriteBuffer> buffers)
+      throws RocksDBException, InterruptedException {
+    try (var batch = new WriteBatch()) {
+      for (StoreTable table : StoreTable.values()) {
+        for (int index = 0; index < buffers.size(); index++) {
+          var olderData = new OverlayReader(buffers.subList(0, index), this);
+          appendTable(batch, table, buffers.get(index).getTable(table), olderData);
+        }
+      }
+      // Applying the batch twice is harmless, so it does not matter which step failed.
+      retryWhileOutOfSpace(() -> writeDurably(batch), () -> isOutOfSpace = true);
+      isOutOfSpace = false;
+    }
+  }
+
+  private void appendTable(
+      WriteBatch batch, StoreTable table, TableBuffer buffer, StoreReader olderData)
+      throws RocksDBException {
+    ColumnFamilyHandle family = getFamily(table);
+    for (KeyRange range : buffer.getDeletedRanges().getRanges()) {
+      byte[] end = range.toExclusive();
+      if (end == null) {
+        try (StoreCursor last = olderData.openCursor(table, range.from(), null, true)) {
+          end = StoreKeys.getSuccessor(last.next() ? last.getKey() : range.from());
+        }
+      }
+      batch.deleteRange(family, range.from(), end);
+    }
+    for (TableBuffer.Entry entry : buffer.getSortedEntries()) {
+      byte[] value = entry.getValue();
+      if (value == null) {
+        batch.delete(family, entry.getKey());
+      } else {
+        batch.put(family, entry.getKey(), value);
+      }
+    }
+  }
+
+  private void writeDurably(WriteBatch batch) throws RocksDBException {
+    try (var writeOptions = new WriteOptions();
+        var flushOptions = new FlushOptions()) {
+      database.write(writeOptions.setDisableWAL(true), batch);
+      database.flush(flushOptions.setWaitForFlush(true).setAllowWriteStall(true), families);
+    }
+  }
+
+  /** RocksDB refuses writes after ENOSPC, and resumes by itself once it finds free space. */
+  private static void retryWhileOutOfSpace(RocksTask task, Runnable onOutOfSpace)
+      throws RocksDBException, InterruptedException {
+    while (true) {
+      try {
+        task.run();
+        return;
+      } catch (RocksDBException e) {
+        if (!RocksErrors.isOutOfSpace(e)) {
+          throw e;
+        }
+        onOutOfSpace.run();
+        Thread.sleep(OUT_OF_SPACE_RETRY_INTERVAL);
+      }
+    }
+  }
+
+  private void runInBackground(
+      Executor executor, String operation, RocksTask task, Runnable onSuccess) {
+    executor.execute(
+        () -> {
+          try {
+            task.run();
+            deliver(onSuccess);
+          } catch (RocksDBException e) {
+            deliverFailure(RocksErrors.translate(operation, e));
+          } catch (StoreException e) {
+            deliverFailure(e);
+          } catch (InterruptedException | RuntimeException | Error e) {
+            deliverFailure(new StoreException("cannot " + operation, e));
+          }
+        });
+  }
+
+  private void deliverFailure(StoreException failure) {
+    deliver(
+        () -> {
+          throw failure;
+        });
+  }
+
+  private void deliver(Runnable callback) {
+    if (!isClosed) {
+      storeExecutor.execute(
+          () -> {
+            if (!isClosed) {
+              callback.run();
+            }
+          });
+    }
+  }
+
+  private static ExecutorService createExecutor(String threadName) {
+    return Executors.newSingleThreadExecutor(
+        Thread.ofPlatform().name(threadName).daemon().factory());
+  }
+
+  private interface RocksTask {
+    void run() throws RocksDBException, InterruptedException;
+  }
+
+  private final class RocksSnapshot implements StoreSnapshot {
+    private final Snapshot snapshot = database.getSnapshot();
+
+    // Snapshots serve bulk transfers, which must not evict the blocks of live traffic.
+    private final ReadOptions options = new ReadOptions();
+
+    RocksSnapshot() {
+      options.setSnapshot(snapshot).setFillCache(false);
+    }
+
+    @Override
+    public byte @Nullable [] get(StoreTable table, byte[] key) {
+      return getWithOptions(options, table, key);
+    }
+
+    @Override
+    public StoreCursor openCursor(
+        StoreTable table, byte[] from, byte @Nullable [] toExclusive, boolean reverse) {
+      return openCursorWithOptions(options, table, new KeyRange(from, toExclusive), reverse);
+    }
+
+    @Override
+    public void close() {
+      if (openSnapshots.remove(this)) {
+        options.close();
+        database.releaseSnapshot(snapshot);
+      }
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.curie.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.WriteBufferManager;
+
+/**
+ * The RocksDB options and memory that all stores of one node share. {@link #openStore} is
+ * thread-safe. Close the stores before this object.
+ */
+public final class RocksStorage implements AutoCloseable {
+  private static final long TARGET_FILE_BYTES = 32 << 20;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+
+  // A file with this many deletions among that many consecutive keys is compacted at once. A ratio
+  // over the whole file would not do: about half of all ordinary posting writes are deletions.
+  private static final int DELETION_TRIGGER_COUNT = 1536;
+  private static final int DELETION_WINDOW_SIZE = 2048;
+
+  static {
+    loadNativeLibrary();
+  }
+
+  private final Deque<AbstractNativeReference> nativeResources = new ArrayDeque<>();
+  private final DBOptions databaseOptions;
+  private final List<ColumnFamilyDescriptor> families = new ArrayList<>();
+
+  /** {@code memoryBytes} bounds the block cache, filters, file indexes and memtables together. */
+  public RocksStorage(long memoryBytes) {
+    Cache cache = register(new LRUCache(memoryBytes, 2, false, 0.5));
+    databaseOptions =
+        register(new DBOptions())
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setAtomicFlush(true)
+            .setAvoidFlushDuringShutdown(true)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setWriteBufferManager(register(new WriteBufferManager(memoryBytes / 2, cache)))
+            .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
+            // Bounds the dirty pages that an fsync of the write-ahead log can queue behind.
+            .setBytesPerSync(1 << 20)
+            .setAllowFAllocate(false)
+            .setMaxManifestFileSize(16 << 20)
+            // The INFO level logs the keys of compacted ranges.
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setMaxLogFileSize(1 << 20)
+            .setKeepLogFileNum(4)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0);
+    families.add(
+        new ColumnFamilyDescriptor(
+            RocksDB.DEFAULT_COLUMN_FAMILY, register(new ColumnFamilyOptions())));
+    for (StoreTable table : StoreTable.values()) {
+      families.add(
+          new ColumnFamilyDescriptor(
+              RocksEngine.getFamilyName(table), createFamilyOptions(table, cache)));
+    }
+  }
+
+  /**
+   * Opens the store in {@code directory}, or creates an empty one.
+   *
+   * @param executor runs callbacks, and tasks that throw background failures, on the store's thread
+   * @throws StoreCorruptedException if files are missing or damaged
+   * @throws StoreException on any other failure, such as a directory in use or of another version
+   */
+  public Store openStore(Path directory, Executor executor) {
+    return new Store(RocksEngine.open(directory, databaseOptions, families, executor));
+  }
+
+  @Override
+  public void close() {
+    while (!nativeResources.isEmpty()) {
+      nativeResources.pop().close();
+    }
+  }
+
+  private ColumnFamilyOptions createFamilyOptions(StoreTable table, Cache cache) {
+    var format =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    boolean isOnlyScanned = table == StoreTable.POSTINGS || table == StoreTable.STREAMS;
+    if (!isOnlyScanned) {
+      format.setFilterPolicy(register(new BloomFilter(BLOOM_BITS_PER_KEY)));
+    }
+    // The Java binding has the deletion collector only on Options, which is then copied.
+    try (var options = new Options()) {
+      options.setTablePropertiesCollectorFactory(
+          List.of(
+              register(
+                  TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+                      DELETION_WINDOW_SIZE, DELETION_TRIGGER_COUNT, 0))));
+      return register(new ColumnFamilyOptions(options))
+          .setTableFormatConfig(format)
+          .setCompressionType(CompressionType.LZ4_COMPRESSION)
+          .setLevelCompactionDynamicLevelBytes(true)
+          .setTargetFileSizeBase(TARGET_FILE_BYTES);
+    }
+  }
+
+  private <T extends AbstractNativeReference> T register(T resource) {
+    nativeResources.push(resource);
+    return resource;
+  }
+
+  /** Deletes the extracted library at once; RocksDB would leave one behind per killed process. */
+  private static void loadNativeLibrary() {
+    try {
+      Path directory = Files.createTempDirectory("curie-rocksdb");
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+      RocksDB.loadLibrary();
+      try (var files = Files.newDirectoryStream(directory)) {
+        for (Path file : files) {
+          Files.delete(file);
+        }
+      }
+      Files.delete(directory);
+    } catch (IOException e) {
+      throw new StoreException("cannot extract the RocksDB library to java.io.tmpdir", e);
+    }
+  }
+}
