@@ -1,0 +1,204 @@
+package io.curie.storage.wal;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Disk} on the local file system. One thread writes and syncs; another allocates and
+ * deletes files, so that no commit waits behind an allocation.
+ *
+ * <p>A failed write or sync is never retried, since the kernel may have dropped the dirty pages. It
+ * is thrown as {@link UncheckedIOException} from a task on the shard's executor.
+ */
+public final class FileDisk implements Disk, AutoCloseable {
+  /** Leaves room for the store's flushes and compactions that are in progress. */
+  public static final long DEFAULT_RESERVE_BYTES = 256 << 20;
+
+  // The page cache sizes its folios by the write that creates them, and a sync writes whole folios.
+  private static final int PREWRITE_BYTES = 4096;
+
+  private interface IoTask {
+    void run() throws IOException;
+  }
+
+  private final Path directory;
+  private final FileStore fileStore;
+  private final long reserveBytes;
+  private final Executor shardExecutor;
+  private final ExecutorService writer = createExecutor("curie-wal-writer");
+  private final ExecutorService allocator = createExecutor("curie-wal-allocator");
+
+  // Confined to the writer thread.
+  private @Nullable FileChannel openChannel;
+  private String openName = "";
+
+  /**
+   * Opens {@code directory}, creating it if necessary.
+   *
+   * @param reserveBytes the free space below which {@link #hasFreeSpace} is false
+   * @param shardExecutor runs callbacks as events of the shard, and stops the node if one throws
+   */
+  public FileDisk(Path directory, long reserveBytes, Executor shardExecutor) throws IOException {
+    this.directory = directory.toAbsolutePath();
+    this.reserveBytes = reserveBytes;
+    this.shardExecutor = shardExecutor;
+    createDirectory(this.directory);
+    syncFile(this.directory);
+    fileStore = Files.getFileStore(this.directory);
+  }
+
+  @Override
+  public List<String> listFiles() {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    } catch (IOException exception) {
+      throw wrapFailure(exception);
+    }
+  }
+
+  @Override
+  public byte[] readFile(String name) {
+    try {
+      syncFile(directory.resolve(name));
+      return Files.readAllBytes(directory.resolve(name));
+    } catch (IOException exception) {
+      throw wrapFailure(exception);
+    }
+  }
+
+  @Override
+  public void createFile(String name, int sizeBytes, Consumer<Boolean> onDone) {
+    runInBackground(
+        allocator,
+        () -> {
+          boolean isCreated = allocateFile(directory.resolve(name), sizeBytes);
+          shardExecutor.execute(() -> onDone.accept(isCreated));
+        });
+  }
+
+  @Override
+  public void write(String name, int offset, byte[] data, int length, Runnable onDurable) {
+    runInBackground(
+        writer,
+        () -> {
+          FileChannel channel = getChannel(name);
+          writeFully(channel, ByteBuffer.wrap(data, 0, length), offset);
+          channel.force(false);
+          shardExecutor.execute(onDurable);
+        });
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    runInBackground(allocator, () -> Files.deleteIfExists(directory.resolve(name)));
+  }
+
+  @Override
+  public boolean hasFreeSpace() {
+    try {
+      return fileStore.getUsableSpace() > reserveBytes;
+    } catch (IOException exception) {
+      throw wrapFailure(exception);
+    }
+  }
+
+  /** Waits for the operations in progress and releases the threads. */
+  @Override
+  public void close() throws IOException {
+    allocator.close();
+    writer.close();
+    closeChannel();
+  }
+
+  private boolean allocateFile(Path file, int sizeBytes) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
+      ByteBuffer zeros = ByteBuffer.allocate(PREWRITE_BYTES);
+      for (int offset = 0; offset < sizeBytes; offset += PREWRITE_BYTES) {
+        writeFully(channel, zeros.clear(), offset);
+      }
+      channel.force(true);
+    } catch (IOException _) {
+      // Java does not identify ENOSPC. The file holds no data yet, so any failure can be retried.
+      Files.deleteIfExists(file);
+      return false;
+    }
+    syncFile(directory);
+    return true;
+  }
+
+  private FileChannel getChannel(String name) throws IOException {
+    if (openChannel == null || !name.equals(openName)) {
+      closeChannel();
+      openChannel = FileChannel.open(directory.resolve(name), WRITE);
+      openName = name;
+    }
+    return openChannel;
+  }
+
+  private void closeChannel() throws IOException {
+    if (openChannel != null) {
+      openChannel.close();
+    }
+  }
+
+  private void runInBackground(Executor executor, IoTask task) {
+    executor.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (IOException exception) {
+            shardExecutor.execute(
+                () -> {
+                  throw wrapFailure(exception);
+                });
+          }
+        });
+  }
+
+  private UncheckedIOException wrapFailure(IOException cause) {
+    return new UncheckedIOException("write-ahead log I/O failed in directory=" + directory, cause);
+  }
+
+  private static void writeFully(FileChannel channel, ByteBuffer data, long offset)
+      throws IOException {
+    while (data.hasRemaining()) {
+      channel.write(data, offset + data.position());
+    }
+  }
+
+  private static void createDirectory(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectory(parent);
+      Files.createDirectories(directory);
+      syncFile(parent);
+    }
+  }
+
+  private static void syncFile(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static ExecutorService createExecutor(String threadName) {
+    return Executors.newSingleThreadExecutor(
+        Thread.ofPlatform().name(threadName).daemon().factory());
+  }
+}
