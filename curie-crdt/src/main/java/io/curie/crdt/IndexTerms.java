@@ -15,6 +15,7 @@ public final class IndexTerms {
    * The only term of a record whose terms are too many or too long to store. It is in no query's
    * ranges, so each query must also test the records under it with {@link TermQuery}.
    */
+  @SuppressWarnings("MutablePublicArray")
   public static final byte[] OVERFLOW_TERM = {(byte) 0xF0};
 
   public IndexTerms(List<FieldPath> fields) {}
