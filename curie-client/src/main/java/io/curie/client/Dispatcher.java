@@ -183,7 +183,8 @@ final class Dispatcher implements EventLoop.Handler {
       if (!(response instanceof Response.Failure)) {
         history.recordResponse(siteIndex, awaitedVersions, response);
       }
-      if (!RetryPolicy.isRetryable(request.unwrap(), response)) {
+      if (!RetryPolicy.isRetryable(request.unwrap(), response)
+          || !RetryPolicy.isRetryable(request.unwrap(), combined)) {
         recordService(nowNanos);
         complete(combined);
         return;

@@ -1,0 +1,246 @@
+package io.curie.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Partitioner;
+import io.curie.protocol.RecordBodyWriter;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class CurieClientTest {
+  private static final Update UPDATE = Update.builder().increment("count", 1).build();
+  private static final byte[] CONTEXT = {7};
+
+  private final MockSite site = new MockSite(3);
+  private final CurieClient client = site.createClientBuilder().build();
+  private final Table table = client.getTable("cases");
+
+  CurieClientTest() throws IOException {}
+
+  @AfterEach
+  void closeAll() throws IOException {
+    client.close();
+    site.close();
+  }
+
+  @Test
+  void pipelinesSmallAndLargeFrames() {
+    ClientAssertions.assertEchoes(site, client);
+  }
+
+  @Test
+  void matchesResponsesThatArriveOutOfOrder() throws InterruptedException {
+    site.handler = exchange -> {};
+    List<CompletableFuture<byte[]>> versions =
+        IntStream.range(0, 100).mapToObj(index -> table.updateAsync("" + index, UPDATE)).toList();
+    MockSite.waitUntil(() -> site.exchanges.size() == 100);
+    List<MockSite.Exchange> exchanges = new ArrayList<>(site.exchanges);
+    Collections.reverse(exchanges);
+    exchanges.forEach(
+        exchange -> exchange.respond(MockSite.createWritten(Integer.parseInt(getKey(exchange)))));
+    for (int index = 0; index < 100; index++) {
+      assertThat(versions.get(index).join()).containsExactly(index);
+    }
+    assertThat(site.getRequests())
+        .map(request -> ((Request.Write) request).idempotencyKey())
+        .doesNotContainNull()
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void routesToCurrentLeaderAndShard() throws InterruptedException {
+    for (int leaderOffset = 0; leaderOffset < 2; leaderOffset++) {
+      site.leaderOffset = leaderOffset;
+      site.waitUntilTopologyIsApplied();
+      site.exchanges.clear();
+      IntStream.range(0, 50).forEach(index -> table.update("case-" + index, UPDATE));
+      assertThat(site.exchanges)
+          .hasSize(50)
+          .allSatisfy(
+              exchange -> {
+                assertThat(exchange.node()).isSameAs(site.getLeader("cases", getKey(exchange)));
+                assertThat(exchange.shardIndex())
+                    .isEqualTo(
+                        Partitioner.getPartition(
+                                "cases", getKey(exchange), MockSite.PARTITION_COUNT)
+                            % MockSite.SHARD_COUNT);
+              });
+    }
+  }
+
+  @Test
+  void discoversNodesAndSpreadsUnkeyedRequests() throws InterruptedException {
+    client.close();
+    site.handler = exchange -> exchange.respond(new Response.Tables(List.of()));
+    try (var seeded = CurieClient.builder(site.getUrls().get(0)).token(MockSite.TOKEN).build()) {
+      MockSite.waitUntil(
+          () ->
+              seeded.listTables().isEmpty()
+                  && site.exchanges.stream()
+                          .map(exchange -> List.of(exchange.node(), exchange.shardIndex()))
+                          .distinct()
+                          .count()
+                      == 3 * MockSite.SHARD_COUNT);
+    }
+    assertThat(site.exchanges).map(MockSite.Exchange::node).containsAll(site.nodes);
+  }
+
+  @Test
+  void returnsEmptyOnlyForAbsentRecord() {
+    site.handler = exchange -> exchange.fail(ErrorCode.NOT_FOUND);
+    assertThat(table.get("a")).isEmpty();
+    site.handler = exchange -> exchange.fail(ErrorCode.UNKNOWN_TABLE);
+    ClientAssertions.assertFails(ErrorCode.UNKNOWN_TABLE, () -> table.get("a"));
+  }
+
+  @Test
+  void savesOnlyEditedAndConflictingFieldsWithContext() {
+    site.handler =
+        exchange ->
+            exchange.respond(
+                exchange.request() instanceof Request.Get
+                    ? new Response.Found(createRecord("a"))
+                    : MockSite.createWritten(2));
+    CurieRecord record = table.get("a").orElseThrow();
+    assertThat(record.edit().set("name", "x").save()).isEqualTo(record.getVersion());
+    assertThat(
+            record
+                .edit()
+                .setAll(Map.of("name", "x", "status", "open", "lab.result", 1))
+                .add("tags", "t")
+                .save())
+        .containsExactly(2);
+    assertThat(site.getRequests()).hasSize(2);
+    assertThat(((Request.UpdateRecord) site.getRequests().get(1)).update())
+        .usingRecursiveComparison()
+        .isEqualTo(
+            Update.builder()
+                .set("status", "open")
+                .set("lab.result", 1)
+                .add("tags", "t")
+                .context(CONTEXT)
+                .build());
+  }
+
+  @Test
+  void iteratesOverPagesIncludingEmptyOnes() {
+    List<List<RecordData>> pages =
+        List.of(
+            List.of(createRecord("a"), createRecord("b")), List.of(), List.of(createRecord("c")));
+    site.handler =
+        exchange -> {
+          byte[] cursor = ((Request.Scan) exchange.request()).cursor();
+          int pageIndex = cursor == null ? 0 : cursor[0];
+          exchange.respond(
+              new Response.RecordPage(
+                  pages.get(pageIndex),
+                  pageIndex == 2 ? null : new byte[] {(byte) (pageIndex + 1)}));
+        };
+    assertThat(table.scan(2)).map(CurieRecord::getKey).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void blocksCallersAtInFlightLimit() throws InterruptedException {
+    site.handler = exchange -> {};
+    try (var limited = site.createClientBuilder().maxInFlightRequests(2).build()) {
+      Table limitedTable = limited.getTable("cases");
+      var pending =
+          List.of(limitedTable.updateAsync("a", UPDATE), limitedTable.updateAsync("b", UPDATE));
+      Response rejection =
+          limited.executeAsync(new Request.ListTables(), Duration.ofMillis(50)).join();
+      assertThat(((Response.Failure) rejection).code()).isEqualTo(ErrorCode.OVERLOADED);
+      MockSite.waitUntil(() -> site.exchanges.size() == 2);
+      site.handler = exchange -> exchange.respond(MockSite.createWritten(3));
+      site.exchanges.forEach(site.handler);
+      pending.forEach(CompletableFuture::join);
+      assertThat(limitedTable.update("c", UPDATE)).containsExactly(3);
+    }
+  }
+
+  @Test
+  void allowsOnlyAsynchronousCallsInCallbacks() throws InterruptedException {
+    site.handler = exchange -> {};
+    CompletableFuture<byte[]> first = table.updateAsync("a", UPDATE);
+    var blocking = first.thenApply(version -> table.update("b", UPDATE));
+    var chained = first.thenCompose(version -> table.updateAsync("c", UPDATE));
+    MockSite.waitUntil(() -> !site.exchanges.isEmpty());
+    site.handler = exchange -> exchange.respond(MockSite.createWritten(1));
+    site.handler.accept(site.exchanges.element());
+    MockSite.waitUntil(() -> blocking.isDone() && chained.isDone());
+    assertThatThrownBy(blocking::join).hasCauseInstanceOf(IllegalStateException.class);
+    assertThat(chained.join()).containsExactly(1);
+  }
+
+  @Test
+  void failsUnfinishedRequestsOnClose() throws InterruptedException {
+    site.handler = exchange -> {};
+    var write = client.executeAsync(new Request.UpdateRecord("cases", "a", UPDATE, null));
+    MockSite.waitUntil(() -> !site.exchanges.isEmpty());
+    client.close();
+    assertThat(((Response.Failure) write.join()).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThatThrownBy(() -> table.get("a")).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void reportsRejectedToken() {
+    try (var rejected = site.createClientBuilder().token("other").build()) {
+      ClientAssertions.assertFails(
+          ErrorCode.UNAUTHENTICATED, () -> rejected.getTable("cases").update("a", UPDATE));
+    }
+  }
+
+  @Test
+  void rejectsInvalidSettings() {
+    assertThatThrownBy(() -> CurieClient.builder("127.0.0.1"))
+        .hasMessageContaining("http://host:port");
+    assertThatThrownBy(() -> site.createClientBuilder().requestTimeout(Duration.ofHours(1)))
+        .hasMessageContaining("exceeds");
+    assertThatThrownBy(
+            () ->
+                site.createClientBuilder()
+                    .addFailoverSite(List.of("https://" + site.nodes.get(0).getEndpoint()))
+                    .build())
+        .hasMessageContaining("mix");
+  }
+
+  private static String getKey(MockSite.Exchange exchange) {
+    return ((Request.RecordRequest) exchange.request()).key();
+  }
+
+  /** Returns {@code {"name": "x", "status": "open"}} with a conflict in status. */
+  private static RecordData createRecord(String key) {
+    var writer = new RecordBodyWriter(64);
+    Map.of("name", "x", "status", "open")
+        .forEach(
+            (name, value) -> {
+              writer.writeName(name);
+              writer.writeValue(Value.of(value));
+            });
+    writer.endFields();
+    writer.beginConflict(FieldPath.of("status"));
+    for (String status : List.of("open", "closed")) {
+      writer.beginCandidate("site0", 1);
+      writer.writeValue(Value.of(status));
+    }
+    writer.endConflict();
+    return new RecordData(key, writer.finish(false), CONTEXT, new byte[] {1});
+  }
+}

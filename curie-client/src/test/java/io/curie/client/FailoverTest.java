@@ -1,0 +1,101 @@
+package io.curie.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class FailoverTest {
+  private static final Update UPDATE = Update.builder().increment("count", 1).build();
+
+  private final MockSite firstSite = new MockSite(2);
+  private final MockSite secondSite = new MockSite(2);
+  private final CurieClient client =
+      firstSite
+          .createClientBuilder()
+          .addFailoverSite(secondSite.getUrls())
+          .failoverDelay(Duration.ofMillis(100))
+          .build();
+  private final Table table = client.getTable("cases");
+
+  FailoverTest() throws IOException {}
+
+  @AfterEach
+  void closeAll() throws IOException {
+    client.close();
+    firstSite.close();
+    secondSite.close();
+  }
+
+  @Test
+  void carriesGreatestVersionUntilNewSiteConfirmsIt() {
+    for (int version : new int[] {5, 200, 7}) {
+      firstSite.handler = exchange -> exchange.respond(MockSite.createWritten(version));
+      table.update("a", UPDATE);
+    }
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
+    table.update("a", UPDATE);
+    table.update("a", UPDATE);
+    assertThat(client.getCurrentSiteIndex()).isOne();
+    List<Request> requests = secondSite.getRequests();
+    assertThat(((Request.After) requests.get(0)).versions())
+        .containsExactly(new byte[] {(byte) 200});
+    assertThat(requests.get(requests.size() - 1)).isInstanceOf(Request.UpdateRecord.class);
+  }
+
+  @Test
+  void keepsWriteOfUnknownOutcomeInItsSite() throws InterruptedException {
+    firstSite.handler = exchange -> firstSite.nodes.forEach(MockNode::kill);
+    CompletableFuture<byte[]> unknownWrite = table.updateAsync("unknown", UPDATE);
+    MockSite.waitUntil(() -> client.getCurrentSiteIndex() == 1);
+    table.update("later", UPDATE);
+    firstSite.handler = exchange -> exchange.respond(MockSite.createWritten(9));
+    firstSite.nodes.forEach(MockNode::resume);
+    assertThat(unknownWrite.join()).containsExactly(9);
+    assertThat(secondSite.getRequests())
+        .map(request -> ((Request.RecordRequest) request.unwrap()).key())
+        .containsOnly("later");
+  }
+
+  @Test
+  void keepsPartlyAppliedBulkAndCallerKeyInFirstSite() throws InterruptedException {
+    var partial =
+        new Response.BulkResults(
+            List.of(
+                MockSite.createWritten(1), new Response.Failure(ErrorCode.NO_QUORUM, "injected")));
+    firstSite.handler =
+        exchange ->
+            exchange.respond(firstSite.exchanges.size() == 1 ? partial : partial.results().get(1));
+    var bulk = table.createBulk().delete("a").delete("b").executeAsync();
+    MockSite.waitUntil(() -> client.getCurrentSiteIndex() == 1);
+    var keyedWrite = table.updateAsync("a", UPDATE, "caller-key");
+    int attemptCount = firstSite.exchanges.size();
+    MockSite.waitUntil(() -> firstSite.exchanges.size() > attemptCount + 5);
+    client.close();
+    assertThat(bulk.join().countFailures()).isOne();
+    assertThat(keyedWrite).isCompletedExceptionally();
+    assertThat(secondSite.exchanges).isEmpty();
+  }
+
+  @Test
+  void staysInOverloadedSite() {
+    firstSite.handler =
+        exchange ->
+            exchange.respond(
+                firstSite.exchanges.size() < 8
+                    ? new Response.Failure(ErrorCode.OVERLOADED, "injected")
+                    : MockSite.createWritten(1));
+    table.update("a", UPDATE);
+    assertThat(secondSite.exchanges).isEmpty();
+  }
+}

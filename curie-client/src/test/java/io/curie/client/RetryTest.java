@@ -1,0 +1,205 @@
+package io.curie.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+final class RetryTest {
+  private static final Update UPDATE = Update.builder().increment("count", 1).build();
+
+  private final MockSite site = new MockSite(3);
+  private final CurieClient client = site.createClientBuilder().build();
+  private final Table table = client.getTable("cases");
+
+  RetryTest() throws IOException {}
+
+  @AfterEach
+  void closeAll() throws IOException {
+    client.close();
+    site.close();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      # response to each attempt                       | expected outcome
+      OVERLOADED OVERLOADED NO_QUORUM SITE_BEHIND OK   | OK
+      OUTCOME_UNKNOWN NO_QUORUM OK                     | OK
+      DISK_FULL                                        | DISK_FULL
+      INTERNAL                                         | INTERNAL
+      NO_QUORUM FORBIDDEN                              | FORBIDDEN
+      OUTCOME_UNKNOWN NO_QUORUM DISK_FULL              | OUTCOME_UNKNOWN
+      OUTCOME_UNKNOWN PRECONDITION_FAILED              | PRECONDITION_FAILED
+      """)
+  void retriesWriteWithOneIdempotencyKey(String attempts, String expected) {
+    List<Response> responses =
+        Stream.of(attempts.split(" ")).<Response>map(RetryTest::parseResult).toList();
+    respondInOrder(responses);
+    assertThat(formatResult(client.execute(new Request.UpdateRecord("cases", "a", UPDATE, null))))
+        .isEqualTo(expected);
+    assertThat(site.exchanges).hasSameSizeAs(responses);
+    assertOneIdempotencyKey();
+  }
+
+  @Test
+  void mergesResultsOfBulkAttempts() {
+    respondInOrder(
+        List.of(
+            parseBulk("OK OVERLOADED OUTCOME_UNKNOWN ERASED"),
+            parseResult("NO_QUORUM"),
+            parseBulk("NO_QUORUM OK DISK_FULL ERASED"),
+            parseResult("FORBIDDEN")));
+    var results =
+        table.createBulk().update("a", UPDATE).delete("b").delete("c").delete("d").execute();
+    assertThat(results.results())
+        .map(RetryTest::formatResult)
+        .containsExactly("OK", "OK", "OUTCOME_UNKNOWN", "ERASED");
+    assertOneIdempotencyKey();
+  }
+
+  @Test
+  void neverRepeatsAdministrativeOperationOfUnknownOutcome() {
+    site.handler = exchange -> exchange.node().kill();
+    ClientAssertions.assertFails(
+        ErrorCode.OUTCOME_UNKNOWN, () -> client.administer("node.add", Map.of()));
+    assertThat(site.exchanges).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kill", "pause", "corrupt", "no_quorum"})
+  void retriesOnAnotherNode(String fault) {
+    site.handler =
+        exchange -> {
+          if (exchange.node() != site.exchanges.element().node()) {
+            exchange.respond(MockSite.createWritten(5));
+            return;
+          }
+          switch (fault) {
+            case "kill" -> exchange.node().kill();
+            case "pause" -> exchange.node().pause();
+            case "corrupt" -> exchange.node().injectBytes(new byte[] {0, 0, 0, 1, 9});
+            default -> exchange.fail(ErrorCode.NO_QUORUM);
+          }
+        };
+    assertThat(table.update("a", UPDATE)).containsExactly(5);
+    assertThat(site.exchanges).hasSize(2);
+    assertOneIdempotencyKey();
+  }
+
+  @Test
+  void returnsToLeaderAfterItResumes() throws InterruptedException {
+    site.waitUntilTopologyIsApplied();
+    MockNode leader = site.getLeader("cases", "a");
+    leader.pause();
+    table.update("a", UPDATE);
+    assertThat(site.exchanges.element().node()).isNotSameAs(leader);
+    leader.resume();
+    site.handler =
+        exchange -> exchange.respond(MockSite.createWritten(exchange.node() == leader ? 2 : 1));
+    MockSite.waitUntil(() -> table.update("a", UPDATE)[0] == 2);
+  }
+
+  @Test
+  void waitsForSlowRequestWhileNodeAnswersProbes() throws InterruptedException {
+    site.handler = exchange -> {};
+    CompletableFuture<byte[]> version = table.updateAsync("a", UPDATE);
+    Thread.sleep(2000);
+    assertThat(site.exchanges).hasSize(1);
+    site.exchanges.element().respond(MockSite.createWritten(4));
+    assertThat(version.join()).containsExactly(4);
+  }
+
+  @Test
+  void reportsUnknownOutcomeOnlyForWriteThatWasSent() {
+    site.handler = exchange -> {};
+    Request write = new Request.UpdateRecord("cases", "a", UPDATE, null);
+    assertThat(formatResult(client.executeAsync(write, Duration.ofSeconds(2)).join()))
+        .isEqualTo("OUTCOME_UNKNOWN");
+    assertThat(
+            formatResult(
+                client
+                    .executeAsync(new Request.Get("cases", "a", null), Duration.ofMillis(200))
+                    .join()))
+        .isEqualTo("NO_QUORUM");
+    site.nodes.forEach(MockNode::pause);
+    try (var unconnected = site.createClientBuilder().build()) {
+      assertThat(formatResult(unconnected.executeAsync(write, Duration.ofMillis(200)).join()))
+          .isEqualTo("NO_QUORUM");
+    }
+  }
+
+  @Test
+  void reportsRefusedConnection() throws IOException {
+    try (var boundSocket = new Socket()) {
+      boundSocket.bind(new InetSocketAddress("127.0.0.1", 0));
+      try (var refused =
+          CurieClient.builder("http://127.0.0.1:" + boundSocket.getLocalPort())
+              .requestTimeout(Duration.ofSeconds(1))
+              .build()) {
+        assertThatThrownBy(refused::listTables)
+            .isInstanceOf(CurieException.class)
+            .hasMessageContaining("ConnectException");
+      }
+    }
+  }
+
+  @Test
+  void recoversAfterAllNodesRestart() throws InterruptedException {
+    table.update("a", UPDATE);
+    site.nodes.forEach(MockNode::kill);
+    CompletableFuture<byte[]> version = table.updateAsync("a", UPDATE);
+    Thread.sleep(300);
+    site.nodes.forEach(MockNode::resume);
+    assertThat(version.join()).containsExactly(1);
+  }
+
+  private void respondInOrder(List<Response> responses) {
+    site.handler = exchange -> exchange.respond(responses.get(site.exchanges.size() - 1));
+  }
+
+  private void assertOneIdempotencyKey() {
+    assertThat(
+            site.getRequests().stream()
+                .map(request -> ((Request.Write) request).idempotencyKey())
+                .distinct())
+        .singleElement()
+        .isNotNull();
+  }
+
+  private static Response parseBulk(String names) {
+    return new Response.BulkResults(
+        Stream.of(names.split(" ")).map(RetryTest::parseResult).toList());
+  }
+
+  private static Response.WriteResult parseResult(String name) {
+    return name.equals("OK")
+        ? MockSite.createWritten(1)
+        : new Response.Failure(ErrorCode.valueOf(name), "injected");
+  }
+
+  private static String formatResult(Response response) {
+    return response instanceof Response.Failure failure ? failure.code().name() : "OK";
+  }
+}

@@ -1,0 +1,120 @@
+package io.curie.protocol;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** At least one instance of each message type. */
+final class Samples {
+  private static final byte[] OPAQUE = {1, 2, -3};
+  private static final List<FieldPath> FIELDS = FieldPath.parseAll(List.of("status", "lab.result"));
+  private static final Value NESTED =
+      Value.from(
+          Map.of(
+              "é😀", Arrays.asList(null, true, false, new BigDecimal("1.00"), "x"), "", Map.of()));
+
+  private Samples() {}
+
+  static List<Request> createRequests() {
+    Update update =
+        Update.builder()
+            .set("address", NESTED)
+            .unset("phone")
+            .add("symptoms", "fever", 1)
+            .remove("symptoms", "cough")
+            .increment("contact_count", Long.MIN_VALUE)
+            .keep(true)
+            .context(OPAQUE)
+            .require(Requirement.UNCHANGED)
+            .build();
+    var bulk =
+        new Request.Bulk(
+            "cases",
+            List.of(
+                new Request.UpdateRecord("cases", "a", update, null),
+                new Request.DeleteRecord("cases", "b", null, null)),
+            "key");
+    return List.of(
+        new Request.UpdateRecord("cases", "case-😀\uFFFD", update, "key"),
+        new Request.DeleteRecord("cases", "a", OPAQUE, null),
+        new Request.EraseRecord("cases", "a", "key"),
+        bulk,
+        new Request.After(List.of(OPAQUE, OPAQUE), bulk),
+        new Request.Get("cases", "a", null),
+        new Request.MultiGet("cases", List.of("a", "b"), FIELDS),
+        new Request.Scan("cases", 10, OPAQUE, List.of()),
+        new Request.ListConflicts("cases", 10, null),
+        new Request.ReadChanges("cases", 10, OPAQUE, 5000),
+        new Request.Query(
+            "cases",
+            "by_status",
+            Where.equal("status", "open").andRange("age", 1, null),
+            Order.DESCENDING,
+            5,
+            OPAQUE,
+            FIELDS),
+        new Request.Count(
+            "cases", "by_status", Where.ALL.andIn("status", List.of("open", 2)), FIELDS.get(1)),
+        new Request.PutTable("cases", true),
+        new Request.GetTable("cases"),
+        new Request.ListTables(),
+        new Request.PutIndex("cases", "by_status", FIELDS),
+        new Request.GetIndex("cases", "by_status"),
+        new Request.DropIndex("cases", "by_status"),
+        new Request.ListIndexes("cases"),
+        new Request.GetTopology(),
+        new Request.Admin("node.add", NESTED));
+  }
+
+  static List<Response> createResponses() {
+    var record = new RecordData("a", createBody(), OPAQUE, new byte[] {9});
+    var failure = new Response.Failure(ErrorCode.NO_QUORUM, "message");
+    var table = new Response.TableInfo("cases", true);
+    var index = new Response.IndexInfo("by_status", FIELDS, true);
+    Map<String, Long> asOfMillis = Map.of("site1", 1_800_000_000_000L);
+    return List.of(
+        new Response.Done(),
+        failure,
+        new Response.Written(OPAQUE),
+        new Response.BulkResults(List.of(new Response.Written(OPAQUE), failure)),
+        new Response.Found(record),
+        new Response.Records(Arrays.asList(record, null)),
+        new Response.RecordPage(List.of(record), OPAQUE),
+        new Response.KeyPage(List.of("a"), null),
+        new Response.ChangePage(
+            List.of(new Response.Change("a", record), new Response.Change("b", null)), OPAQUE),
+        new Response.QueryPage(List.of("a"), List.of(record), OPAQUE, true, asOfMillis),
+        new Response.QueryPage(List.of("a"), null, null, false, Map.of()),
+        new Response.Counts(3, List.of(new Response.Group(Value.NULL, 3)), true, asOfMillis),
+        table,
+        new Response.Tables(List.of(table)),
+        index,
+        new Response.Indexes(List.of(index)),
+        new Topology("site0", 2, List.of(new Topology.Node(4, "node4:7100")), new int[] {4, -1}),
+        new Response.Admin(NESTED));
+  }
+
+  /** Encodes {@code {"status": "closed", "lab": {"tags": [1]}}} with a conflict in status. */
+  static byte[] createBody() {
+    var writer = new RecordBodyWriter(0);
+    byte[] closed = Value.of("closed").toBytes();
+    writer.writeName("status");
+    writer.writeEncodedValue(closed, 0, closed.length);
+    writer.writeName("lab");
+    writer.beginObject();
+    writer.writeName("tags");
+    writer.beginArray();
+    writer.writeValue(Value.of(1));
+    writer.end();
+    writer.end();
+    writer.endFields();
+    writer.beginConflict(FieldPath.of("status"));
+    writer.beginCandidate("site3", 30);
+    writer.writeValue(Value.of("closed"));
+    writer.beginCandidate("site0", 20);
+    writer.writeValue(Value.of("open"));
+    writer.endConflict();
+    return writer.finish(true);
+  }
+}
