@@ -5,6 +5,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys in [{@code from}, {@code toExclusive}); a null {@code toExclusive} is unbounded. */
 record KeyRange(byte[] from, byte @Nullable [] toExclusive) {
+  static KeyRange ofPrefix(byte[] prefix) {
+    return new KeyRange(prefix, StoreKeys.getPrefixEnd(prefix));
+  }
+
+  /** Returns the part of this range above {@code key}. */
+  KeyRange startAfter(byte[] key) {
+    return StoreKeys.isBelow(key, from)
+        ? this
+        : new KeyRange(StoreKeys.getSuccessor(key), toExclusive);
+  }
+
+  /** Returns the part of this range that a scan visits after {@code key}. */
+  KeyRange resume(byte[] key, boolean reverse) {
+    if (!reverse) {
+      return startAfter(key);
+    }
+    return StoreKeys.isBelow(key, toExclusive) ? new KeyRange(from, key) : this;
+  }
+
+  StoreCursor openCursor(StoreReader reader, StoreTable table, boolean reverse) {
+    return reader.openCursor(table, from, toExclusive, reverse);
+  }
+
   boolean isEmpty() {
     return !StoreKeys.isBelow(from, toExclusive);
   }

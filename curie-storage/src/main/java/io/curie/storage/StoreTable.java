@@ -5,11 +5,11 @@ package io.curie.storage;
  * data that a partition owns start with the partition as two big-endian bytes.
  */
 public enum StoreTable {
-  /** Merged records; written only by {@code RecordStore}. */
+  /** Merged records; written only by {@link RecordStore}. */
   RECORDS,
-  /** Index postings and the lists of flagged records; written only by {@code RecordStore}. */
+  /** Index postings and the lists of flagged records; written only by {@link RecordStore}. */
   POSTINGS,
-  /** Record counts per index term; written only by {@code RecordStore}. */
+  /** Record counts per index term; written only by {@link RecordStore}. */
   TERM_COUNTS,
   /** Sequence logs: the replication backlog, the change feed and the epoch history. */
   STREAMS,

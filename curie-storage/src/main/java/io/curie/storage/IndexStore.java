@@ -1,0 +1,152 @@
+package io.curie.storage;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Where;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's secondary indexes, which its {@link RecordStore} maintains. They are local derived
+ * data: definitions and build progress are checkpointed with the records and never replicated. Not
+ * thread-safe.
+ */
+public final class IndexStore {
+  /** Holds the next index id, then each index's definition, id and build position. */
+  private static final byte[] STATE_KEY = {'i'};
+
+  /** Lower ids are reserved for each {@link RecordList}. */
+  private static final int FIRST_INDEX_ID = 16;
+
+  private final Store store;
+  private final TermRowCache rows;
+  private final List<IndexWriter> writers = new ArrayList<>();
+  private int nextIndexId = FIRST_INDEX_ID;
+
+  IndexStore(Store store, long cacheBytes) {
+    this.store = store;
+    this.rows = new TermRowCache(store, cacheBytes);
+    byte[] state = store.get(StoreTable.METADATA, STATE_KEY);
+    if (state != null) {
+      var reader = new ByteReader(state);
+      nextIndexId = reader.readVarInt();
+      writers.addAll(reader.readList(this::readWriter));
+    }
+  }
+
+  public List<IndexDefinition> getDefinitions() {
+    return writers.stream().map(writer -> writer.getLayout().getDefinition()).toList();
+  }
+
+  /**
+   * Drops the indexes that are not in {@code definitions}, at once, and adds the missing ones.
+   * These become ready through {@link #buildStep}.
+   */
+  public void setDefinitions(Collection<IndexDefinition> definitions) {
+    for (IndexWriter writer : List.copyOf(writers)) {
+      if (!definitions.contains(writer.getLayout().getDefinition())) {
+        writer.drop();
+        writers.remove(writer);
+      }
+    }
+    for (IndexDefinition definition : definitions) {
+      if (findWriter(definition) == null) {
+        var layout = new IndexLayout(definition, nextIndexId++);
+        writers.add(new IndexWriter(layout, store, rows, new byte[0]));
+      }
+    }
+    saveState();
+  }
+
+  /** Returns whether the index is defined and completely built. */
+  public boolean isReady(IndexDefinition definition) {
+    IndexWriter writer = findWriter(definition);
+    return writer != null && writer.getBuildPosition() == null;
+  }
+
+  /**
+   * Does about a millisecond of building. Records may change in any way between steps.
+   *
+   * @return true if all indexes are ready
+   */
+  public boolean buildStep() {
+    IndexWriter writer = findBuildingWriter();
+    if (writer != null) {
+      writer.buildStep();
+      saveState();
+    }
+    return findBuildingWriter() == null;
+  }
+
+  /**
+   * Prepares a query of the records in {@code partitions}, for use within the current task.
+   *
+   * @throws IllegalStateException if the index is not {@linkplain #isReady ready}
+   * @throws io.curie.protocol.CurieException if the index cannot serve {@code where}
+   */
+  public IndexQuery createQuery(IndexDefinition definition, Where where, BitSet partitions) {
+    return new IndexQuery(store, rows, getReadyLayout(definition), where, partitions);
+  }
+
+  /**
+   * Starts to compare the index with a full scan of {@code partitions}, as of this call.
+   *
+   * @throws IllegalStateException if the index is not {@linkplain #isReady ready}
+   */
+  public IndexCheck startCheck(IndexDefinition definition, BitSet partitions) {
+    IndexLayout layout = getReadyLayout(definition);
+    return new IndexCheck(store.openSnapshot(), layout, partitions);
+  }
+
+  void update(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
+    for (IndexWriter writer : writers) {
+      writer.update(storeKey, before, after);
+    }
+  }
+
+  private IndexLayout getReadyLayout(IndexDefinition definition) {
+    IndexWriter writer = findWriter(definition);
+    if (writer == null || writer.getBuildPosition() != null) {
+      throw new IllegalStateException(
+          "index=" + definition.name() + " of table=" + definition.table() + " is not ready");
+    }
+    return writer.getLayout();
+  }
+
+  private @Nullable IndexWriter findWriter(IndexDefinition definition) {
+    for (IndexWriter writer : writers) {
+      if (writer.getLayout().getDefinition().equals(definition)) {
+        return writer;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable IndexWriter findBuildingWriter() {
+    for (IndexWriter writer : writers) {
+      if (writer.getBuildPosition() != null) {
+        return writer;
+      }
+    }
+    return null;
+  }
+
+  private void saveState() {
+    var state = new ByteWriter().writeVarInt(nextIndexId).writeVarInt(writers.size());
+    for (IndexWriter writer : writers) {
+      writer.getLayout().getDefinition().writeTo(state);
+      state.writeVarInt(writer.getLayout().getId());
+      state.writeNullable(writer.getBuildPosition(), (position, out) -> out.writeBytes(position));
+    }
+    store.put(StoreTable.METADATA, STATE_KEY, state.toByteArray());
+  }
+
+  private IndexWriter readWriter(ByteReader reader) {
+    var layout = new IndexLayout(IndexDefinition.readFrom(reader), reader.readVarInt());
+    return new IndexWriter(layout, store, rows, reader.readNullable(ByteReader::readBytes));
+  }
+}
