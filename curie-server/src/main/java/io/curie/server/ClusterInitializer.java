@@ -58,8 +58,7 @@ public final class ClusterInitializer {
       throw new FileAlreadyExistsException(
           tokenFile.toString(), null, "the directory already holds a cluster");
     }
-    String token =
-        "curie_" + Base64.getUrlEncoder().withoutPadding().encodeToString(generateSecret());
+    String token = generateToken();
     var cluster = new ClusterConfig(sites, partitionCount, shardCount, generateSecret());
     var template =
         new NodeConfig(
@@ -96,6 +95,11 @@ public final class ClusterInitializer {
     CertificateAuthority authority =
         template.tls() == null ? null : CertificateAuthority.load(directory);
     return writeNode(directory, template, site, node, authority);
+  }
+
+  /** Returns a new random bearer token. */
+  public static String generateToken() {
+    return "curie_" + Base64.getUrlEncoder().withoutPadding().encodeToString(generateSecret());
   }
 
   /** Returns the path of a node's configuration file under {@code directory}. */

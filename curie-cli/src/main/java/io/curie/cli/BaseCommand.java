@@ -1,0 +1,35 @@
+package io.curie.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that prints results to standard output and remarks to standard error. */
+abstract class BaseCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  /** Runs the command. A failure is an exception; see {@link ExitCodes}. */
+  abstract void run() throws IOException, InterruptedException;
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    run();
+    return ExitCodes.SUCCESS;
+  }
+
+  /** Prints a line, and ends the command if the reader of a pipe has gone. */
+  final void printResult(Object line) {
+    PrintWriter out = spec.commandLine().getOut();
+    out.println(line);
+    if (out.checkError()) {
+      throw new UncheckedIOException("standard output is closed", new IOException());
+    }
+  }
+
+  final void printRemark(String line) {
+    spec.commandLine().getErr().println(line);
+  }
+}

@@ -1,0 +1,55 @@
+package io.curie.cli;
+
+import io.curie.cli.api.ApiException;
+import io.curie.protocol.CurieException;
+import io.curie.server.ConfigurationException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import picocli.CommandLine;
+import picocli.CommandLine.ParseResult;
+
+/** The exit codes of all commands, and the translation of exceptions into them. */
+final class ExitCodes {
+  static final int SUCCESS = 0;
+  static final int FAILURE = 1;
+  static final int INVALID_INPUT = 2;
+  static final int NOT_FOUND = 3;
+  static final int UNAVAILABLE = 4;
+  static final int OUTCOME_UNKNOWN = 5;
+
+  private ExitCodes() {}
+
+  /** Prints one line for an expected failure, and a stack trace for a bug. */
+  static int reportFailure(Exception failure, CommandLine command, ParseResult parseResult)
+      throws Exception {
+    int exitCode =
+        switch (failure) {
+          case ApiException e -> mapStatus(e.getStatus());
+          case IllegalArgumentException _, CurieException _, ConfigurationException _ ->
+              INVALID_INPUT;
+          case IOException _, UncheckedIOException _ -> FAILURE;
+          default -> throw failure;
+        };
+    command.getErr().println("curie: " + describeFailure(failure));
+    return exitCode;
+  }
+
+  private static int mapStatus(int status) {
+    return switch (status) {
+      case 400, 413 -> INVALID_INPUT;
+      case 404 -> NOT_FOUND;
+      case ApiException.UNREACHABLE, 429, 503, 507 -> UNAVAILABLE;
+      case 504 -> OUTCOME_UNKNOWN;
+      default -> FAILURE;
+    };
+  }
+
+  private static String describeFailure(Exception failure) {
+    // The message of such an exception is often only the path.
+    if (failure instanceof FileSystemException e && e.getReason() == null) {
+      return e.getMessage() + ": " + e.getClass().getSimpleName();
+    }
+    return failure.getMessage() == null ? failure.toString() : failure.getMessage();
+  }
+}

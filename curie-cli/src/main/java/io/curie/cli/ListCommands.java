@@ -1,0 +1,78 @@
+package io.curie.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiRequest;
+import io.curie.cli.api.Json;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Commands that page through a whole table and print one line per item. */
+final class ListCommands {
+  private ListCommands() {}
+
+  @Command(name = "scan", description = "Print all records of a table as JSON Lines.")
+  static final class Scan extends TableScopedCommand {
+    @Option(names = "--limit", paramLabel = "N", description = "Stop after N records.")
+    private long limit = Long.MAX_VALUE;
+
+    @Override
+    void run() throws IOException {
+      connect()
+          .forEachPage(
+              ApiRequest.scanRecords(table).withAfter(after),
+              limit,
+              page -> page.path("records").forEach(this::printResult));
+    }
+  }
+
+  @Command(name = "conflicts", description = "Print the keys of records with conflicts.")
+  static final class Conflicts extends TableScopedCommand {
+    @Option(names = "--limit", paramLabel = "N", description = "Stop after N keys.")
+    private long limit = Long.MAX_VALUE;
+
+    @Override
+    void run() throws IOException {
+      connect()
+          .forEachPage(
+              ApiRequest.listConflicts(table).withAfter(after),
+              limit,
+              page -> page.path("keys").forEach(key -> printResult(key.asText())));
+    }
+  }
+
+  @Command(
+      name = "changes",
+      description = "Print the change feed as JSON Lines, with a cursor line after each page.")
+  static final class Changes extends TableScopedCommand {
+    private static final int FOLLOW_WAIT_SECONDS = 20;
+
+    @Option(
+        names = "--cursor",
+        paramLabel = "CURSOR",
+        description = "Resume here. Without it, the feed starts with every record.")
+    private @Nullable String cursor;
+
+    @Option(
+        names = {"-f", "--follow"},
+        description = "Keep waiting for further changes.")
+    private boolean follow;
+
+    @Override
+    void run() throws IOException {
+      ApiClient client = connect();
+      ApiRequest request =
+          ApiRequest.readChanges(table, follow ? FOLLOW_WAIT_SECONDS : 0).withAfter(after);
+      JsonNode page;
+      do {
+        page = client.send(request.withParameter("cursor", cursor));
+        cursor = page.path("cursor").asText();
+        page.path("changes").forEach(this::printResult);
+        printResult(Json.toTree(Map.of("cursor", cursor)));
+      } while (follow || !page.path("changes").isEmpty());
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.curie.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.util.List;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of the {@code curie} command. */
+@Command(
+    name = "curie",
+    description = "A key-value store that keeps serving in every site through network splits.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    scope = ScopeType.INHERIT)
+public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          DevCommand.class,
+          InitCommand.class,
+          ServerCommand.class,
+          TableCommand.class,
+          IndexCommand.class,
+          RecordCommands.Get.class,
+          UpdateCommand.class,
+          RecordCommands.Delete.class,
+          RecordCommands.Erase.class,
+          QueryCommands.Query.class,
+          QueryCommands.Count.class,
+          ListCommands.Scan.class,
+          ListCommands.Conflicts.class,
+          ListCommands.Changes.class,
+          StatusCommand.class,
+          VerifyCommand.class,
+          TokenCommand.class);
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+    var err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
+    System.exit(execute(out, err, arguments));
+  }
+
+  /** Runs a command and returns its exit code; see {@link ExitCodes}. */
+  static int execute(PrintWriter out, PrintWriter err, String... arguments) {
+    var commandLine = new CommandLine(new Main());
+    selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+    return commandLine
+        .setOut(out)
+        .setErr(err)
+        // A key may start with @.
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(ExitCodes::reportFailure)
+        .execute(arguments);
+  }
+
+  /** Building the model of every subcommand would take longer than running most of them. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    for (Class<?> subcommand : SUBCOMMANDS) {
+      if (arguments.length > 0
+          && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return List.of(subcommand);
+      }
+    }
+    return SUBCOMMANDS;
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"curie " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

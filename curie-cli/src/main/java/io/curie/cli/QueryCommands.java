@@ -1,0 +1,97 @@
+package io.curie.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.curie.cli.JsonArguments.Assignment;
+import io.curie.cli.api.ApiRequest;
+import io.curie.cli.api.Json;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Commands that read an index. */
+final class QueryCommands {
+  private QueryCommands() {}
+
+  abstract static class FilterCommand extends TableScopedCommand {
+    @Parameters(index = "1", paramLabel = "INDEX")
+    String index;
+
+    @Option(
+        names = {"-w", "--where"},
+        paramLabel = "CONDITION",
+        description = {
+          "FIELD=STRING, FIELD:=JSON, or a whole JSON filter. Repeatable.",
+          "Example: -w disease=measles -w 'age:={\"gte\": 65}'"
+        })
+    private List<String> conditions = new ArrayList<>();
+
+    final ObjectNode parseWhere() throws IOException {
+      ObjectNode where = Json.createObject();
+      for (String condition : conditions) {
+        if (condition.stripLeading().startsWith("{")) {
+          JsonArguments.parseObject("--where", condition)
+              .forEachEntry((field, value) -> new Assignment(field, value).addTo(where));
+        } else {
+          Assignment.parse(condition).addTo(where);
+        }
+      }
+      return where;
+    }
+  }
+
+  @Command(name = "query", description = "Print the keys or records that match an index filter.")
+  static final class Query extends FilterCommand {
+    @Option(
+        names = "--fields",
+        paramLabel = "FIELD",
+        split = ",",
+        description = "Print records with these fields instead of keys.")
+    private @Nullable List<String> fields;
+
+    @Option(names = "--order", paramLabel = "asc|desc", description = "Sort by the index's fields.")
+    private @Nullable String order;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Stop after N results.")
+    private long limit = Long.MAX_VALUE;
+
+    @Override
+    void run() throws IOException {
+      ApiRequest request =
+          ApiRequest.queryIndex(table, index, parseWhere())
+              .withParameter("fields", fields)
+              .withParameter("order", order)
+              .withAfter(after);
+      connect().forEachPage(request, limit, this::printPage);
+    }
+
+    private void printPage(JsonNode page) {
+      if (fields == null) {
+        page.path("keys").forEach(key -> printResult(key.asText()));
+      } else {
+        page.path("records").forEach(this::printResult);
+      }
+      if (page.path("indexing").asBoolean()) {
+        printRemark("curie: merged changes are still being indexed; keys may be missing");
+      }
+    }
+  }
+
+  @Command(name = "count", description = "Count the records that match an index filter.")
+  static final class Count extends FilterCommand {
+    @Option(names = "--group-by", paramLabel = "FIELD", description = "One of the index's fields.")
+    private @Nullable String groupBy;
+
+    @Override
+    void run() throws IOException {
+      printResponse(
+          ApiRequest.countIndex(table, index, parseWhere())
+              .withParameter("group_by", groupBy)
+              .withAfter(after));
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.curie.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiRequest;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that sends requests to one site. */
+abstract class SiteCommand extends BaseCommand {
+  @Mixin private Target target;
+
+  @Option(
+      names = {"-s", "--site"},
+      paramLabel = "SITE",
+      description = "Index or name of a site in the directory (default: 0).")
+  private @Nullable String site;
+
+  final ApiClient connect() throws IOException {
+    return target.connectToSite(site);
+  }
+
+  final JsonNode send(ApiRequest request) throws IOException {
+    return connect().send(request);
+  }
+
+  /** Prints the response as one line of JSON. */
+  final void printResponse(ApiRequest request) throws IOException {
+    printResult(send(request));
+  }
+}

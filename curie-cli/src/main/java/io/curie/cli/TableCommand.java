@@ -1,0 +1,35 @@
+package io.curie.cli;
+
+import io.curie.cli.api.ApiRequest;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "table",
+    description = "Create and list tables.",
+    subcommands = {TableCommand.Create.class, TableCommand.ListAll.class})
+final class TableCommand {
+  @Command(name = "create", description = "Declare a table for all sites.")
+  static final class Create extends SiteCommand {
+    @Parameters(paramLabel = "TABLE")
+    private String table;
+
+    @Option(names = "--require-context", description = "Refuse overwrites without a context.")
+    private boolean requireContext;
+
+    @Override
+    void run() throws IOException {
+      printResponse(ApiRequest.createTable(table, requireContext));
+    }
+  }
+
+  @Command(name = "list", description = "Print the tables as JSON Lines.")
+  static final class ListAll extends SiteCommand {
+    @Override
+    void run() throws IOException {
+      send(ApiRequest.listTables()).path("tables").forEach(this::printResult);
+    }
+  }
+}

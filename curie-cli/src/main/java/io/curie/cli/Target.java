@@ -1,0 +1,93 @@
+package io.curie.cli;
+
+import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that locate a cluster. No option takes the token itself: arguments are public. */
+final class Target {
+  private static final String TOKEN_VARIABLE = "CURIE_TOKEN";
+
+  @Option(
+      names = {"-d", "--directory"},
+      paramLabel = "D",
+      defaultValue = "${env:CURIE_DIRECTORY}",
+      description = "Directory with cluster.json (default: CURIE_DIRECTORY).")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      description = "Base URLs of nodes (default: CURIE_URL); overrides those of the directory.")
+  private @Nullable List<String> urls;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "FILE",
+      description = "File with the token (default: CURIE_TOKEN, then the directory's token).")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--ca-file",
+      paramLabel = "FILE",
+      defaultValue = "${env:CURIE_CA_FILE}",
+      description = "Certificate of the cluster's authority (default: CURIE_CA_FILE).")
+  private @Nullable String caFile;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      defaultValue = "30",
+      description = "Limit for each request, retries included (default: ${DEFAULT-VALUE}).")
+  private int timeoutSeconds;
+
+  Duration getTimeout() {
+    return Duration.ofSeconds(timeoutSeconds);
+  }
+
+  /** Returns the URLs that were given instead of the directory's; possibly none. */
+  List<String> getUrls() {
+    String variable = System.getenv("CURIE_URL");
+    if (urls == null && directory == null && variable != null) {
+      return List.of(variable.split(","));
+    }
+    return urls == null ? List.of() : urls;
+  }
+
+  /** Returns the directory's description, if any, with the token and authority of the options. */
+  ClusterFile describeCluster() throws IOException {
+    String token = tokenFile == null ? System.getenv(TOKEN_VARIABLE) : Files.readString(tokenFile);
+    if (directory != null) {
+      ClusterFile cluster = ClusterFile.read(directory);
+      return new ClusterFile(
+          token == null ? cluster.token() : token.strip(),
+          caFile == null ? cluster.caCertificate() : caFile,
+          cluster.sites());
+    }
+    if (getUrls().isEmpty()) {
+      throw new IllegalArgumentException("set --directory or --url");
+    }
+    if (token == null) {
+      throw new IllegalArgumentException("--url needs --token-file or " + TOKEN_VARIABLE);
+    }
+    return new ClusterFile(token.strip(), caFile, List.of());
+  }
+
+  ApiClient connectToSite(@Nullable String site) throws IOException {
+    ClusterFile cluster = describeCluster();
+    if (getUrls().isEmpty()) {
+      return cluster.connectToSite(site == null ? 0 : cluster.findSite(site), getTimeout());
+    }
+    if (site != null) {
+      throw new IllegalArgumentException("--site cannot be combined with --url");
+    }
+    return cluster.connect(getUrls(), getTimeout());
+  }
+}

@@ -1,0 +1,200 @@
+package io.curie.cli.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.protocol.Limits;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking HTTP client for the nodes of one site. It retries transient errors on the next node;
+ * that is safe because every write carries an idempotency key. Thread-safe.
+ */
+public final class ApiClient {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final int PAGE_SIZE = Limits.MAX_ITEM_COUNT / 10;
+
+  private final HttpClient httpClient;
+  private final List<String> urls;
+  private final String token;
+  private final Duration timeout;
+  private final AtomicInteger preferredIndex = new AtomicInteger();
+
+  /**
+   * Creates a client without connecting.
+   *
+   * @param caCertificate the authority of the nodes' certificates, or null for the JDK's defaults
+   * @param timeout limits one request including its retries
+   */
+  public ApiClient(List<String> urls, String token, @Nullable Path caCertificate, Duration timeout)
+      throws IOException {
+    for (String url : urls) {
+      if (!url.matches("https?://[^/?#]+/?")) {
+        throw new IllegalArgumentException("url must be http[s]://HOST:PORT, but is " + url);
+      }
+    }
+    this.httpClient = HttpClients.getClient(caCertificate);
+    this.urls = urls.stream().map(url -> url.replaceFirst("/$", "")).toList();
+    this.token = token;
+    this.timeout = timeout;
+  }
+
+  /**
+   * Returns the body of the successful response.
+   *
+   * @throws ApiException with {@code outcome_unknown} if any attempt of a write may have applied
+   */
+  public JsonNode send(ApiRequest request) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Duration attemptTimeout = FIRST_ATTEMPT_TIMEOUT;
+    boolean mayHaveApplied = false;
+    int refusedCount = 0;
+    while (true) {
+      int urlIndex = preferredIndex.get();
+      String url = urls.get(urlIndex);
+      ApiException failure;
+      try {
+        return sendOnce(url, request, attemptTimeout.plus(request.serverWait()));
+      } catch (ApiException e) {
+        if (!e.isTransient()) {
+          throw e;
+        }
+        failure = e;
+        refusedCount = 0;
+        mayHaveApplied |= e.getStatus() == 504;
+      } catch (SSLHandshakeException | InterruptedIOException e) {
+        throw new IOException(url + ": " + e.getMessage(), e);
+      } catch (IOException e) {
+        boolean isRefused = e instanceof ConnectException;
+        String reason = isRefused ? "cannot connect" : e.getMessage();
+        failure = new ApiException(ApiException.UNREACHABLE, "unreachable", url + ": " + reason);
+        refusedCount = isRefused ? refusedCount + 1 : 0;
+        mayHaveApplied |= !isRefused && !(e instanceof HttpConnectTimeoutException);
+        if (e instanceof HttpTimeoutException) {
+          attemptTimeout = attemptTimeout.multipliedBy(2);
+        }
+      }
+      preferredIndex.compareAndSet(urlIndex, (urlIndex + 1) % urls.size());
+      Duration remainingTime = Duration.ofNanos(deadlineNanos - System.nanoTime());
+      if (refusedCount == urls.size() || remainingTime.compareTo(RETRY_DELAY) < 0) {
+        throw mayHaveApplied ? describeUnknownOutcome(request, failure) : failure;
+      }
+      if (attemptTimeout.compareTo(remainingTime) > 0) {
+        attemptTimeout = remainingTime;
+      }
+      Polling.sleep(RETRY_DELAY);
+    }
+  }
+
+  /** Follows the cursors of a paged request to the end, and passes each page to {@code action}. */
+  public void forEachPage(ApiRequest request, Consumer<JsonNode> action) throws IOException {
+    forEachPage(request, Long.MAX_VALUE, action);
+  }
+
+  /** Follows the cursors of a paged request until {@code maxItemCount} items were requested. */
+  public void forEachPage(ApiRequest request, long maxItemCount, Consumer<JsonNode> action)
+      throws IOException {
+    String cursor = null;
+    for (long remainingCount = maxItemCount; remainingCount > 0; remainingCount -= PAGE_SIZE) {
+      long limit = Math.min(remainingCount, PAGE_SIZE);
+      JsonNode page = send(request.withParameter("limit", limit).withParameter("cursor", cursor));
+      action.accept(page);
+      cursor = page.path("cursor").textValue();
+      if (cursor == null) {
+        return;
+      }
+    }
+  }
+
+  /** Returns whether this site has finished building an index. */
+  public boolean isIndexReady(String table, String index) throws IOException {
+    return send(ApiRequest.getIndex(table, index)).path("state").asText().equals("ready");
+  }
+
+  /** Returns whether the first node reports that it is ready. It makes one attempt. */
+  public boolean isReady() throws IOException {
+    return isSuccessful("/readyz");
+  }
+
+  /** Returns whether the first node responds. It makes one attempt. */
+  public boolean isLive() throws IOException {
+    return isSuccessful("/healthz");
+  }
+
+  private boolean isSuccessful(String path) throws IOException {
+    var request = HttpRequest.newBuilder(URI.create(urls.getFirst() + path));
+    try {
+      return exchange(request.timeout(FIRST_ATTEMPT_TIMEOUT).build()).statusCode() == 200;
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private JsonNode sendOnce(String url, ApiRequest request, Duration attemptTimeout)
+      throws IOException {
+    JsonNode body = request.body();
+    HttpRequest.Builder builder =
+        HttpRequest.newBuilder(URI.create(url + request.target()))
+            .timeout(attemptTimeout)
+            .header("Authorization", "Bearer " + token)
+            .header("Content-Type", "application/json")
+            .method(
+                request.method(),
+                body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(body.toString()));
+    request.headers().forEach(builder::header);
+    HttpResponse<byte[]> response = exchange(builder.build());
+    int status = response.statusCode();
+    JsonNode result;
+    try {
+      result = response.body().length == 0 ? Json.createObject() : Json.parse(response.body());
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(status, "invalid_response", url + " did not respond with JSON");
+    }
+    if (status / 100 != 2) {
+      JsonNode error = result.path("error");
+      throw new ApiException(
+          status, error.path("code").asText("http_" + status), error.path("message").asText());
+    }
+    return result;
+  }
+
+  private HttpResponse<byte[]> exchange(HttpRequest request) throws IOException {
+    try {
+      return httpClient.send(request, BodyHandlers.ofByteArray());
+    } catch (InterruptedException e) {
+      throw Polling.convertInterruption();
+    }
+  }
+
+  private static ApiException describeUnknownOutcome(ApiRequest request, ApiException failure) {
+    String idempotencyKey = request.getIdempotencyKey();
+    if (idempotencyKey == null) {
+      return failure;
+    }
+    return new ApiException(
+        504,
+        "outcome_unknown",
+        "the write may have been applied; retry it in the same site with idempotency key %s (%s)"
+            .formatted(idempotencyKey, failure.getMessage()));
+  }
+}

@@ -1,0 +1,35 @@
+package io.curie.cli.api;
+
+import java.io.IOException;
+
+/** An error response, or the lack of any response. */
+public final class ApiException extends IOException {
+  /** The status when no node responded and the request was certainly not applied. */
+  public static final int UNREACHABLE = 0;
+
+  private static final long serialVersionUID = 1;
+
+  private final int status;
+  private final String code;
+
+  ApiException(int status, String code, String message) {
+    super(code + ": " + message);
+    this.status = status;
+    this.code = code;
+  }
+
+  /** Returns the HTTP status, or {@link #UNREACHABLE}. */
+  public int getStatus() {
+    return status;
+  }
+
+  /** Returns the API's error code, or {@code unreachable}. */
+  public String getCode() {
+    return code;
+  }
+
+  /** Returns whether the same request may succeed later or on another node. */
+  public boolean isTransient() {
+    return status == UNREACHABLE || status == 429 || status == 503 || status == 504;
+  }
+}

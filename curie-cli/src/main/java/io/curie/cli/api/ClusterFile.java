@@ -1,0 +1,75 @@
+package io.curie.cli.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of {@code cluster.json}: what a tool needs to reach every node of a cluster.
+ *
+ * @param caCertificate the path of the authority's certificate, if the nodes use TLS
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record ClusterFile(String token, @Nullable String caCertificate, List<Site> sites) {
+  private static final String FILE_NAME = "cluster.json";
+
+  /** A site; its position in the list is its index. */
+  public record Site(String name, List<Node> nodes) {}
+
+  /**
+   * A node and the base URL of its API. The other components describe a local process: {@code pid}
+   * is the last one started, and {@code running} is its state at the last command.
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Node(
+      int id,
+      String http,
+      @Nullable Long pid,
+      @Nullable Boolean running,
+      @Nullable String dataDirectory,
+      @Nullable String logFile) {}
+
+  public static ClusterFile read(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    if (!Files.exists(file)) {
+      throw new NoSuchFileException(
+          file.toString(), null, "not found; `curie dev up` or `curie init` creates it");
+    }
+    return Json.readFile(file, ClusterFile.class);
+  }
+
+  public void write(Path directory) throws IOException {
+    Json.writeFile(directory.resolve(FILE_NAME), this);
+  }
+
+  /** Returns a client for {@code urls} with this cluster's token and authority. */
+  public ApiClient connect(List<String> urls, Duration timeout) throws IOException {
+    return new ApiClient(
+        urls, token, caCertificate == null ? null : Path.of(caCertificate), timeout);
+  }
+
+  /** Returns a client for all nodes of a site. */
+  public ApiClient connectToSite(int siteIndex, Duration timeout) throws IOException {
+    return connect(sites.get(siteIndex).nodes().stream().map(Node::http).toList(), timeout);
+  }
+
+  /** Returns the index of the site that has the given name or index. */
+  public int findSite(String nameOrIndex) {
+    List<String> names = sites.stream().map(Site::name).toList();
+    int index =
+        nameOrIndex.matches("[0-9]{1,9}")
+            ? Integer.parseInt(nameOrIndex)
+            : names.indexOf(nameOrIndex);
+    if (index < 0 || index >= sites.size()) {
+      throw new IllegalArgumentException(
+          "site is %s, but the sites are 0 to %d: %s"
+              .formatted(nameOrIndex, sites.size() - 1, names));
+    }
+    return index;
+  }
+}

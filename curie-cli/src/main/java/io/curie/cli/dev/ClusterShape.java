@@ -1,0 +1,45 @@
+package io.curie.cli.dev;
+
+/**
+ * The properties of a local cluster that are fixed at its creation.
+ *
+ * @param nodeCount the initial number of nodes in each site
+ * @param basePort the first of the cluster's ports, or {@link #ANY_PORT}
+ */
+public record ClusterShape(
+    int siteCount, int nodeCount, int partitionCount, int shardCount, boolean tls, int basePort) {
+  /** Selects a free port range. */
+  public static final int ANY_PORT = 0;
+
+  private static final int MIN_NODE_COUNT = 3;
+  private static final int PARTITIONS_PER_SHARD = 4;
+
+  public ClusterShape {
+    checkMinimum("sites", siteCount, 1);
+    checkMinimum("nodes", nodeCount, MIN_NODE_COUNT);
+    checkMinimum("shards", shardCount, 1);
+    checkMinimum("partitions", partitionCount, 1);
+    checkMinimum("base-port", basePort, ANY_PORT);
+  }
+
+  /** Returns a plain-text cluster with one shard per node, on free ports. */
+  public static ClusterShape of(int siteCount, int nodeCount) {
+    return new ClusterShape(
+        siteCount, nodeCount, getDefaultPartitionCount(nodeCount, 1), 1, false, ANY_PORT);
+  }
+
+  public static int getDefaultPartitionCount(int nodeCount, int shardCount) {
+    return PARTITIONS_PER_SHARD * nodeCount * shardCount;
+  }
+
+  ClusterShape withBasePort(int newBasePort) {
+    return new ClusterShape(siteCount, nodeCount, partitionCount, shardCount, tls, newBasePort);
+  }
+
+  static void checkMinimum(String name, int value, int minimum) {
+    if (value < minimum) {
+      throw new IllegalArgumentException(
+          "%s is %d; the minimum is %d".formatted(name, value, minimum));
+    }
+  }
+}

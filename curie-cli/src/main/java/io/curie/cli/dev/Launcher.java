@@ -1,0 +1,75 @@
+package io.curie.cli.dev;
+
+import io.curie.cli.Main;
+import io.curie.cli.api.Json;
+import io.curie.cli.api.Polling;
+import io.curie.cli.proxy.ProxyProcess;
+import io.curie.server.NodeConfig;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Configures and starts the processes of a local cluster. */
+record Launcher(DevDirectory directory) {
+  static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  private static final int AUDIT_MEBIBYTES = 64;
+  private static final List<String> PROXY_JVM_OPTIONS =
+      List.of("-Xmx128m", "-Xmn16m", "-XX:MaxDirectMemorySize=2g", "-XX:+UseSerialGC");
+
+  /** Starts the proxy if it is not running, and returns once it has applied {@code state}. */
+  void configureProxy(DevState state) throws IOException {
+    Path configFile = directory.getProxyConfigFile();
+    Json.writeFile(configFile, state.toProxyConfig());
+    DetachedProcess process = directory.getProxyProcess();
+    if (!process.isRunning()) {
+      process.start(PROXY_JVM_OPTIONS, ProxyProcess.class, configFile.toString());
+    }
+    int controlPort = new PortPlan(state.shape()).getControlPort();
+    Polling.waitUntil("the link proxy responds", START_TIMEOUT, () -> tryReload(controlPort));
+  }
+
+  /** Starts those of {@code nodes} that are not running, without waiting for them. */
+  void startNodes(DevState state, List<NodeId> nodes) throws IOException {
+    for (NodeId id : nodes) {
+      DetachedProcess process = directory.getNodeProcess(id);
+      if (!process.isRunning()) {
+        Path configFile = directory.getConfigFile(id);
+        NodeConfig.read(configFile)
+            .withBudgets(state.options().cacheMebibytes(), AUDIT_MEBIBYTES)
+            .withDialOverrides(new PortPlan(state.shape()).listDialOverrides(id.site()))
+            .write(configFile);
+        process.start(
+            getNodeJvmOptions(state), Main.class, "server", "--config", configFile.toString());
+      }
+    }
+  }
+
+  private boolean tryReload(int controlPort) throws IOException {
+    directory.getProxyProcess().checkRunning();
+    try {
+      ProxyProcess.requestReload(controlPort);
+      return true;
+    } catch (ConnectException e) {
+      return false;
+    }
+  }
+
+  private static List<String> getNodeJvmOptions(DevState state) {
+    List<String> extraOptions = state.options().jvmOptions();
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + state.options().heapMebibytes() + "m");
+    options.add("-Xms64m");
+    // Otherwise every node sizes its collector and compiler pools for the whole machine.
+    options.add("-XX:ActiveProcessorCount=" + (state.shape().shardCount() + 1));
+    if (extraOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
+      options.add("-XX:+UseG1GC");
+      options.add("-XX:MaxGCPauseMillis=10");
+    }
+    options.addAll(extraOptions);
+    return options;
+  }
+}

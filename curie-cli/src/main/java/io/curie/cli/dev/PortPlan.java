@@ -1,0 +1,132 @@
+package io.curie.cli.dev;
+
+import io.curie.cli.proxy.LinkId;
+import io.curie.cli.proxy.ProxyConfig.Route;
+import io.curie.replication.runtime.ClusterConfig;
+import io.curie.server.NodeConfig.DialOverride;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Derives every port of a local cluster from its base port, which is the proxy's control port. Each
+ * node then has one client port, and one port for each site through which that site reaches it: the
+ * peer listener itself for its own site, and a proxy listener for the others.
+ */
+record PortPlan(ClusterShape shape) {
+  /** Running nodes must already have a proxy route to a node that is added later. */
+  private static final int SPARE_NODE_COUNT = 12;
+
+  private static final String HOST = "127.0.0.1";
+  private static final int MAX_PORT = 65_535;
+  private static final int MIN_CHOSEN_PORT = 10_000;
+
+  /** Above this, an outgoing connection could take the port of a node that is down. */
+  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+
+  private static final int MAX_ATTEMPT_COUNT = 100;
+
+  /** Returns {@code shape} with a base port at which the ports of its initial nodes are free. */
+  static ClusterShape assignBasePort(ClusterShape shape) throws IOException {
+    var plan = new PortPlan(shape);
+    int reservedCount = plan.countPorts(plan.getNodeIdLimit());
+    if (shape.basePort() != ClusterShape.ANY_PORT) {
+      if (shape.basePort() > MAX_PORT - reservedCount) {
+        throw new IllegalArgumentException(
+            "base-port is %d; the maximum is %d"
+                .formatted(shape.basePort(), MAX_PORT - reservedCount));
+      }
+      int portCount = plan.countPorts(shape.nodeCount());
+      if (!areFree(shape.basePort(), portCount)) {
+        throw new IOException(
+            "base-port is %d, but a port up to %d is in use"
+                .formatted(shape.basePort(), shape.basePort() + portCount - 1));
+      }
+      return shape;
+    }
+    int maxBasePort = FIRST_EPHEMERAL_PORT - reservedCount;
+    for (int attempt = 0; maxBasePort > MIN_CHOSEN_PORT && attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      int basePort = ThreadLocalRandom.current().nextInt(MIN_CHOSEN_PORT, maxBasePort);
+      if (areFree(basePort, reservedCount)) {
+        return shape.withBasePort(basePort);
+      }
+    }
+    throw new IOException("found no range of " + reservedCount + " free ports; set base-port");
+  }
+
+  /** Returns the exclusive upper bound of node ids. */
+  int getNodeIdLimit() {
+    return shape.nodeCount() + SPARE_NODE_COUNT;
+  }
+
+  int getControlPort() {
+    return shape.basePort();
+  }
+
+  String getClientUrl(NodeId id) {
+    return (shape.tls() ? "https://" : "http://") + describeNode(id).clientEndpoint();
+  }
+
+  ClusterConfig.Node describeNode(NodeId id) {
+    return new ClusterConfig.Node(
+        id.node(),
+        "zone" + id.node() % 3,
+        HOST + ":" + getPeerPort(id.site(), id),
+        HOST + ":" + getClientPort(id));
+  }
+
+  /** Returns the proxy's routes from all other sites to {@code target}. */
+  List<Route> listRoutes(NodeId target) {
+    return listOtherSites(target.site())
+        .mapToObj(
+            site ->
+                new Route(
+                    new LinkId(site, target.site()),
+                    getPeerPort(site, target),
+                    getPeerPort(target.site(), target)))
+        .toList();
+  }
+
+  /** Returns the proxy endpoints through which {@code sourceSite} reaches all other sites. */
+  List<DialOverride> listDialOverrides(int sourceSite) {
+    List<DialOverride> overrides = new ArrayList<>();
+    for (int site : listOtherSites(sourceSite).toArray()) {
+      for (int node = 0; node < getNodeIdLimit(); node++) {
+        int port = getPeerPort(sourceSite, new NodeId(site, node));
+        overrides.add(new DialOverride(site, node, HOST + ":" + port));
+      }
+    }
+    return overrides;
+  }
+
+  private IntStream listOtherSites(int excludedSite) {
+    return IntStream.range(0, shape.siteCount()).filter(site -> site != excludedSite);
+  }
+
+  private int getClientPort(NodeId id) {
+    return shape.basePort() + countPorts(id.node()) + id.site() * (shape.siteCount() + 1);
+  }
+
+  private int getPeerPort(int sourceSite, NodeId target) {
+    return getClientPort(target) + 1 + sourceSite;
+  }
+
+  private int countPorts(int nodeCount) {
+    return 1 + nodeCount * shape.siteCount() * (shape.siteCount() + 1);
+  }
+
+  private static boolean areFree(int firstPort, int portCount) {
+    for (int port = firstPort; port < firstPort + portCount; port++) {
+      try {
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      } catch (IOException e) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,117 @@
+package io.curie.cli.verify;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DecimalNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.curie.cli.api.Json;
+import io.curie.protocol.FieldPath;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an index should hold, computed from scanned records by the API's matching rules. It shares
+ * no code with the server's term encoding. Not thread-safe.
+ */
+final class ExpectedIndex {
+  /** A field with more distinct values than this is queried with several values at a time. */
+  private static final int TARGET_PROBE_COUNT = 64;
+
+  private static final int MAX_VALUES_PER_PROBE = 1000;
+
+  /** A filter, and lists whose union is the set of keys that it must match. */
+  record Probe(ObjectNode where, List<List<String>> keyLists) {
+    Set<String> collectKeys() {
+      Set<String> keys = new HashSet<>();
+      keyLists.forEach(keys::addAll);
+      return keys;
+    }
+  }
+
+  /** The keys that match one sequence of values for a prefix of the index's fields. */
+  private static final class Prefix {
+    final List<String> keys = new ArrayList<>(1);
+    @Nullable Map<JsonNode, Prefix> extensions;
+  }
+
+  private final List<FieldPath> fields;
+  private final Prefix root = new Prefix();
+
+  ExpectedIndex(List<String> dottedNames) {
+    fields = FieldPath.parseAll(dottedNames);
+  }
+
+  void addRecord(String key, JsonNode recordFields) {
+    List<Set<JsonNode>> values =
+        fields.stream().map(path -> extractValues(recordFields, path)).toList();
+    if (!values.getFirst().isEmpty()) {
+      addKey(root, key, values);
+    }
+  }
+
+  /** Returns filters that together ask for the whole index and for every prefix of every term. */
+  List<Probe> listProbes() {
+    List<Probe> probes = new ArrayList<>();
+    probes.add(new Probe(Json.createObject(), List.of(root.keys)));
+    addProbes(root, Json.createObject(), probes);
+    return probes;
+  }
+
+  private static void addKey(Prefix prefix, String key, List<Set<JsonNode>> remainingValues) {
+    prefix.keys.add(key);
+    if (remainingValues.isEmpty()) {
+      return;
+    }
+    if (prefix.extensions == null) {
+      prefix.extensions = new HashMap<>(2);
+    }
+    for (JsonNode value : remainingValues.getFirst()) {
+      Prefix extension = prefix.extensions.computeIfAbsent(value, _ -> new Prefix());
+      addKey(extension, key, remainingValues.subList(1, remainingValues.size()));
+    }
+  }
+
+  private void addProbes(Prefix prefix, ObjectNode where, List<Probe> probes) {
+    if (prefix.extensions == null) {
+      return;
+    }
+    String field = fields.get(where.size()).toString();
+    var extensions = List.copyOf(prefix.extensions.entrySet());
+    int batchSize = Math.clamp(extensions.size() / TARGET_PROBE_COUNT, 1, MAX_VALUES_PER_PROBE);
+    for (int start = 0; start < extensions.size(); start += batchSize) {
+      var probe = new Probe(where.deepCopy(), new ArrayList<>());
+      ArrayNode values = probe.where().putObject(field).putArray("in");
+      for (var entry : extensions.subList(start, Math.min(start + batchSize, extensions.size()))) {
+        values.add(entry.getKey());
+        probe.keyLists().add(entry.getValue().keys);
+        addProbes(entry.getValue(), where.deepCopy().set(field, entry.getKey()), probes);
+      }
+      probes.add(probe);
+    }
+  }
+
+  /** Returns the scalar at {@code path}, or the scalar elements of the array or set there. */
+  private static Set<JsonNode> extractValues(JsonNode recordFields, FieldPath path) {
+    JsonNode field = recordFields;
+    for (String segment : path.segments()) {
+      field = field.path(segment);
+    }
+    Set<JsonNode> values = new HashSet<>();
+    for (JsonNode value : field.isArray() ? field : List.of(field)) {
+      BigDecimal number = Json.getNumber(value);
+      if (number != null) {
+        // Numbers match by value, so 1 and 1.0 must become the same node.
+        values.add(new DecimalNode(number.stripTrailingZeros()));
+      } else if (value.isValueNode()) {
+        values.add(value);
+      }
+    }
+    return values;
+  }
+}

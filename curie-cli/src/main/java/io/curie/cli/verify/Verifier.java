@@ -1,0 +1,122 @@
+package io.curie.cli.verify;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiRequest;
+import io.curie.cli.api.ClusterFile;
+import io.curie.cli.api.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Checks through the public API that all sites hold the same definitions and records, and that each
+ * site's indexes agree with a full scan. Scans are not snapshots, so a key that is written during
+ * the check may be reported.
+ */
+public final class Verifier {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  /** A site's name in reports, and its client. */
+  public record Site(String name, ApiClient client) {}
+
+  private record TableDefinition(boolean requireContext, Map<String, List<String>> fieldsByIndex) {}
+
+  private final List<Site> sites;
+  private final List<String> selectedTables;
+
+  /** Creates a verifier for {@code selectedTables}, or for all tables if that is empty. */
+  public Verifier(List<Site> sites, List<String> selectedTables) {
+    this.sites = List.copyOf(sites);
+    this.selectedTables = List.copyOf(selectedTables);
+  }
+
+  /** Returns every site of {@code cluster}. */
+  public static List<Site> listSites(ClusterFile cluster, Duration timeout) throws IOException {
+    List<Site> sites = new ArrayList<>();
+    for (ClusterFile.Site site : cluster.sites()) {
+      sites.add(new Site(site.name(), cluster.connectToSite(sites.size(), timeout)));
+    }
+    return sites;
+  }
+
+  /**
+   * Repeats the check until it finds no difference or the timeout ends; returns the last report.
+   */
+  public Report verifyUntilConsistent(Duration timeout) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Report report = verifyOnce();
+    while (!report.isConsistent() && System.nanoTime() - deadlineNanos < 0) {
+      Polling.sleep(RETRY_DELAY);
+      report = verifyOnce();
+    }
+    return report;
+  }
+
+  public Report verifyOnce() throws IOException {
+    List<Map<String, TableDefinition>> catalogs = new ArrayList<>();
+    SortedSet<String> tables = new TreeSet<>(selectedTables);
+    for (Site site : sites) {
+      catalogs.add(readCatalog(site.client()));
+      if (selectedTables.isEmpty()) {
+        tables.addAll(catalogs.getLast().keySet());
+      }
+    }
+    List<Difference> differences = new ArrayList<>();
+    int indexCount = 0;
+    long recordCount = 0;
+    for (String table : tables) {
+      TableDefinition definition = findDefinition(catalogs, table);
+      List<Site> agreeingSites = new ArrayList<>();
+      for (int site = 0; site < sites.size(); site++) {
+        TableDefinition siteDefinition = catalogs.get(site).get(table);
+        if (definition.equals(siteDefinition)) {
+          agreeingSites.add(sites.get(site));
+        } else {
+          String fault =
+              siteDefinition == null ? "lacks the table" : "has other indexes or options";
+          differences.add(new Difference(table, null, sites.get(site).name() + " " + fault));
+        }
+      }
+      var verifier = new TableVerifier(table, definition.fieldsByIndex(), agreeingSites);
+      verifier.findDifferences().stream()
+          .sorted(Comparator.comparing(Difference::toString))
+          .forEach(differences::add);
+      indexCount += definition.fieldsByIndex().size();
+      recordCount += verifier.getRecordCount();
+    }
+    return new Report(sites.size(), tables.size(), indexCount, recordCount, differences);
+  }
+
+  private static TableDefinition findDefinition(
+      List<Map<String, TableDefinition>> catalogs, String table) {
+    for (Map<String, TableDefinition> catalog : catalogs) {
+      TableDefinition definition = catalog.get(table);
+      if (definition != null) {
+        return definition;
+      }
+    }
+    throw new IllegalArgumentException("no site has the table " + table);
+  }
+
+  private static Map<String, TableDefinition> readCatalog(ApiClient client) throws IOException {
+    Map<String, TableDefinition> catalog = new TreeMap<>();
+    for (JsonNode table : client.send(ApiRequest.listTables()).path("tables")) {
+      String name = table.path("name").asText();
+      Map<String, List<String>> fieldsByIndex = new TreeMap<>();
+      for (JsonNode index : client.send(ApiRequest.listIndexes(name)).path("indexes")) {
+        List<String> fields = index.path("fields").valueStream().map(JsonNode::asText).toList();
+        fieldsByIndex.put(index.path("name").asText(), fields);
+      }
+      catalog.put(
+          name, new TableDefinition(table.path("require_context").asBoolean(), fieldsByIndex));
+    }
+    return catalog;
+  }
+}

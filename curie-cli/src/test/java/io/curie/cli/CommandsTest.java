@@ -1,0 +1,152 @@
+package io.curie.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.cli.api.ClusterFile;
+import io.curie.cli.api.Json;
+import io.curie.cli.dev.DevCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands against two sites of three processes that use TLS. */
+@Timeout(300)
+final class CommandsTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private static Path directory;
+
+  @BeforeAll
+  static void startCluster() {
+    execute(
+            "dev up --sites 2 --tls --round-trip-ms 10 --heap-mib 256 --cache-mib 32"
+                + " --jvm-option=-XX:TieredStopAtLevel=1")
+        .assertSuccess();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    DevCluster.open(directory).close();
+  }
+
+  @Test
+  void editsAndDeletesARecord() {
+    execute("table create edits").assertSuccess();
+    String update =
+        "update edits a/ü?%+ --set postcode=02134 --set dose:=1.50 --set mass:=1e3"
+            + " --add symptoms=fever --increment contacts=2 --idempotency-key first";
+    execute(update).assertSuccess();
+    String version = execute(update).parseJson().path("version").asText();
+
+    assertThat(
+            execute("get edits a/ü?%+ --site site1 --after=" + version).parseJson().path("fields"))
+        .hasToString(
+            """
+            {"contacts":2,"dose":1.50,"mass":1e3,"postcode":"02134","symptoms":["fever"]}""");
+    execute("update edits a/ü?%+ --set a=b --require absent")
+        .assertFailure(1, "precondition_failed");
+    execute("delete edits a/ü?%+").assertSuccess();
+    execute("get edits a/ü?%+").assertFailure(3, "not_found");
+    execute("get missing k").assertFailure(3, "unknown_table");
+    execute("erase edits erased --yes").assertSuccess();
+    execute("update edits erased --set a=b").assertFailure(1, "erased");
+  }
+
+  @Test
+  void queriesCountsAndLists() {
+    execute("table create people").assertSuccess();
+    for (int age : List.of(70, 9, 30)) {
+      execute("update people p%d --set town=Leeds --set age:=%1$d".formatted(age)).assertSuccess();
+    }
+    execute("index create people by_town town age").assertSuccess();
+
+    String query = "query people by_town -w town=Leeds --order desc";
+    assertThat(execute(query).getLines()).containsExactly("p70", "p30", "p9");
+    assertThat(
+            execute(query + " -w age:={\"lt\":70} --limit 1 --fields age")
+                .parseJson()
+                .path("fields"))
+        .hasToString("{\"age\":30}");
+    assertThat(execute("count people by_town --group-by town").parseJson().path("groups"))
+        .isEqualTo(Json.parse("[{\"value\": \"Leeds\", \"count\": 3}]"));
+    assertThat(execute("scan people").getLines()).hasSize(3);
+    assertThat(execute("changes people").assertSuccess().output()).contains("p70", "p30", "p9");
+    assertThat(execute("table list").assertSuccess().output()).contains("people");
+    assertThat(execute("index list people").assertSuccess().output()).contains("by_town");
+    execute("index drop people by_town").assertSuccess();
+    execute(query).assertFailure(3, "unknown_index");
+  }
+
+  @Test
+  void verifyNamesTheKeysThatDifferUntilTheHeal() {
+    execute("table create split").assertSuccess();
+    execute("index create split by_status status").assertSuccess();
+    execute("update split same --set status=open").assertSuccess();
+    execute("verify split --wait 60").assertSuccess();
+
+    execute("dev cut 0 1").assertSuccess();
+    try {
+      execute("update split edited --site 0 --set status=open").assertSuccess();
+      execute("update split edited --site 1 --set status=closed").assertSuccess();
+      CommandResult result = execute("verify split");
+      result.assertFailure(1, "verification failed");
+      assertThat(result.output())
+          .contains("split/edited: the record differs")
+          .doesNotContain("same");
+      assertThat(execute("dev status").assertSuccess().output()).containsPattern("0:1 +cut");
+    } finally {
+      execute("dev heal").assertSuccess();
+    }
+    execute("verify split --wait 60").assertSuccess();
+    assertThat(execute("conflicts split --site 1").getLines()).containsExactly("edited");
+    assertThat(execute("status").assertSuccess().output()).contains("site0", "site1");
+  }
+
+  @Test
+  void tokenIsScopedAndRevocable() throws IOException {
+    execute("table create scoped").assertSuccess();
+    Path tokenFile = directory.resolve("reader-token");
+    Files.writeString(
+        tokenFile,
+        execute("token create reader --role read --table scoped").assertSuccess().output());
+    String target =
+        " --url %s --token-file %s --ca-file %s"
+            .formatted(readFirstNode().http(), tokenFile, directory.resolve("ca.pem"));
+
+    CommandResult.execute("scan scoped" + target).assertSuccess();
+    CommandResult.execute("update scoped k --set a=b" + target).assertFailure(1, "forbidden");
+    assertThat(execute("token list").assertSuccess().output()).contains("reader");
+    execute("token revoke reader").assertSuccess();
+    CommandResult.execute("scan scoped" + target).assertFailure(1, "unauthenticated");
+  }
+
+  @Test
+  void downAndUpKeepTheDataAndUpdateTheClusterFile() throws IOException {
+    execute("table create kept").assertSuccess();
+    execute("update kept k --set a=b").assertSuccess();
+    Long previousPid = readFirstNode().pid();
+
+    execute("dev down").assertSuccess();
+    assertThat(readFirstNode().running()).isFalse();
+    execute("dev up").assertSuccess();
+
+    assertThat(readFirstNode().pid()).isNotEqualTo(previousPid);
+    JsonNode record = execute("get kept k").parseJson();
+    assertThat(record.at("/fields/a").asText()).isEqualTo("b");
+  }
+
+  private static ClusterFile.Node readFirstNode() throws IOException {
+    return ClusterFile.read(directory).sites().getFirst().nodes().getFirst();
+  }
+
+  private static CommandResult execute(String commandLine) {
+    return CommandResult.execute(commandLine + " --directory " + directory);
+  }
+}

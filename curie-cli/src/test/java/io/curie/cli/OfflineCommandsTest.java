@@ -1,0 +1,87 @@
+package io.curie.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.cli.api.ClusterFile;
+import io.curie.cli.dev.ClusterShape;
+import io.curie.cli.dev.DevCluster;
+import io.curie.server.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Commands that need no running node. */
+final class OfflineCommandsTest {
+  @TempDir private Path directory;
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # command (D is a stopped cluster)        | exit code | message
+          dev up -d D/new --nodes 2                 | 2 | nodes is 2; the minimum is 3
+          dev up -d D/new --link-mbit 0             | 2 | link-mbit is 0.0
+          dev up -d D --sites 3                     | 2 | holds a cluster with --sites 2
+          dev heal -d D/new                         | 1 | holds no local cluster
+          dev cut -d D 0 1                          | 1 | the link proxy is not running
+          dev cut -d D 0,1 1                        | 2 | site 1 is in more than one group
+          dev cut -d D --link 0:2                   | 2 | site is 2, but the sites are 0 to 1
+          dev cut -d D --link 0-1                   | 2 | --link must be like 0:2
+          dev kill -d D --site 0 --node 3           | 2 | site0/node3 does not exist
+          dev pause -d D --site 0                   | 1 | is running
+          get -d D/new cases k                      | 1 | cluster.json: not found
+          get -d D --site north cases k             | 2 | site is north
+          update -d D cases k --set status          | 2 | expected FIELD=STRING
+          update -d D cases k --set a=1 --set a=2   | 2 | field a is given twice
+          update -d D cases k --set a:=open         | 2 | invalid JSON
+          erase -d D cases k                        | 2 | confirm it with --yes
+          server --config D/missing.yaml            | 2 | missing.yaml
+          init -d D/new --site a                    | 2 | --site must be NAME=NODE
+          init -d D/new --site a=x,y,z --no-tls     | 2 | --no-tls needs loopback hosts
+          init -d D --site a=x,y,z                  | 1 | already holds a cluster
+          """)
+  void reportsError(String command, int expectedExitCode, String expectedMessage)
+      throws IOException {
+    DevCluster.create(directory, ClusterShape.of(2, 3));
+    CommandResult.execute(command.replace(" D", " " + directory))
+        .assertFailure(expectedExitCode, expectedMessage);
+    assertThat(directory.resolve("new")).doesNotExist();
+  }
+
+  @Test
+  void initWritesPrivateConfigurationsWithTls() throws IOException {
+    CommandResult.execute(
+            "init -d %s --site east=e1,e2:9000/rack2,[::1] --site west=w1,w2,w3"
+                .formatted(directory))
+        .assertSuccess();
+
+    NodeConfig config = NodeConfig.read(directory.resolve("east/node1/curie.yaml"));
+    assertThat(config.tls()).isNotNull();
+    assertThat(config.node().zone()).isEqualTo("rack2");
+    assertThat(config.node().peerEndpoint()).isEqualTo("e2:9001");
+    assertThat(ClusterFile.read(directory).sites().getFirst().nodes())
+        .extracting(ClusterFile.Node::http)
+        .containsExactly("https://e1:7100", "https://e2:9000", "https://[::1]:7100");
+    assertThat(Files.getPosixFilePermissions(directory.resolve("cluster.json")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void stopIgnoresAReusedPid() throws IOException {
+    DevCluster cluster = DevCluster.create(directory, ClusterShape.of(1, 3));
+    Process unrelatedProcess = new ProcessBuilder("sleep", "60").start();
+    try {
+      Files.writeString(directory.resolve("site0/node0/pid"), "" + unrelatedProcess.pid());
+      cluster.stop();
+      assertThat(unrelatedProcess.isAlive()).isTrue();
+    } finally {
+      unrelatedProcess.destroyForcibly();
+    }
+  }
+}

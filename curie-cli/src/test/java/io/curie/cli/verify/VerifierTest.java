@@ -1,0 +1,109 @@
+package io.curie.cli.verify;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Plants faults in a mock site, because a real one does not have them. */
+final class VerifierTest {
+  private final List<HttpServer> servers = new ArrayList<>();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  /** The first site has the records and postings {@code a=x b=y}, written as key=status. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # second site     | records     | postings    | count error | keys reported (- for none)
+          identical         | b=y a=x     | a=x b=y     | 0 | ''
+          other value       | a=x b=z     | a=x b=z     | 0 | b
+          missing record    | b=y         | b=y         | 0 | a
+          extra record      | a=x b=y c=x | a=x b=y c=x | 0 | c
+          duplicate in scan | a=x a=x b=y | a=x b=y     | 0 | a
+          missing posting   | a=x b=y     | a=x         | 0 | b -
+          dangling posting  | a=x b=y     | a=x b=y c=z | 0 | c -
+          swapped postings  | a=x b=y     | a=y b=x     | 0 | a b
+          wrong count       | a=x b=y     | a=x b=y     | 1 | -
+          """)
+  void reportsExactlyTheFaultyKeys(
+      String scenario, String records, String postings, int countError, String expectedKeys)
+      throws IOException {
+    List<Verifier.Site> sites =
+        List.of(startSite("a=x b=y", "a=x b=y", 0), startSite(records, postings, countError));
+    Report report = new Verifier(sites, List.of()).verifyOnce();
+    assertThat(report.differences().stream().map(Difference::key).distinct())
+        .map(key -> key == null ? "-" : key)
+        .containsExactlyInAnyOrder(
+            expectedKeys.isEmpty() ? new String[0] : expectedKeys.split(" "));
+  }
+
+  private Verifier.Site startSite(String records, String postings, int countError)
+      throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          Object response = createResponse(exchange, records, postings, countError);
+          byte[] body = Json.toTree(response).toString().getBytes(UTF_8);
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    servers.add(server);
+    String url = "http://127.0.0.1:" + server.getAddress().getPort();
+    var client = new ApiClient(List.of(url), "token", null, ApiClient.DEFAULT_TIMEOUT);
+    return new Verifier.Site("site" + servers.size(), client);
+  }
+
+  private static Object createResponse(
+      HttpExchange exchange, String records, String postings, int countError) throws IOException {
+    return switch (exchange.getRequestURI().getPath().replaceAll(".*/", "")) {
+      case "tables" -> Map.of("tables", List.of(Map.of("name", "cases")));
+      case "indexes" ->
+          Map.of("indexes", List.of(Map.of("name", "i", "fields", List.of("status"))));
+      case "records" ->
+          Map.of(
+              "records",
+              parsePairs(records)
+                  .map(pair -> Map.of("key", pair[0], "fields", Map.of("status", pair[1])))
+                  .toList());
+      default -> {
+        JsonNode statuses =
+            Json.parse(exchange.getRequestBody().readAllBytes()).at("/where/status/in");
+        var terms = statuses.valueStream().map(JsonNode::asText).collect(Collectors.toSet());
+        List<String> keys =
+            parsePairs(postings)
+                .filter(pair -> terms.isEmpty() || terms.contains(pair[1]))
+                .map(pair -> pair[0])
+                .toList();
+        yield Map.of("keys", keys, "count", keys.size() + countError);
+      }
+    };
+  }
+
+  private static Stream<String[]> parsePairs(String text) {
+    return Stream.of(text.split(" ")).map(pair -> pair.split("="));
+  }
+}
