@@ -3,6 +3,7 @@ package io.curie.replication.request;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
+import io.curie.storage.IndexDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,22 +28,19 @@ public final class Catalog {
   /** A table's definition. */
   public record Table(String name, boolean requiresContext) {}
 
-  /** An index's definition. */
-  public record Index(String table, String name, List<FieldPath> fields) {}
-
   public static final Catalog EMPTY = new Catalog(Value.from(Map.of()));
 
-  private final Value definitions;
+  static final String DEFINITION_FIELD = "definition";
+
   private final long digest;
   private final Map<String, Table> tables = new LinkedHashMap<>();
-  private final Map<String, Map<String, Index>> indexesByTable = new HashMap<>();
-  private final List<Index> indexes = new ArrayList<>();
+  private final Map<String, Map<String, IndexDefinition>> indexesByTable = new HashMap<>();
+  private final List<IndexDefinition> indexes = new ArrayList<>();
   private final Map<String, Credential> credentialsByTokenHash = new LinkedHashMap<>();
 
   /** Parses {@code definitions}, an object that maps each record's key to its register's value. */
   Catalog(Value definitions) {
-    this.definitions = definitions;
-    digest = new ByteReader(Digests.computeSha256(definitions.toBytes())).readLong();
+    digest = computeDigest(definitions);
     definitions.asMap().forEach((key, value) -> addDefinition(key.split("/", -1), value.asList()));
   }
 
@@ -50,7 +48,7 @@ public final class Catalog {
     switch (key[0]) {
       case "table" -> tables.put(key[1], new Table(key[1], items.getFirst().asBoolean()));
       case "index" -> {
-        var index = new Index(key[1], key[2], FieldPath.parseAll(toStrings(items)));
+        var index = new IndexDefinition(key[1], key[2], FieldPath.parseAll(toStrings(items)));
         indexes.add(index);
         indexesByTable.computeIfAbsent(key[1], _ -> new HashMap<>()).put(key[2], index);
       }
@@ -68,8 +66,8 @@ public final class Catalog {
     return tables.get(name);
   }
 
-  public @Nullable Index findIndex(String table, String name) {
-    Map<String, Index> indexesByName = indexesByTable.get(table);
+  public @Nullable IndexDefinition findIndex(String table, String name) {
+    Map<String, IndexDefinition> indexesByName = indexesByTable.get(table);
     return indexesByName == null ? null : indexesByName.get(name);
   }
 
@@ -83,7 +81,7 @@ public final class Catalog {
     return List.copyOf(tables.values());
   }
 
-  public List<Index> getIndexes() {
+  public List<IndexDefinition> getIndexes() {
     return Collections.unmodifiableList(indexes);
   }
 
@@ -92,12 +90,12 @@ public final class Catalog {
     return List.copyOf(credentialsByTokenHash.values());
   }
 
-  Value getDefinitions() {
-    return definitions;
-  }
-
   long getDigest() {
     return digest;
+  }
+
+  static long computeDigest(Value definitions) {
+    return new ByteReader(Digests.computeSha256(definitions.toBytes())).readLong();
   }
 
   static String getTableKey(String name) {
@@ -116,7 +114,7 @@ public final class Catalog {
     return Value.from(List.of(table.requiresContext()));
   }
 
-  static Value toDefinition(Index index) {
+  static Value toDefinition(IndexDefinition index) {
     return Value.from(index.fields().stream().map(FieldPath::toString).toList());
   }
 

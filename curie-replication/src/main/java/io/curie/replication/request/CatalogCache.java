@@ -1,0 +1,120 @@
+package io.curie.replication.request;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.Value;
+import io.curie.replication.control.SiteDirectory;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A shard's copy of the catalog. It is persisted, so a restarted shard maintains its indexes from
+ * the first log entry on, and knows tables and credentials while the system table is unavailable.
+ */
+final class CatalogCache {
+  static final int SYSTEM_PARTITION = 0;
+
+  private static final byte[] STORE_KEY = {'k'};
+  private static final int FORMAT = 1;
+  private static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
+
+  /** Bounds the load that requests for unknown names put on the system partition. */
+  private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(5);
+
+  private static final int MAX_WAITER_COUNT = 1 << 15;
+
+  private final Gateway gateway;
+  private final SiteDirectory directory;
+  private final Store store;
+  private final IndexBuilder indexBuilder;
+  private volatile Catalog catalog;
+  private List<Consumer<Boolean>> waiters = new ArrayList<>();
+  private boolean isRefreshing;
+
+  CatalogCache(Gateway gateway, SiteDirectory directory, Store store, IndexBuilder indexBuilder) {
+    this.gateway = gateway;
+    this.directory = directory;
+    this.store = store;
+    this.indexBuilder = indexBuilder;
+    byte[] stored = store.get(StoreTable.METADATA, STORE_KEY);
+    catalog = stored == null ? Catalog.EMPTY : decode(new ByteReader(stored));
+    indexBuilder.setDefinitions(catalog.getIndexes());
+  }
+
+  private static Catalog decode(ByteReader reader) {
+    int format = reader.readByte();
+    if (format != FORMAT) {
+      throw new MalformedDataException("stored catalog has format=" + format + ", not " + FORMAT);
+    }
+    return new Catalog(Value.readFrom(reader));
+  }
+
+  /** Starts the periodic refresh, which also notices definitions from other sites. */
+  void start() {
+    gateway.environment().scheduler().repeat(REFRESH_PERIOD, this::startRefresh);
+  }
+
+  /** Returns the current copy. Any thread may call this. */
+  Catalog get() {
+    return catalog;
+  }
+
+  /**
+   * Calls back with true once the copy has every definition that the site had before this call, or
+   * with false if the system table is unavailable. Concurrent calls share one read.
+   */
+  void refresh(Consumer<Boolean> callback) {
+    if (waiters.size() == MAX_WAITER_COUNT || !directory.hasLayout()) {
+      callback.accept(false);
+    } else {
+      waiters.add(callback);
+      startRefresh();
+    }
+  }
+
+  private void startRefresh() {
+    if (isRefreshing || !directory.hasLayout()) {
+      return;
+    }
+    isRefreshing = true;
+    List<Consumer<Boolean>> batch = waiters;
+    waiters = new ArrayList<>();
+    Scatter.start(
+        gateway,
+        SYSTEM_PARTITION,
+        ReplicaReply.Definitions.class,
+        new ReplicaRequest.ReadCatalog(catalog.getDigest()),
+        reply -> {
+          if (reply.definitions() != null) {
+            install(reply.definitions());
+          }
+          finishRefresh(batch, true);
+        },
+        _ -> finishRefresh(batch, false));
+  }
+
+  private void install(Value definitions) {
+    catalog = new Catalog(definitions);
+    var encoded = new ByteWriter().writeByte(FORMAT);
+    definitions.writeTo(encoded);
+    store.put(StoreTable.METADATA, STORE_KEY, encoded.toByteArray());
+    indexBuilder.setDefinitions(catalog.getIndexes());
+  }
+
+  private void finishRefresh(List<Consumer<Boolean>> batch, boolean isCurrent) {
+    gateway.schedule(
+        MIN_REFRESH_INTERVAL,
+        () -> {
+          isRefreshing = false;
+          if (!waiters.isEmpty()) {
+            startRefresh();
+          }
+        });
+    batch.forEach(waiter -> waiter.accept(isCurrent));
+  }
+}

@@ -1,0 +1,122 @@
+package io.curie.replication.request;
+
+import io.curie.protocol.CurieException;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.storage.IndexDefinition;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Reads and changes the definitions in the catalog. */
+final class CatalogService {
+  private static final Catalog.Table SYSTEM_TABLE = new Catalog.Table(Limits.SYSTEM_TABLE, false);
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Gateway gateway;
+  private final CatalogCache catalogs;
+  private final WriteService writes;
+
+  CatalogService(Gateway gateway, CatalogCache catalogs, WriteService writes) {
+    this.gateway = gateway;
+    this.catalogs = catalogs;
+    this.writes = writes;
+  }
+
+  /**
+   * Runs {@code action} with every definition that the site had before this call. {@code callback}
+   * receives the failure if there is no such catalog, or if the action throws one.
+   */
+  void withCurrentCatalog(Consumer<Response> callback, Consumer<Catalog> action) {
+    catalogs.refresh(
+        isCurrent -> {
+          if (!isCurrent) {
+            callback.accept(Scatter.createNoQuorumFailure(CatalogCache.SYSTEM_PARTITION));
+            return;
+          }
+          try {
+            action.accept(catalogs.get());
+          } catch (CurieException e) {
+            callback.accept(Failure.of(e));
+          }
+        });
+  }
+
+  void putTable(Request.PutTable request, Consumer<Response> callback) {
+    var table = new Catalog.Table(request.table(), request.requireContext());
+    String key = Catalog.getTableKey(table.name());
+    putDefinition(key, Catalog.toDefinition(table), Requirement.NONE, callback);
+  }
+
+  void putIndex(Request.PutIndex request, Consumer<Response> callback) {
+    var index = new IndexDefinition(request.table(), request.index(), request.fields());
+    String key = Catalog.getIndexKey(index.table(), index.name());
+    putDefinition(key, Catalog.toDefinition(index), Requirement.NONE, callback);
+  }
+
+  void dropIndex(IndexDefinition index, Consumer<Response> callback) {
+    deleteDefinition(Catalog.getIndexKey(index.table(), index.name()), callback);
+  }
+
+  /** Describes {@code indexes}. One is ready if all shards that answer have built it. */
+  void describeIndexes(List<IndexDefinition> indexes, Consumer<List<Response.IndexInfo>> callback) {
+    syncAllShards(
+        /* awaitsBuild= */ false,
+        building ->
+            callback.accept(
+                indexes.stream()
+                    .map(
+                        index ->
+                            new Response.IndexInfo(
+                                index.name(), index.fields(), !building.contains(index)))
+                    .toList()));
+  }
+
+  /** Writes a definition, and responds once every reachable shard of the site uses it. */
+  void putDefinition(
+      String key, Value definition, Requirement require, Consumer<Response> callback) {
+    Update update =
+        Update.builder().set(Catalog.DEFINITION_FIELD, definition).require(require).build();
+    write(new Request.UpdateRecord(Limits.SYSTEM_TABLE, key, update, null), callback);
+  }
+
+  void deleteDefinition(String key, Consumer<Response> callback) {
+    write(new Request.DeleteRecord(Limits.SYSTEM_TABLE, key, null, null), callback);
+  }
+
+  private void write(Request.RecordWrite request, Consumer<Response> callback) {
+    writes.write(
+        SYSTEM_TABLE,
+        request,
+        result -> {
+          if (result instanceof Failure) {
+            callback.accept(result);
+          } else {
+            syncAllShards(/* awaitsBuild= */ true, _ -> callback.accept(new Response.Done()));
+          }
+        });
+  }
+
+  /** Calls back with the indexes that some shard is building. Shards that fail are left out. */
+  private void syncAllShards(boolean awaitsBuild, Consumer<Set<IndexDefinition>> callback) {
+    gateway.broadcast(
+        new ReplicaRequest.SyncCatalog(awaitsBuild),
+        SYNC_TIMEOUT,
+        replies -> {
+          Set<IndexDefinition> building = new HashSet<>();
+          for (ReplicaReply reply : replies.values()) {
+            if (reply instanceof ReplicaReply.CatalogSynced synced) {
+              building.addAll(synced.buildingIndexes());
+            }
+          }
+          callback.accept(building);
+        });
+  }
+}

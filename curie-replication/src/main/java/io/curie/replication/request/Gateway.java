@@ -1,0 +1,81 @@
+package io.curie.replication.request;
+
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Partitioner;
+import io.curie.protocol.Response.Failure;
+import io.curie.replication.request.ReplicaRequest.PartitionKey;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.Environment;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** What every operation needs on the shard that received its request. */
+record Gateway(Environment environment, CallClient calls, ReplicaSelector selector) {
+  /** How long an operation retries. It spans several elections. */
+  static final Duration RETRY_TIMEOUT = Duration.ofSeconds(4);
+
+  static final Duration RETRY_DELAY = Duration.ofMillis(25);
+
+  /** Bounds the records of one response. */
+  static final int MAX_RESPONSE_BYTES = 64 << 20;
+
+  /** A shard ends its part of a page at this size, and the gateway asks again for the rest. */
+  static final int MAX_REPLY_BYTES = 4 << 20;
+
+  static final Failure RESPONSE_TOO_LARGE =
+      new Failure(
+          ErrorCode.TOO_LARGE,
+          "the records exceed " + MAX_RESPONSE_BYTES + " bytes; ask for fewer records or fields");
+
+  long getDeadlineNanos(Duration timeout) {
+    return environment.clock().getMonotonicNanos() + timeout.toNanos();
+  }
+
+  boolean hasPassed(long deadlineNanos) {
+    return environment.clock().getMonotonicNanos() >= deadlineNanos;
+  }
+
+  void schedule(Duration delay, Runnable task) {
+    environment.scheduler().schedule(delay, task);
+  }
+
+  /** Calls this shard and every other live shard of the site once, and collects the replies. */
+  void broadcast(
+      ReplicaRequest request, Duration timeout, Consumer<Map<Address, ReplicaReply>> callback) {
+    Set<Address> shards = new LinkedHashSet<>(selector.listLiveShards());
+    shards.add(environment.address());
+    Map<Address, ReplicaReply> replies = new LinkedHashMap<>();
+    for (Address shard : shards) {
+      calls.call(
+          shard,
+          request,
+          getDeadlineNanos(timeout),
+          reply -> {
+            replies.put(shard, reply);
+            if (replies.size() == shards.size()) {
+              callback.accept(replies);
+            }
+          });
+    }
+  }
+
+  int getPartition(String table, String key) {
+    return Partitioner.getPartition(table, key, environment.cluster().partitionCount());
+  }
+
+  PartitionKey getPartitionKey(String table, String key) {
+    return new PartitionKey(getPartition(table, key), RecordKey.of(table, key));
+  }
+
+  BitSet getAllPartitions() {
+    var partitions = new BitSet();
+    partitions.set(0, environment.cluster().partitionCount());
+    return partitions;
+  }
+}

@@ -1,0 +1,63 @@
+package io.curie.replication.request;
+
+import io.curie.replication.runtime.Scheduler;
+import io.curie.storage.IndexDefinition;
+import io.curie.storage.IndexStore;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Builds this shard's indexes in steps, between which other events run. */
+final class IndexBuilder {
+  private static final Duration STEP_INTERVAL = Duration.ofNanos(200_000);
+
+  private final Scheduler scheduler;
+  private final IndexStore indexes;
+  private final Set<Runnable> waiters = new LinkedHashSet<>();
+  private List<IndexDefinition> definitions = List.of();
+  private boolean isRunning;
+
+  IndexBuilder(Scheduler scheduler, IndexStore indexes) {
+    this.scheduler = scheduler;
+    this.indexes = indexes;
+  }
+
+  void setDefinitions(List<IndexDefinition> newDefinitions) {
+    definitions = newDefinitions;
+    indexes.setDefinitions(newDefinitions);
+    if (!isRunning) {
+      isRunning = true;
+      scheduler.schedule(Duration.ZERO, this::runStep);
+    }
+  }
+
+  List<IndexDefinition> listBuildingIndexes() {
+    return definitions.stream().filter(index -> !indexes.isReady(index)).toList();
+  }
+
+  /** Runs {@code callback} when nothing is left to build, or after {@code timeout}. */
+  void awaitBuild(Duration timeout, Runnable callback) {
+    if (!isRunning) {
+      callback.run();
+      return;
+    }
+    waiters.add(callback);
+    scheduler.schedule(timeout, () -> notifyWaiter(callback));
+  }
+
+  private void runStep() {
+    if (indexes.buildStep()) {
+      isRunning = false;
+      List.copyOf(waiters).forEach(this::notifyWaiter);
+    } else {
+      scheduler.schedule(STEP_INTERVAL, this::runStep);
+    }
+  }
+
+  private void notifyWaiter(Runnable waiter) {
+    if (waiters.remove(waiter)) {
+      waiter.run();
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.curie.replication.request;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.storage.IndexHit;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The progress of a paged read. It names partitions and a hit, never nodes, so it stays valid when
+ * replicas fail or move.
+ *
+ * @param unvisited the partitions that follow {@code current}
+ * @param current the partitions whose hits are being merged; empty between two such groups
+ * @param position the last hit of {@code current} that was passed, or null before the first
+ */
+record PageCursor(BitSet unvisited, BitSet current, @Nullable IndexHit position) {
+  static PageCursor createInitial(BitSet partitions) {
+    return new PageCursor(partitions, new BitSet(), null);
+  }
+
+  void encode(ByteWriter writer) {
+    Codecs.writePartitions(unvisited, writer);
+    Codecs.writePartitions(current, writer).writeNullable(position, IndexHit::writeTo);
+  }
+
+  static PageCursor decode(ByteReader reader) {
+    return new PageCursor(
+        Codecs.readPartitions(reader),
+        Codecs.readPartitions(reader),
+        reader.readNullable(IndexHit::readFrom));
+  }
+}

@@ -1,0 +1,246 @@
+package io.curie.replication.request;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Response;
+import io.curie.replication.partition.Partition;
+import io.curie.replication.request.ReadGate.Replicas;
+import io.curie.replication.request.ReplicaReply.Row;
+import io.curie.replication.request.ReplicaRequest.CountMatches;
+import io.curie.replication.request.ReplicaRequest.ReadPage;
+import io.curie.replication.runtime.Scheduler;
+import io.curie.storage.IndexCount;
+import io.curie.storage.IndexDefinition;
+import io.curie.storage.IndexHit;
+import io.curie.storage.IndexQuery;
+import io.curie.storage.IndexStore;
+import io.curie.storage.RecordStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Executes this shard's part of queries, counts, scans and conflict lists, in bounded slices. */
+final class QueryExecutor {
+  private static final int MAX_SLICE_KEY_COUNT = 2048;
+  private static final int MAX_SLICE_RECORD_COUNT = 256;
+
+  /** Bounds the memory of a scan step, since a record may have several megabytes. */
+  private static final int SCAN_STEP_RECORD_COUNT = 32;
+
+  private static final byte[] NO_TERM = {};
+
+  /** Lists up to {@code limit} keys of one partition; fewer only at its end. */
+  private interface KeyLister {
+    List<Partition.KeyedRecord> list(int partition, @Nullable RecordKey after, int limit);
+  }
+
+  private final Scheduler scheduler;
+  private final ReadGate gate;
+  private final RecordRenderer renderer;
+  private final RecordStore records;
+  private final IndexStore indexes;
+  private final CatalogCache catalogs;
+
+  QueryExecutor(
+      Scheduler scheduler,
+      ReadGate gate,
+      RecordRenderer renderer,
+      RecordStore records,
+      CatalogCache catalogs) {
+    this.scheduler = scheduler;
+    this.gate = gate;
+    this.renderer = renderer;
+    this.records = records;
+    this.catalogs = catalogs;
+    indexes = records.getIndexes();
+  }
+
+  void readPage(ReadPage request, Consumer<ReplicaReply> callback) {
+    BitSet partitions = request.partitions();
+    switch (request.source()) {
+      case PageSource.Matches source ->
+          awaitIndex(
+              source.index(),
+              partitions,
+              callback,
+              replicas -> callback.accept(readMatches(request, source, replicas)));
+      case PageSource.AllRecords(String table) ->
+          gate.read(partitions, callback, replicas -> readAllRecords(request, table, replicas));
+      case PageSource.Conflicts(String table) ->
+          gate.read(partitions, callback, replicas -> readConflicts(request, table, replicas));
+    }
+  }
+
+  void countMatches(CountMatches request, Consumer<ReplicaReply> callback) {
+    awaitIndex(
+        request.index(),
+        request.partitions(),
+        callback,
+        replicas -> {
+          IndexQuery query =
+              indexes.createQuery(request.index(), request.where(), request.partitions());
+          IndexCount count = query.startCount(request.groupFieldIndex());
+          continueCount(count, replicas.isIndexing(request.partitions()), callback);
+        });
+  }
+
+  /** A count that needs several steps runs on a snapshot of the state at its start. */
+  private void continueCount(
+      IndexCount count, boolean isIndexing, Consumer<ReplicaReply> callback) {
+    ReplicaReply reply;
+    try {
+      if (!count.step()) {
+        scheduler.schedule(Duration.ZERO, () -> continueCount(count, isIndexing, callback));
+        return;
+      }
+      List<ReplicaReply.Group> groups = new ArrayList<>(count.getGroups().size());
+      count.getGroups().forEach((term, size) -> groups.add(new ReplicaReply.Group(term, size)));
+      reply = new ReplicaReply.Counts(count.getTotal(), groups, isIndexing);
+    } catch (CurieException e) {
+      reply = new ReplicaReply.Failed(Response.Failure.of(e));
+    }
+    count.close();
+    callback.accept(reply);
+  }
+
+  /** Runs {@code action} once {@code partitions} are readable, if {@code index} is built here. */
+  private void awaitIndex(
+      IndexDefinition index,
+      BitSet partitions,
+      Consumer<ReplicaReply> callback,
+      Consumer<Replicas> action) {
+    Consumer<Replicas> checkedAction =
+        replicas -> {
+          if (indexes.isReady(index)) {
+            action.accept(replicas);
+          } else if (isDefined(index)) {
+            callback.accept(new ReplicaReply.IndexBuilding());
+          } else {
+            callback.accept(
+                new ReplicaReply.Failed(
+                    ErrorCode.UNKNOWN_INDEX, "index " + index.name() + " was dropped or replaced"));
+          }
+        };
+    if (isDefined(index)) {
+      gate.await(partitions, callback, checkedAction);
+      return;
+    }
+    catalogs.refresh(
+        isCurrent -> {
+          if (isCurrent) {
+            gate.await(partitions, callback, checkedAction);
+          } else {
+            callback.accept(new ReplicaReply.Unreadable(partitions));
+          }
+        });
+  }
+
+  private boolean isDefined(IndexDefinition index) {
+    return index.equals(catalogs.get().findIndex(index.table(), index.name()));
+  }
+
+  private ReplicaReply readMatches(ReadPage request, PageSource.Matches source, Replicas replicas) {
+    IndexQuery query = indexes.createQuery(source.index(), source.where(), request.partitions());
+    var slice = new Slice(request, replicas);
+    boolean needsRecords = request.includesRecords() || slice.isIndexing;
+    int limit =
+        Math.min(request.limit(), needsRecords ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT);
+    List<IndexHit> hits = query.readPage(source.order(), request.after(), limit);
+    for (IndexHit hit : hits) {
+      if (!needsRecords) {
+        slice.rows.add(new Row(hit, null));
+        continue;
+      }
+      CrdtRecord record = replicas.get(hit.partition()).getRecord(hit.key());
+      if (!slice.isIndexing || query.getTermQuery().matches(record)) {
+        slice.add(hit, record);
+      }
+      if (slice.isFull()) {
+        return slice.finish(hit);
+      }
+    }
+    return slice.finish(hits.size() < limit ? null : hits.getLast());
+  }
+
+  private ReplicaReply readAllRecords(ReadPage request, String table, Replicas replicas) {
+    KeyLister lister = (id, after, limit) -> replicas.get(id).scanRecords(table, after, limit);
+    return readPartitions(request, replicas, lister, CrdtRecord::isPresent);
+  }
+
+  private ReplicaReply readConflicts(ReadPage request, String table, Replicas replicas) {
+    KeyLister lister =
+        (id, after, limit) ->
+            records.listConflictKeys(id, table, after, limit).stream()
+                .map(key -> new Partition.KeyedRecord(key, replicas.get(id).getRecord(key)))
+                .toList();
+    return readPartitions(request, replicas, lister, CrdtRecord::hasConflicts);
+  }
+
+  /** Reads the partitions one after another, each in key order. */
+  private ReplicaReply readPartitions(
+      ReadPage request, Replicas replicas, KeyLister lister, Predicate<CrdtRecord> filter) {
+    var slice = new Slice(request, replicas);
+    IndexHit start = request.after();
+    int partition = request.partitions().nextSetBit(start == null ? 0 : start.partition());
+    RecordKey after = start != null && start.partition() == partition ? start.key() : null;
+    int examinedCount = 0;
+    while (partition >= 0) {
+      int limit = Math.min(request.limit() - slice.rows.size(), SCAN_STEP_RECORD_COUNT);
+      List<Partition.KeyedRecord> step = lister.list(partition, after, limit);
+      for (Partition.KeyedRecord keyed : step) {
+        after = keyed.key();
+        var hit = new IndexHit(NO_TERM, partition, after);
+        if (filter.test(keyed.record())) {
+          slice.add(hit, keyed.record());
+        }
+        if (slice.isFull() || ++examinedCount == MAX_SLICE_RECORD_COUNT) {
+          return slice.finish(hit);
+        }
+      }
+      if (step.size() < limit) {
+        partition = request.partitions().nextSetBit(partition + 1);
+        after = null;
+      }
+    }
+    return slice.finish(null);
+  }
+
+  /** The rows of one reply. */
+  private final class Slice {
+    final ReadPage request;
+    final Replicas replicas;
+    final boolean isIndexing;
+    final List<Row> rows = new ArrayList<>();
+    long sizeBytes;
+
+    Slice(ReadPage request, Replicas replicas) {
+      this.request = request;
+      this.replicas = replicas;
+      isIndexing = replicas.isIndexing(request.partitions());
+    }
+
+    void add(IndexHit hit, CrdtRecord record) {
+      RecordData data =
+          request.includesRecords()
+              ? renderer.render(replicas.get(hit.partition()), hit.key(), record, request.fields())
+              : null;
+      rows.add(new Row(hit, data));
+      sizeBytes += record.getSizeBytes();
+    }
+
+    boolean isFull() {
+      return rows.size() == request.limit() || sizeBytes >= Gateway.MAX_REPLY_BYTES;
+    }
+
+    ReplicaReply finish(@Nullable IndexHit end) {
+      return new ReplicaReply.Page(rows, end, isIndexing);
+    }
+  }
+}

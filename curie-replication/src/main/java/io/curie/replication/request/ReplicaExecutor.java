@@ -1,0 +1,24 @@
+package io.curie.replication.request;
+
+import java.util.function.Consumer;
+
+/** Hands each {@link ReplicaRequest} to the part of this shard that executes it. */
+record ReplicaExecutor(
+    RecordExecutor records,
+    QueryExecutor queries,
+    ChangeExecutor changes,
+    CatalogExecutor catalog) {
+  void execute(ReplicaRequest request, Consumer<ReplicaReply> callback) {
+    switch (request) {
+      case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);
+      case ReplicaRequest.GetRecord get -> records.getRecord(get, callback);
+      case ReplicaRequest.ReadRecords read -> records.readRecords(read, callback);
+      case ReplicaRequest.CheckRecords check -> records.checkRecords(check, callback);
+      case ReplicaRequest.ReadPage read -> queries.readPage(read, callback);
+      case ReplicaRequest.CountMatches count -> queries.countMatches(count, callback);
+      case ReplicaRequest.ReadChanges read -> changes.readChanges(read, callback);
+      case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, callback);
+      case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, callback);
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package io.curie.replication.request;
+
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.Where;
+import io.curie.replication.partition.WriteCommand;
+import io.curie.storage.IndexDefinition;
+import io.curie.storage.IndexHit;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a gateway asks of a shard. Each type names its successful {@link ReplicaReply}. Nobody
+ * modifies a request's collections once it exists. A null {@code fields} selects whole records.
+ */
+sealed interface ReplicaRequest {
+  void encode(ByteWriter writer);
+
+  static ReplicaRequest decode(ByteReader reader) {
+    return switch (reader.readByte()) {
+      case 0 -> new WriteRecord(reader.readVarInt(), WriteCommand.decode(reader));
+      case 1 -> new GetRecord(PartitionKey.decode(reader), Codecs.readFields(reader));
+      case 2 ->
+          new ReadRecords(
+              reader.readList(PartitionKey::decode),
+              Codecs.readFields(reader),
+              reader.readVarLong());
+      case 3 ->
+          new CheckRecords(reader.readList(PartitionKey::decode), reader.readList(Stamp::decode));
+      case 4 ->
+          new ReadPage(
+              Codecs.readPartitions(reader),
+              PageSource.decode(reader),
+              reader.readNullable(IndexHit::readFrom),
+              reader.readVarInt(),
+              reader.readBoolean(),
+              Codecs.readFields(reader));
+      case 5 ->
+          new CountMatches(
+              Codecs.readPartitions(reader),
+              IndexDefinition.readFrom(reader),
+              Where.readFrom(reader),
+              reader.readVarInt() - 1);
+      case 6 ->
+          new ReadChanges(
+              Codecs.readPartitions(reader),
+              reader.readString(),
+              Codecs.readPositions(reader),
+              reader.readVarInt());
+      case 7 -> new ReadCatalog(reader.readLong());
+      case 8 -> new SyncCatalog(reader.readBoolean());
+      default -> throw new MalformedDataException("replica request has an unknown tag");
+    };
+  }
+
+  /** A record's key and its partition. */
+  record PartitionKey(int partition, RecordKey key) {
+    void encode(ByteWriter writer) {
+      key.encode(writer.writeVarInt(partition));
+    }
+
+    static PartitionKey decode(ByteReader reader) {
+      return new PartitionKey(reader.readVarInt(), RecordKey.decode(reader));
+    }
+  }
+
+  /** Asks the leader to apply a write; {@link ReplicaReply.Written}. */
+  record WriteRecord(int partition, WriteCommand command) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      command.encode(writer.writeByte(0).writeVarInt(partition));
+    }
+  }
+
+  /** Reads one record; {@link ReplicaReply.Found}, or {@code not_found}. */
+  record GetRecord(PartitionKey key, @Nullable List<FieldPath> fields) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      key.encode(writer.writeByte(1));
+      Codecs.writeFields(fields, writer);
+    }
+  }
+
+  /**
+   * Reads several records; {@link ReplicaReply.Records}.
+   *
+   * @param epoch {@link #NOW}, or a future epoch at whose end the leader of the keys' one partition
+   *     is to read them
+   */
+  record ReadRecords(List<PartitionKey> keys, @Nullable List<FieldPath> fields, long epoch)
+      implements ReplicaRequest {
+    static final long NOW = 0;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(2).writeList(keys, PartitionKey::encode);
+      Codecs.writeFields(fields, writer).writeVarLong(epoch);
+    }
+  }
+
+  /** Asks whether records changed since they had {@code stamps}; {@link ReplicaReply.Checked}. */
+  record CheckRecords(List<PartitionKey> keys, List<Stamp> stamps) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(3).writeList(keys, PartitionKey::encode).writeList(stamps, Stamp::encode);
+    }
+  }
+
+  /** Lists up to {@code limit} hits that follow {@code after}; {@link ReplicaReply.Page}. */
+  record ReadPage(
+      BitSet partitions,
+      PageSource source,
+      @Nullable IndexHit after,
+      int limit,
+      boolean includesRecords,
+      @Nullable List<FieldPath> fields)
+      implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      source.encode(Codecs.writePartitions(partitions, writer.writeByte(4)));
+      writer.writeNullable(after, IndexHit::writeTo).writeVarInt(limit);
+      Codecs.writeFields(fields, writer.writeBoolean(includesRecords));
+    }
+  }
+
+  /**
+   * Counts, by the index's field {@code groupFieldIndex} unless -1; {@link ReplicaReply.Counts}.
+   */
+  record CountMatches(BitSet partitions, IndexDefinition index, Where where, int groupFieldIndex)
+      implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      index.writeTo(Codecs.writePartitions(partitions, writer.writeByte(5)));
+      where.writeTo(writer);
+      writer.writeVarInt(groupFieldIndex + 1);
+    }
+  }
+
+  /**
+   * Reads up to {@code limit} changed records; {@link ReplicaReply.Changes}.
+   *
+   * @param positions one for each partition in ascending order, or none to get the current ones
+   */
+  record ReadChanges(BitSet partitions, String table, List<Long> positions, int limit)
+      implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      Codecs.writePartitions(partitions, writer.writeByte(6)).writeString(table);
+      Codecs.writePositions(positions, writer).writeVarInt(limit);
+    }
+  }
+
+  /** Reads the system table; {@link ReplicaReply.Definitions}. */
+  record ReadCatalog(long knownDigest) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(7).writeLong(knownDigest);
+    }
+  }
+
+  /**
+   * Makes the shard refresh its catalog; {@link ReplicaReply.CatalogSynced}.
+   *
+   * @param awaitsBuild whether to give index builds a moment to finish first
+   */
+  record SyncCatalog(boolean awaitsBuild) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(8).writeBoolean(awaitsBuild);
+    }
+  }
+}

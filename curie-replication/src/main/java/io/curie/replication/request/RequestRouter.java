@@ -1,0 +1,200 @@
+package io.curie.replication.request;
+
+import io.curie.crdt.ContextAuthenticator;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
+import io.curie.replication.control.EpochService;
+import io.curie.replication.control.SiteDirectory;
+import io.curie.replication.partition.Partitions;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.ClusterConfig;
+import io.curie.replication.runtime.Environment;
+import io.curie.replication.runtime.Scheduler;
+import io.curie.storage.RecordStore;
+import io.curie.storage.Store;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * One shard's entry point for client requests and for other shards' calls. It does no
+ * authorization. Only {@link #getCatalog} may be called from another thread.
+ */
+public final class RequestRouter {
+  private static final int MAX_LONG_POLL_COUNT = 1024;
+
+  private static final Failure OVERLOADED =
+      new Failure(ErrorCode.OVERLOADED, "the node has too many requests in flight");
+  private static final Failure NO_LAYOUT =
+      new Failure(ErrorCode.NO_QUORUM, "the node has not joined its site yet");
+  private static final Failure SITE_BEHIND =
+      new Failure(ErrorCode.SITE_BEHIND, "this site does not have everything that the version saw");
+
+  private final Environment environment;
+  private final SiteDirectory directory;
+  private final BiConsumer<Request.Admin, Consumer<Response>> controlHandler;
+  private final AdmissionControl admission = new AdmissionControl();
+  private final Tokens tokens;
+  private final VersionWaiter versionWaiter;
+  private final Gateway gateway;
+  private final CatalogCache catalogs;
+  private final ReplicaExecutor executor;
+  private final CallServer callServer;
+  private final RequestDispatcher dispatcher;
+  private int longPollCount;
+
+  /**
+   * Loads the stored catalog and defines its indexes, so it must run before any log is replayed.
+   *
+   * @param controlHandler serves the administrative operations that are not about requests
+   */
+  public RequestRouter(
+      Environment environment,
+      Store store,
+      RecordStore records,
+      Partitions partitions,
+      EpochService epochs,
+      SiteDirectory directory,
+      BiConsumer<Request.Admin, Consumer<Response>> controlHandler) {
+    this.environment = environment;
+    this.directory = directory;
+    this.controlHandler = controlHandler;
+    ClusterConfig cluster = environment.cluster();
+    Scheduler scheduler = environment.scheduler();
+    tokens = new Tokens(cluster.secret());
+    versionWaiter = new VersionWaiter(scheduler, epochs);
+
+    var calls = new CallClient(environment, this::execute);
+    gateway =
+        new Gateway(
+            environment, calls, new ReplicaSelector(environment, directory, partitions, calls));
+    var indexBuilder = new IndexBuilder(scheduler, records.getIndexes());
+    catalogs = new CatalogCache(gateway, directory, store, indexBuilder);
+
+    List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
+    var renderer =
+        new RecordRenderer(siteNames, new ContextAuthenticator(cluster.secret()), tokens);
+    var gate = new ReadGate(scheduler, partitions, cluster.partitionCount());
+    executor =
+        new ReplicaExecutor(
+            new RecordExecutor(partitions, gate, renderer),
+            new QueryExecutor(scheduler, gate, renderer, records, catalogs),
+            new ChangeExecutor(gate, renderer, environment.random()),
+            new CatalogExecutor(gate, siteNames, catalogs, indexBuilder));
+    callServer = new CallServer(environment, executor::execute);
+    dispatcher =
+        new RequestDispatcher(gateway, epochs, directory, renderer, catalogs, executor.records());
+  }
+
+  /** Starts the periodic refresh of the catalog. */
+  public void start() {
+    catalogs.start();
+  }
+
+  /** Returns this shard's copy of the catalog, which lags the site by about a second at most. */
+  public Catalog getCatalog() {
+    return catalogs.get();
+  }
+
+  /** Runs {@code callback} after an attempt to bring {@link #getCatalog} up to date. */
+  public void refreshCatalog(Runnable callback) {
+    catalogs.refresh(_ -> callback.run());
+  }
+
+  public void receive(Address source, RequestMessage message) {
+    if (source.site() != environment.address().site()) {
+      return;
+    }
+    switch (message) {
+      case RequestMessage.Call call -> callServer.onCall(source, call);
+      case RequestMessage.Reply reply -> gateway.calls().onReply(reply);
+      case RequestMessage.Running running -> gateway.calls().onRunning(running.callId());
+      case RequestMessage.Open open -> callServer.onOpen(source, open.clientId());
+      case RequestMessage.Opened opened -> gateway.calls().onOpened(source, opened);
+    }
+  }
+
+  /** Serves {@code request}. {@code callback} runs exactly once, possibly during this call. */
+  public void submit(Request request, Consumer<Response> callback) {
+    Request operation = request.unwrap();
+    if (operation instanceof Request.Admin admin && !RequestDispatcher.serves(admin)) {
+      controlHandler.accept(admin, callback); // Operators need the status most during an overload.
+    } else if (!directory.hasLayout()) {
+      callback.accept(NO_LAYOUT);
+    } else if (operation instanceof Request.GetTopology) {
+      callback.accept(gateway.selector().getTopology());
+    } else if (operation instanceof Request.ReadChanges read && read.waitMillis() > 0) {
+      admitLongPoll(request, callback);
+    } else {
+      admit(request, callback);
+    }
+  }
+
+  private void admit(Request request, Consumer<Response> callback) {
+    long sizeBytes = RequestSizes.estimateBytes(request.unwrap());
+    if (!admission.tryAcquire(sizeBytes)) {
+      callback.accept(OVERLOADED);
+      return;
+    }
+    long startNanos = environment.clock().getMonotonicNanos();
+    boolean isSampled =
+        request instanceof Request.RecordRequest || request instanceof Request.Query;
+    dispatch(
+        request,
+        response -> {
+          admission.release(sizeBytes);
+          if (isSampled && !(response instanceof Failure)) {
+            admission.recordLatency(startNanos, environment.clock().getMonotonicNanos());
+          }
+          callback.accept(response);
+        });
+  }
+
+  /** Long polls mostly wait, so they have their own bound and take no slot from other requests. */
+  private void admitLongPoll(Request request, Consumer<Response> callback) {
+    if (longPollCount == MAX_LONG_POLL_COUNT) {
+      callback.accept(OVERLOADED);
+      return;
+    }
+    longPollCount++;
+    dispatch(
+        request,
+        response -> {
+          longPollCount--;
+          callback.accept(response);
+        });
+  }
+
+  private void dispatch(Request request, Consumer<Response> callback) {
+    if (!(request instanceof Request.After(List<byte[]> versions, Request operation))) {
+      dispatcher.dispatch(request, callback);
+      return;
+    }
+    VersionVector required = VersionVector.EMPTY;
+    try {
+      for (byte[] version : versions) {
+        required = required.max(tokens.verifyVersion(version));
+      }
+    } catch (CurieException e) {
+      callback.accept(Failure.of(e));
+      return;
+    }
+    versionWaiter.awaitVersion(
+        required,
+        isCovered -> {
+          if (isCovered) {
+            dispatcher.dispatch(operation, callback);
+          } else {
+            callback.accept(SITE_BEHIND);
+          }
+        });
+  }
+
+  private void execute(ReplicaRequest request, Consumer<ReplicaReply> callback) {
+    executor.execute(request, callback);
+  }
+}
