@@ -1,97 +1,334 @@
 package io.curie.crdt;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.MalformedDataException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Immutable state of one record. Thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The immutable state of one record: a dot store (Almeida, Shoker and Baquero, "Delta State
+ * Replicated Data Types") whose causal context is its partition's vector, so a removal leaves no
+ * tombstone. docs/data-model.md has the merge rules. Thread-safe.
+ *
+ * <p>An ordinary record is a single array, which is also its stored form. A larger one keeps its
+ * entries in a {@link SegmentList}. The empty record has no bytes.
+ *
+ * <pre>
+ * record = version flags vector(frontier) (segment | list(bytes(segment)))
+ * </pre>
+ */
 public final class CrdtRecord {
-  public static final CrdtRecord EMPTY = new CrdtRecord();
+  public static final CrdtRecord EMPTY = new CrdtRecord(new byte[0], null, null, 0);
 
-  /** Wraps {@code bytes} without copying or parsing them. */
-  public static CrdtRecord fromBytes(byte[] bytes) {
-    throw new UnsupportedOperationException();
+  private static final int FLAGS_OFFSET = 1;
+  private static final int FRONTIER_OFFSET = 2;
+
+  private static final int IS_PRESENT = 1;
+  private static final int IS_ERASED = 1 << 1;
+  private static final int HAS_CONFLICTS = 1 << 2;
+  private static final int HAS_ORPHAN_FLOORS = 1 << 3;
+  private static final int IS_SEGMENTED = 1 << 4;
+
+  /** The whole encoding, or with a {@code segmentList} its part before the segments. */
+  private final byte[] bytes;
+
+  private final @Nullable SegmentList segmentList;
+
+  /** Lets a successor refer to this record without retaining its bytes. */
+  private final Object identity = new Object();
+
+  private final @Nullable Object predecessorIdentity;
+  private final long changedFieldMask;
+
+  private CrdtRecord(
+      byte[] bytes,
+      @Nullable SegmentList segmentList,
+      @Nullable Object predecessorIdentity,
+      long changedFieldMask) {
+    this.bytes = bytes;
+    this.segmentList = segmentList;
+    this.predecessorIdentity = predecessorIdentity;
+    this.changedFieldMask = changedFieldMask;
   }
 
-  /** Returns the backing array, or for a large record a new array. */
+  /** Wraps the bytes of an ordinary record without copying or parsing them. */
+  public static CrdtRecord fromBytes(byte[] bytes) {
+    if (bytes.length == 0) {
+      return EMPTY;
+    }
+    var reader = new ByteReader(bytes);
+    Formats.checkVersion("record", reader);
+    if ((reader.readByte() & IS_SEGMENTED) == 0) {
+      return new CrdtRecord(bytes, null, null, 0);
+    }
+    VersionVector frontier = VersionVector.decode(reader);
+    byte[] header = Arrays.copyOf(bytes, reader.position());
+    List<byte[]> segments = reader.readList(ByteReader::readBytes);
+    if (segments.isEmpty()) {
+      throw new MalformedDataException("segmented record has no segment");
+    }
+    Summary summary = Summary.of(SegmentCodec.decodeSegments(segments, frontier));
+    return new CrdtRecord(header, SegmentList.of(segments, summary), null, 0);
+  }
+
+  /** Returns the encoding, which must not be modified. Only a large record has to assemble it. */
   public byte[] toBytes() {
-    throw new UnsupportedOperationException();
+    if (segmentList == null) {
+      return bytes;
+    }
+    List<byte[]> segments = Arrays.asList(segmentList.segments());
+    return new ByteWriter(getSizeBytes() + 4 * segments.size() + 16)
+        .writeRaw(bytes)
+        .writeList(segments, (segment, writer) -> writer.writeBytes(segment))
+        .toByteArray();
   }
 
   /** Returns whether there is nothing to store. */
   public boolean isEmpty() {
-    throw new UnsupportedOperationException();
+    return bytes.length == 0;
   }
 
   /** Returns whether a read finds the record. */
   public boolean isPresent() {
-    throw new UnsupportedOperationException();
+    return hasFlag(IS_PRESENT);
   }
 
   public boolean isErased() {
-    throw new UnsupportedOperationException();
+    return hasFlag(IS_ERASED);
   }
 
-  /** Returns whether a field is in conflict or the record was deleted concurrently. */
+  /** Returns whether a field is in conflict or an edit survived a concurrent delete. */
   public boolean hasConflicts() {
-    throw new UnsupportedOperationException();
+    return hasFlag(HAS_CONFLICTS);
   }
 
+  /** Returns whether {@link #pruneFloors} has candidates. */
   public boolean hasOrphanFloors() {
-    throw new UnsupportedOperationException();
+    return hasFlag(HAS_ORPHAN_FLOORS);
   }
 
   /** Returns the approximate length of {@link #toBytes}, in constant time. */
   public int getSizeBytes() {
-    throw new UnsupportedOperationException();
+    return bytes.length + (segmentList == null ? 0 : segmentList.byteCount());
   }
 
+  /**
+   * Returns each actor's last sequence that changed this record. It serves contexts only, and may
+   * differ between converged sites.
+   */
   public VersionVector getFrontier() {
-    throw new UnsupportedOperationException();
+    return isEmpty() ? VersionVector.EMPTY : VersionVector.decode(readFromFrontier());
   }
 
   /** Returns a hash of the content that is equal in converged sites; 0 if absent and not erased. */
   public long getDigest() {
-    throw new UnsupportedOperationException();
+    if (!isPresent() && !isErased()) {
+      return 0;
+    }
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    for (Entry entry : removeOrphanFloors(openReader().listAll())) {
+      hasher.putInt(entry.getLength()).putBytes(entry.bytes(), entry.offset(), entry.getLength());
+      hasher.putInt(entry.getDot().actor()).putLong(entry.getDot().sequence());
+      hasher.putLong(entry.stamp().timestampMillis());
+    }
+    return hasher.hash().asLong();
   }
 
+  /** Returns what a read of this record observes. */
   public ReadContext getContext() {
-    throw new UnsupportedOperationException();
-  }
-
-  /** The caller first checks that its sequences cover the context's frontier (site_behind). */
-  public Delta evaluate(
-      Mutation mutation, @Nullable ReadContext context, Dot dot, long timestampMillis) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Returns this same instance if nothing changed. */
-  public CrdtRecord apply(Delta delta) {
-    throw new UnsupportedOperationException();
+    EntryReader reader = openReader();
+    Summary summary = getSummary(reader);
+    List<Entry> totals =
+        summary.totalCount() == 0
+            ? List.of()
+            : Entries.filter(reader.listOutline(), Entry::isTotal);
+    return new ReadContext(getFrontier(), summary.idDigest(), totals);
   }
 
   /**
-   * Returns an encoded RecordBody; {@code fields} is null for all, {@code siteNames} is by site
-   * index.
+   * Returns the encoded {@link io.curie.protocol.RecordBody} of a present record.
+   *
+   * @param fields the fields to include, or null for all
+   * @param siteNames the name of each site, by its index
    */
   public byte[] render(@Nullable List<FieldPath> fields, List<String> siteNames) {
-    throw new UnsupportedOperationException();
+    EntryReader reader = openReader();
+    List<Entry> entries =
+        fields == null
+            ? removeOrphanFloors(reader.listAll())
+            : Renderer.selectFields(reader, fields);
+    boolean isDeleted = hasConflicts() && reader.findFirst(EntryKey.EXISTENCE_KEY) == null;
+    return Renderer.render(entries, hasConflicts(), isDeleted, siteNames);
   }
 
+  /**
+   * Returns the effect of {@code mutation} on this record.
+   *
+   * @param context limits the removals to what it observed; the partition must cover its frontier
+   * @throws CurieException for {@code type_mismatch}, {@code precondition_failed}, {@code
+   *     too_large}, {@code erased}, and {@code invalid_request} if a counter would overflow
+   */
+  public Delta evaluate(
+      Mutation mutation, @Nullable ReadContext context, Dot dot, long timestampMillis) {
+    return new DeltaBuilder(this, context, new Stamp(dot, timestampMillis)).build(mutation);
+  }
+
+  /**
+   * Returns the record after {@code delta}, or this instance if the delta has no effect. Each delta
+   * must be applied once, after all that its origin had applied.
+   */
+  public CrdtRecord apply(Delta delta) {
+    if (delta.isEmpty() || (isErased() && !delta.isErasure())) {
+      return this;
+    }
+    VersionVector frontier = getFrontier();
+    VersionVector newFrontier = frontier.including(delta.getDot());
+    // Segments refer to actors by their index in the frontier, so a new actor rewrites them all.
+    if (segmentList == null || newFrontier.size() != frontier.size() || delta.isErasure()) {
+      List<Entry> before = openReader().listAll();
+      List<Entry> after = delta.applyTo(before, delta.getEntries());
+      return isUnchanged(before, after) ? this : create(newFrontier, after, delta.getFieldMask());
+    }
+    SegmentList newList = segmentList.apply(delta, frontier);
+    if (newList.segments().length < 2) {
+      List<Entry> after = SegmentCodec.decodeSegments(Arrays.asList(newList.segments()), frontier);
+      return create(newFrontier, after, delta.getFieldMask());
+    }
+    return newList.equals(segmentList) ? this : create(newFrontier, newList, delta.getFieldMask());
+  }
+
+  /** Returns this record's state for a receiver that has applied {@code receiverSequences}. */
   public RecordDiff diff(VersionVector receiverSequences) {
-    throw new UnsupportedOperationException();
+    // An erasure is always sent in full, so that it reaches even a restored backup.
+    VersionVector seen = isErased() ? VersionVector.EMPTY : receiverSequences;
+    return RecordDiff.create(openReader().listAll(), getFrontier(), seen);
   }
 
-  /** Returns this same instance if nothing changed. */
+  /**
+   * Merges another site's state, and returns this instance if that has no effect.
+   *
+   * @param localSequences what this partition has applied; covers the vector given to {@link #diff}
+   * @param remoteSequences what the source partition had applied when it created {@code diff}
+   */
   public CrdtRecord join(
       VersionVector localSequences, RecordDiff diff, VersionVector remoteSequences) {
-    throw new UnsupportedOperationException();
+    List<Entry> before = openReader().listAll();
+    List<Entry> after = diff.join(before, localSequences, remoteSequences);
+    return isUnchanged(before, after)
+        ? this
+        : create(getFrontier().max(diff.getFrontier()), after, -1);
   }
 
-  /** Removes each orphan floor for which {@code isSeenByOwner(run owner, floor dot)} holds. */
+  /**
+   * Removes each floor without a total whose run has provably ended.
+   *
+   * @param isSeenByOwner given a run's actor and a floor's dot, whether this partition has applied
+   *     all that the actor wrote before it applied the floor
+   */
   public CrdtRecord pruneFloors(BiPredicate<Integer, Dot> isSeenByOwner) {
-    throw new UnsupportedOperationException();
+    if (!hasOrphanFloors()) {
+      return this;
+    }
+    List<Entry> before = openReader().listAll();
+    List<Entry> after =
+        Entries.removeOrphanFloors(
+            before, floor -> isSeenByOwner.test(Counters.getRunOwner(floor), floor.getDot()));
+    return isUnchanged(before, after) ? this : create(getFrontier(), after, 0);
+  }
+
+  /** Omits the content, which is patient data. */
+  @Override
+  public String toString() {
+    return "CrdtRecord[sizeBytes=" + getSizeBytes() + ", frontier=" + getFrontier() + "]";
+  }
+
+  EntryReader openReader() {
+    if (isEmpty()) {
+      return new EntryReader(List.of());
+    }
+    ByteReader reader = readFromFrontier();
+    VersionVector frontier = VersionVector.decode(reader);
+    return segmentList == null
+        ? new EntryReader(SegmentCodec.decode(bytes, reader.position(), frontier))
+        : new EntryReader(segmentList.segments(), frontier);
+  }
+
+  Summary getSummary(EntryReader reader) {
+    return segmentList == null ? Summary.of(reader.listAll()) : segmentList.summary();
+  }
+
+  /** Returns a superset of the fields that differ from {@code before}, as a field mask. */
+  long getChangedFieldMask(CrdtRecord before) {
+    if (before.identity.equals(identity)) {
+      return 0;
+    }
+    return before.identity.equals(predecessorIdentity) ? changedFieldMask : -1;
+  }
+
+  private CrdtRecord create(VersionVector frontier, List<Entry> entries, long fieldMask) {
+    if (entries.isEmpty()) {
+      return EMPTY;
+    }
+    Summary summary = Summary.of(entries);
+    if (!SegmentCodec.fitsInSegment(entries)) {
+      List<byte[]> segments = SegmentCodec.encodeSegments(entries, frontier);
+      return create(frontier, SegmentList.of(segments, summary), fieldMask);
+    }
+    int flags = Entries.isErased(entries) ? IS_ERASED : getFlags(new EntryReader(entries), summary);
+    var writer = new ByteWriter(SegmentCodec.estimateSize(entries) + 10 * frontier.size());
+    frontier.encode(writer.writeByte(Formats.VERSION).writeByte(flags));
+    SegmentCodec.encode(entries, frontier, writer);
+    return new CrdtRecord(writer.toByteArray(), null, identity, fieldMask);
+  }
+
+  private CrdtRecord create(VersionVector frontier, SegmentList list, long fieldMask) {
+    int flags = IS_SEGMENTED | getFlags(new EntryReader(list.segments(), frontier), list.summary());
+    var writer = new ByteWriter().writeByte(Formats.VERSION).writeByte(flags);
+    frontier.encode(writer);
+    return new CrdtRecord(writer.toByteArray(), list, identity, fieldMask);
+  }
+
+  private static int getFlags(EntryReader reader, Summary summary) {
+    if (summary.visibleCount() == 0) {
+      return HAS_ORPHAN_FLOORS;
+    }
+    boolean hasConflicts =
+        reader.findFirst(EntryKey.EXISTENCE_KEY) == null
+            || (summary.overlapCount() > 0
+                && !Renderer.listConflicts(
+                        Entries.removeOrphanFloors(reader.listOutline(), _ -> true))
+                    .isEmpty());
+    return IS_PRESENT
+        | (hasConflicts ? HAS_CONFLICTS : 0)
+        | (summary.orphanCount() > 0 ? HAS_ORPHAN_FLOORS : 0);
+  }
+
+  private static boolean isUnchanged(List<Entry> before, List<Entry> after) {
+    boolean isUnchanged = before.size() == after.size();
+    for (int index = 0; isUnchanged && index < before.size(); index++) {
+      isUnchanged =
+          before.get(index).getDot().equals(after.get(index).getDot())
+              && before.get(index).ordinal() == after.get(index).ordinal();
+    }
+    return isUnchanged;
+  }
+
+  private List<Entry> removeOrphanFloors(List<Entry> entries) {
+    return hasOrphanFloors() ? Entries.removeOrphanFloors(entries, _ -> true) : entries;
+  }
+
+  private boolean hasFlag(int flag) {
+    return !isEmpty() && (bytes[FLAGS_OFFSET] & flag) != 0;
+  }
+
+  private ByteReader readFromFrontier() {
+    return new ByteReader(bytes, FRONTIER_OFFSET, bytes.length - FRONTIER_OFFSET);
   }
 }

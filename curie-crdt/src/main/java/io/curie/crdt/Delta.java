@@ -1,30 +1,126 @@
 package io.curie.crdt;
 
-/** The effect of one mutation. */
-@SuppressWarnings("DoNotCallSuggester")
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The immutable effect of one mutation: new entries, and the removal of each entry other than a
+ * floor that has a cleared prefix and a dot in the cleared vector. Both describe only what was
+ * removed at the origin, so a delta must be applied exactly once and in causal order.
+ *
+ * <pre>
+ * delta = version dot varint(timestamp) vector list(bytes(prefix)) list(entry)
+ * entry = varint(key length) varint(value length) key value
+ * </pre>
+ */
 public final class Delta {
+  private final Stamp stamp;
+  private final VersionVector clearedDots;
+
+  /** Sorted; none is a prefix of another. */
+  private final List<byte[]> clearedPrefixes;
+
+  private final List<Entry> entries;
+
+  Delta(Stamp stamp, VersionVector clearedDots, List<byte[]> clearedPrefixes, List<Entry> entries) {
+    this.stamp = stamp;
+    this.clearedDots = clearedDots;
+    this.clearedPrefixes = clearedPrefixes;
+    this.entries = entries;
+  }
+
   public Dot getDot() {
-    throw new UnsupportedOperationException();
+    return stamp.dot();
   }
 
   public long getTimestampMillis() {
-    throw new UnsupportedOperationException();
+    return stamp.timestampMillis();
   }
 
   /** Returns whether the delta changes no record, as when an absent record is deleted. */
   public boolean isEmpty() {
-    throw new UnsupportedOperationException();
+    return clearedPrefixes.isEmpty() && entries.isEmpty();
   }
 
   public boolean isErasure() {
-    throw new UnsupportedOperationException();
+    return Entries.isErased(entries);
   }
 
   public byte[] toBytes() {
-    throw new UnsupportedOperationException();
+    var writer = new ByteWriter(SegmentCodec.estimateSize(entries) + 64).writeByte(Formats.VERSION);
+    getDot().encode(writer);
+    clearedDots.encode(writer.writeVarLong(getTimestampMillis()));
+    writer.writeList(clearedPrefixes, (prefix, output) -> output.writeBytes(prefix));
+    writer.writeVarInt(entries.size());
+    for (Entry entry : entries) {
+      writer.writeVarInt(entry.keyLength()).writeVarInt(entry.valueLength());
+      writer.writeRaw(entry.bytes(), entry.offset(), entry.getLength());
+    }
+    return writer.toByteArray();
   }
 
+  /** Decodes {@code bytes}, which the delta retains. */
   public static Delta fromBytes(byte[] bytes) {
-    throw new UnsupportedOperationException();
+    var reader = new ByteReader(bytes);
+    Formats.checkVersion("delta", reader);
+    var stamp = new Stamp(Dot.decode(reader), reader.readVarLong());
+    VersionVector clearedDots = VersionVector.decode(reader);
+    List<byte[]> clearedPrefixes = reader.readList(ByteReader::readBytes);
+    int entryCount = reader.readCount();
+    List<Entry> entries = new ArrayList<>(entryCount);
+    for (int ordinal = 0; ordinal < entryCount; ordinal++) {
+      int keyLength = reader.readVarInt();
+      int valueLength = reader.readVarInt();
+      int offset = reader.skip(keyLength + valueLength);
+      entries.add(Entry.wrap(bytes, offset, keyLength, valueLength, stamp, ordinal));
+    }
+    Formats.checkSorted("delta", entries);
+    Formats.checkEnd("delta", reader);
+    return new Delta(stamp, clearedDots, clearedPrefixes, entries);
+  }
+
+  List<byte[]> getClearedPrefixes() {
+    return clearedPrefixes;
+  }
+
+  List<Entry> getEntries() {
+    return entries;
+  }
+
+  /** Returns the union of {@link EntryKey#getFieldMask} over everything that the delta changes. */
+  long getFieldMask() {
+    long mask = 0;
+    for (byte[] prefix : clearedPrefixes) {
+      mask |= EntryKey.getFieldMask(prefix, 0, prefix.length);
+    }
+    for (Entry entry : entries) {
+      mask |= EntryKey.getFieldMask(entry.bytes(), entry.offset(), entry.keyLength());
+    }
+    return mask;
+  }
+
+  /** Applies the delta to a key range that holds {@code existing} and receives {@code added}. */
+  List<Entry> applyTo(List<Entry> existing, List<Entry> added) {
+    return Entries.merge(
+        clearedPrefixes.isEmpty() ? existing : Entries.filter(existing, entry -> !clears(entry)),
+        added);
+  }
+
+  private boolean clears(Entry entry) {
+    int low = 0;
+    int high = clearedPrefixes.size() - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      if (entry.compareKey(clearedPrefixes.get(middle)) >= 0) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return entry.startsWith(clearedPrefixes.get(low))
+        && entry.getDot().isCoveredBy(clearedDots)
+        && !entry.isFloor();
   }
 }

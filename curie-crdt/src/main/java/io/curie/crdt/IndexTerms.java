@@ -1,15 +1,19 @@
 package io.curie.crdt;
 
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Computes the terms of one index. A term is the concatenation of one order-preserving encoding per
- * field, and no term is a prefix of another. Thread-safe.
+ * field, and no term is a prefix of another. A record has one term for each combination of its
+ * fields' values. Thread-safe.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class IndexTerms {
   /**
    * The only term of a record whose terms are too many or too long to store. It is in no query's
@@ -18,37 +22,111 @@ public final class IndexTerms {
   @SuppressWarnings("MutablePublicArray")
   public static final byte[] OVERFLOW_TERM = {(byte) 0xF0};
 
-  public IndexTerms(List<FieldPath> fields) {}
+  static final int MAX_TERM_COUNT = 1024;
+  static final int MAX_TERM_BYTES = 8 << 10;
+  static final int MAX_TOTAL_BYTES = 256 << 10;
+
+  private final List<FieldPath> fields;
+  private final List<byte[]> paths = new ArrayList<>();
+  private final long fieldMask;
+
+  public IndexTerms(List<FieldPath> fields) {
+    this.fields = List.copyOf(fields);
+    long mask = 0;
+    for (FieldPath field : fields) {
+      byte[] path = EntryKey.encodePath(field);
+      paths.add(path);
+      mask |= EntryKey.getFieldMask(path, 0, path.length);
+    }
+    fieldMask = mask;
+  }
 
   /** Returns the record's distinct terms in ascending order, or only {@link #OVERFLOW_TERM}. */
   public List<byte[]> extract(CrdtRecord record) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Returns false only if both have equal terms. Takes constant time. */
-  public boolean mayDiffer(CrdtRecord before, CrdtRecord after) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Throws CurieException (invalid_request) if the index cannot serve {@code where}. */
-  public TermQuery createQuery(Where where) {
-    throw new UnsupportedOperationException();
-  }
-
-  /** Returns the length of the term, possibly {@link #OVERFLOW_TERM}, that starts at the offset. */
-  public int getTermLength(byte[] bytes, int offset) {
-    throw new UnsupportedOperationException();
+    if (!record.isPresent()) {
+      return List.of();
+    }
+    EntryReader reader = record.openReader();
+    List<byte[]> terms = List.of(new byte[0]);
+    for (int index = 0; index < paths.size(); index++) {
+      List<byte[]> values =
+          FieldTerms.list(reader, paths.get(index), TermCodec.ALL, MAX_TERM_COUNT + 1);
+      if (values.isEmpty() && index == 0) {
+        return List.of();
+      }
+      List<byte[]> suffixes = values.isEmpty() ? FieldTerms.MISSING : values;
+      List<byte[]> extended = new ArrayList<>(suffixes.size());
+      int totalBytes = 0;
+      for (byte[] prefix : terms) {
+        for (byte[] suffix : suffixes) {
+          int length = prefix.length + suffix.length;
+          totalBytes += length;
+          if (length > MAX_TERM_BYTES
+              || totalBytes > MAX_TOTAL_BYTES
+              || extended.size() == MAX_TERM_COUNT) {
+            return List.of(OVERFLOW_TERM);
+          }
+          extended.add(EntryKey.concatenate(prefix, suffix));
+        }
+      }
+      terms = extended;
+    }
+    return terms;
   }
 
   /**
-   * Returns the group of {@code term} by one field. Groups are equal and ordered by their bytes.
+   * Returns false only if both records have equal terms. It takes constant time, and is selective
+   * when {@code after} is the direct result of applying a delta to {@code before}.
    */
-  public static byte[] getGroup(byte[] term, int fieldIndex) {
-    throw new UnsupportedOperationException();
+  public boolean mayDiffer(CrdtRecord before, CrdtRecord after) {
+    return (after.getChangedFieldMask(before) & fieldMask) != 0;
   }
 
-  /** Returns the value of {@code group}; a missing field is JSON null. */
+  /**
+   * Returns the query for {@code where}.
+   *
+   * @throws CurieException if the index cannot serve {@code where}
+   */
+  public TermQuery createQuery(Where where) {
+    return new TermQuery(paths, where.resolve(fields));
+  }
+
+  /** Returns the length of the term, possibly {@link #OVERFLOW_TERM}, at {@code offset}. */
+  public int getTermLength(byte[] bytes, int offset) {
+    if (bytes[offset] == OVERFLOW_TERM[0]) {
+      return OVERFLOW_TERM.length;
+    }
+    var reader = new ByteReader(bytes, offset, bytes.length - offset);
+    skipFields(reader, paths.size());
+    return reader.position() - offset;
+  }
+
+  /** Returns the length of the first {@code fieldCount} fields of {@code term}. */
+  public static int getPrefixLength(byte[] term, int fieldCount) {
+    var reader = new ByteReader(term);
+    skipFields(reader, fieldCount);
+    return reader.position();
+  }
+
+  /**
+   * Returns the group of {@code term} by one field. Groups are equal and ordered by their bytes. A
+   * missing field and null are one group.
+   */
+  public static byte[] getGroup(byte[] term, int fieldIndex) {
+    int start = getPrefixLength(term, fieldIndex);
+    return term[start] == TermCodec.MISSING
+        ? new byte[] {TermCodec.NULL}
+        : Arrays.copyOfRange(term, start, getPrefixLength(term, fieldIndex + 1));
+  }
+
+  /** Returns the value of {@code group}. A number has its canonical text: 1.0 becomes 1. */
   public static Value decodeGroup(byte[] group) {
-    throw new UnsupportedOperationException();
+    return TermCodec.decode(group);
+  }
+
+  private static void skipFields(ByteReader reader, int fieldCount) {
+    for (int index = 0; index < fieldCount; index++) {
+      TermCodec.skip(reader);
+    }
   }
 }

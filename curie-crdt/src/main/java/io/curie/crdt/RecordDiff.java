@@ -1,16 +1,163 @@
 package io.curie.crdt;
 
-/** A record's state relative to what a receiver has seen. */
-@SuppressWarnings("DoNotCallSuggester")
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The immutable state of a record relative to a receiver: in full the entries that the receiver has
+ * not seen, and of the others only which ones survive.
+ *
+ * <pre>
+ * diff   = version vector(frontier) list(bytes(segment of new entries)) list(actor)
+ * actor  = int(actor) list(varint(sequence - previous sequence) bitmap)
+ * bitmap = the surviving ordinals, 7 to a byte; the high bit means that another byte follows
+ * </pre>
+ */
 public final class RecordDiff {
   /** The diff of an empty record. */
-  public static final RecordDiff EMPTY = new RecordDiff();
+  public static final RecordDiff EMPTY =
+      new RecordDiff(VersionVector.EMPTY, List.of(), new TreeMap<>());
+
+  private static final int BITS_PER_BYTE = 7;
+  private static final int CONTINUATION_BIT = 1 << BITS_PER_BYTE;
+
+  /** The components of the record's frontier that are new to the receiver. */
+  private final VersionVector frontier;
+
+  private final List<Entry> newEntries;
+  private final SortedMap<Dot, BitSet> oldOrdinals;
+
+  private RecordDiff(
+      VersionVector frontier, List<Entry> newEntries, SortedMap<Dot, BitSet> oldOrdinals) {
+    this.frontier = frontier;
+    this.newEntries = newEntries;
+    this.oldOrdinals = oldOrdinals;
+  }
+
+  static RecordDiff create(List<Entry> entries, VersionVector frontier, VersionVector seen) {
+    List<Entry> newEntries = new ArrayList<>();
+    SortedMap<Dot, BitSet> oldOrdinals = new TreeMap<>();
+    for (Entry entry : entries) {
+      if (entry.getDot().isCoveredBy(seen)) {
+        addId(oldOrdinals, entry);
+      } else {
+        newEntries.add(entry);
+      }
+    }
+    VersionVector unseenFrontier = frontier;
+    for (int index = 0; index < frontier.size(); index++) {
+      if (frontier.getCounter(index) <= seen.get(frontier.getActor(index))) {
+        unseenFrontier = unseenFrontier.with(frontier.getActor(index), 0);
+      }
+    }
+    return new RecordDiff(unseenFrontier, newEntries, oldOrdinals);
+  }
+
+  VersionVector getFrontier() {
+    return frontier;
+  }
+
+  /**
+   * The dot store join: an entry stays if both sides have it, or if the side that lacks it has not
+   * seen its dot. An erasure always stays.
+   */
+  List<Entry> join(List<Entry> local, VersionVector localSequences, VersionVector remoteSequences) {
+    Map<Dot, BitSet> newOrdinals = new HashMap<>();
+    List<Entry> added = new ArrayList<>(newEntries.size());
+    for (Entry entry : newEntries) {
+      if (entry.getDot().isCoveredBy(localSequences) && entry.getKind() != EntryKey.ERASURE) {
+        addId(newOrdinals, entry);
+      } else {
+        added.add(entry);
+      }
+    }
+    List<Entry> kept =
+        Entries.filter(
+            local,
+            entry ->
+                !entry.getDot().isCoveredBy(remoteSequences)
+                    || containsId(oldOrdinals, entry)
+                    || containsId(newOrdinals, entry)
+                    || entry.getKind() == EntryKey.ERASURE);
+    return Entries.merge(kept, added);
+  }
 
   public byte[] toBytes() {
-    throw new UnsupportedOperationException();
+    var writer = new ByteWriter(SegmentCodec.estimateSize(newEntries) + 128);
+    frontier.encode(writer.writeByte(Formats.VERSION));
+    SegmentCodec.encodeList(newEntries, frontier, writer);
+    Map<Integer, List<Dot>> dotsByActor = new TreeMap<>();
+    for (Dot dot : oldOrdinals.keySet()) {
+      dotsByActor.computeIfAbsent(dot.actor(), _ -> new ArrayList<>()).add(dot);
+    }
+    writer.writeVarInt(dotsByActor.size());
+    for (List<Dot> dots : dotsByActor.values()) {
+      writer.writeInt(dots.getFirst().actor()).writeVarInt(dots.size());
+      long previousSequence = 0;
+      for (Dot dot : dots) {
+        writer.writeVarLong(dot.sequence() - previousSequence);
+        encodeBitmap(Objects.requireNonNull(oldOrdinals.get(dot)), writer);
+        previousSequence = dot.sequence();
+      }
+    }
+    return writer.toByteArray();
   }
 
   public static RecordDiff fromBytes(byte[] bytes) {
-    throw new UnsupportedOperationException();
+    var reader = new ByteReader(bytes);
+    Formats.checkVersion("diff", reader);
+    VersionVector frontier = VersionVector.decode(reader);
+    List<Entry> newEntries = SegmentCodec.decodeList(reader, frontier);
+    Formats.checkSorted("diff", newEntries);
+    SortedMap<Dot, BitSet> oldOrdinals = new TreeMap<>();
+    for (int actorCount = reader.readCount(); actorCount > 0; actorCount--) {
+      int actor = reader.readInt();
+      long sequence = 0;
+      for (int dotCount = reader.readCount(); dotCount > 0; dotCount--) {
+        sequence += reader.readVarLong();
+        oldOrdinals.put(new Dot(actor, sequence), decodeBitmap(reader));
+      }
+    }
+    Formats.checkEnd("diff", reader);
+    return new RecordDiff(frontier, newEntries, oldOrdinals);
+  }
+
+  private static void addId(Map<Dot, BitSet> ordinalsByDot, Entry entry) {
+    ordinalsByDot.computeIfAbsent(entry.getDot(), _ -> new BitSet()).set(entry.ordinal());
+  }
+
+  private static boolean containsId(Map<Dot, BitSet> ordinalsByDot, Entry entry) {
+    BitSet ordinals = ordinalsByDot.get(entry.getDot());
+    return ordinals != null && ordinals.get(entry.ordinal());
+  }
+
+  private static void encodeBitmap(BitSet ordinals, ByteWriter writer) {
+    for (int base = 0; base < ordinals.length(); base += BITS_PER_BYTE) {
+      int bits = base + BITS_PER_BYTE < ordinals.length() ? CONTINUATION_BIT : 0;
+      for (int bit = 0; bit < BITS_PER_BYTE; bit++) {
+        bits |= ordinals.get(base + bit) ? 1 << bit : 0;
+      }
+      writer.writeByte(bits);
+    }
+  }
+
+  private static BitSet decodeBitmap(ByteReader reader) {
+    var ordinals = new BitSet();
+    int bits = CONTINUATION_BIT;
+    for (int base = 0; bits >= CONTINUATION_BIT; base += BITS_PER_BYTE) {
+      bits = reader.readByte();
+      for (int bit = 0; bit < BITS_PER_BYTE; bit++) {
+        ordinals.set(base + bit, (bits >>> bit & 1) == 1);
+      }
+    }
+    return ordinals;
   }
 }

@@ -35,13 +35,13 @@ public final class VersionVector {
   }
 
   public long get(int actor) {
-    int index = Arrays.binarySearch(actors, actor);
+    int index = indexOf(actor);
     return index < 0 ? 0 : counters[index];
   }
 
   /** Returns a vector in which {@code actor} has {@code counter}. */
   public VersionVector with(int actor, long counter) {
-    int index = Arrays.binarySearch(actors, actor);
+    int index = indexOf(actor);
     if (counter == (index < 0 ? 0 : counters[index])) {
       return this;
     }
@@ -63,6 +63,16 @@ public final class VersionVector {
       newCounters[prefixLength] = counter;
     }
     return new VersionVector(newActors, newCounters);
+  }
+
+  /** Returns the index of {@code actor}, which is negative if it is absent. */
+  int indexOf(int actor) {
+    return Arrays.binarySearch(actors, actor);
+  }
+
+  /** Returns the lowest vector that covers this one and {@code dot}. */
+  VersionVector including(Dot dot) {
+    return dot.isCoveredBy(this) ? this : with(dot.actor(), dot.sequence());
   }
 
   /** Returns the pointwise maximum. */

@@ -1,0 +1,66 @@
+package io.curie.crdt;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.MalformedDataException;
+import java.math.BigInteger;
+import java.util.List;
+
+/**
+ * The entries of counters. One actor's successive increments form a run, named by the first dot. A
+ * total holds the run's sum. A floor holds the sum that a remove observed, which is subtracted, so
+ * that a concurrent increment brings back only itself.
+ *
+ * <pre>
+ * total value = amount
+ * floor value = varint(sequence of the observed total) amount
+ * amount      = two's complement, big-endian, of any length
+ * </pre>
+ */
+final class Counters {
+  private Counters() {}
+
+  static byte[] createTotalKey(byte[] path, Dot run) {
+    var writer = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER);
+    run.encode(writer);
+    return writer.writeByte(EntryKey.TOTAL).toByteArray();
+  }
+
+  static byte[] createFloorKey(Entry total) {
+    return EntryKey.appendKind(total.copyPrefix(total.keyLength() - 1), EntryKey.FLOOR);
+  }
+
+  static byte[] createFloorValue(Entry observedTotal) {
+    var writer = new ByteWriter().writeVarLong(observedTotal.getDot().sequence());
+    return writer.writeRaw(getAmount(observedTotal).toByteArray()).toByteArray();
+  }
+
+  static int getRunOwner(Entry entry) {
+    return entry.readKeySuffix().readInt();
+  }
+
+  /** Returns the sequence of the last increment that a total or a floor includes. */
+  static long getLastSequence(Entry entry) {
+    return entry.isFloor() ? entry.readValue().readVarLong() : entry.getDot().sequence();
+  }
+
+  static BigInteger getAmount(Entry entry) {
+    ByteReader reader = entry.readValue();
+    if (entry.isFloor()) {
+      reader.readVarLong();
+    }
+    if (!reader.hasRemaining()) {
+      throw new MalformedDataException("counter entry has no amount");
+    }
+    return new BigInteger(reader.array(), reader.position(), reader.remaining());
+  }
+
+  /** Returns the value of a counter whose {@code entries} have no orphan floor. */
+  static BigInteger getValue(List<Entry> entries) {
+    BigInteger sum = BigInteger.ZERO;
+    for (Entry entry : entries) {
+      sum = entry.isFloor() ? sum.subtract(getAmount(entry)) : sum.add(getAmount(entry));
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,68 @@
+package io.curie.crdt;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Operations on sorted lists of entries. They never modify an argument. */
+final class Entries {
+  private Entries() {}
+
+  static List<Entry> filter(List<Entry> entries, Predicate<Entry> isKept) {
+    List<Entry> kept = new ArrayList<>(entries.size());
+    for (Entry entry : entries) {
+      if (isKept.test(entry)) {
+        kept.add(entry);
+      }
+    }
+    return kept;
+  }
+
+  /** Removes the orphan floors for which {@code isRemoved} holds. */
+  static List<Entry> removeOrphanFloors(List<Entry> entries, Predicate<Entry> isRemoved) {
+    List<Entry> kept = new ArrayList<>(entries.size());
+    Entry previous = null;
+    for (Entry entry : entries) {
+      if (!entry.isOrphanAfter(previous) || !isRemoved.test(entry)) {
+        kept.add(entry);
+      }
+      previous = entry;
+    }
+    return kept;
+  }
+
+  /**
+   * Returns the union of two disjoint lists. A counter run keeps only its latest total and its
+   * highest floor, and the latest erasure supersedes all other entries.
+   */
+  static List<Entry> merge(List<Entry> existing, List<Entry> added) {
+    List<Entry> merged = new ArrayList<>(existing.size() + added.size());
+    int index = 0;
+    for (Entry entry : added) {
+      while (index < existing.size() && existing.get(index).compareTo(entry) < 0) {
+        append(merged, existing.get(index++));
+      }
+      append(merged, entry);
+    }
+    while (index < existing.size()) {
+      append(merged, existing.get(index++));
+    }
+    return isErased(merged) ? List.of(merged.getLast()) : merged;
+  }
+
+  /** The erasure key is the highest of all keys. */
+  static boolean isErased(List<Entry> entries) {
+    return !entries.isEmpty() && entries.getLast().getKind() == EntryKey.ERASURE;
+  }
+
+  private static void append(List<Entry> merged, Entry entry) {
+    if (entry.getKind() != EntryKey.COUNTER
+        || merged.isEmpty()
+        || merged.getLast().compareKey(entry) != 0) {
+      merged.add(entry);
+    } else if (Counters.getLastSequence(entry) >= Counters.getLastSequence(merged.getLast())) {
+      // Equal keys arrive in dot order, so a tie goes to the higher dot.
+      merged.set(merged.size() - 1, entry);
+    }
+  }
+}

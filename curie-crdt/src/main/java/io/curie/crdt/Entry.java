@@ -1,0 +1,113 @@
+package io.curie.crdt;
+
+import io.curie.protocol.ByteReader;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view of one entry of a record: an {@link EntryKey}, directly followed in {@code bytes} by its
+ * value. Entries sort by key and then by dot.
+ *
+ * @param ordinal the entry's index in its delta; with the dot, it identifies the entry
+ */
+record Entry(
+    byte[] bytes,
+    int offset,
+    int pathLength,
+    int keyLength,
+    int valueLength,
+    Stamp stamp,
+    int ordinal)
+    implements Comparable<Entry> {
+
+  static Entry wrap(
+      byte[] bytes, int offset, int keyLength, int valueLength, Stamp stamp, int ordinal) {
+    int pathLength = EntryKey.getPathLength(bytes, offset, keyLength);
+    return new Entry(bytes, offset, pathLength, keyLength, valueLength, stamp, ordinal);
+  }
+
+  Entry withOrdinal(int newOrdinal) {
+    return new Entry(bytes, offset, pathLength, keyLength, valueLength, stamp, newOrdinal);
+  }
+
+  Dot getDot() {
+    return stamp.dot();
+  }
+
+  int getKind() {
+    return getKindAt(pathLength);
+  }
+
+  /** Returns the kind that this entry gives to its own path or to that of an ancestor. */
+  int getKindAt(int ancestorPathLength) {
+    return bytes[offset + ancestorPathLength];
+  }
+
+  int getLength() {
+    return keyLength + valueLength;
+  }
+
+  /** Returns the bytes that count toward the limit on a record's size. */
+  int getDataSize() {
+    return pathLength == 0 || isFloor() ? 0 : getLength();
+  }
+
+  boolean isTotal() {
+    return getKind() == EntryKey.COUNTER && !isFloor();
+  }
+
+  boolean isFloor() {
+    return getKind() == EntryKey.COUNTER && bytes[offset + keyLength - 1] == EntryKey.FLOOR;
+  }
+
+  /** Returns whether this is a floor whose run has no total, given the entry that precedes it. */
+  boolean isOrphanAfter(@Nullable Entry previous) {
+    return isFloor() && (previous == null || !hasCommonPrefix(previous, keyLength - 1));
+  }
+
+  /** Returns a copy of the first {@code length} bytes of the key. */
+  byte[] copyPrefix(int length) {
+    return Arrays.copyOfRange(bytes, offset, offset + length);
+  }
+
+  /** Returns a reader of what follows the kind in the key. */
+  ByteReader readKeySuffix() {
+    return new ByteReader(bytes, offset + pathLength + 1, keyLength - pathLength - 1);
+  }
+
+  ByteReader readValue() {
+    return new ByteReader(bytes, offset + keyLength, valueLength);
+  }
+
+  boolean startsWith(byte[] prefix) {
+    return prefix.length <= keyLength
+        && Arrays.equals(bytes, offset, offset + prefix.length, prefix, 0, prefix.length);
+  }
+
+  boolean hasCommonPrefix(Entry other, int length) {
+    return length <= keyLength
+        && length <= other.keyLength
+        && Arrays.equals(
+            bytes, offset, offset + length, other.bytes, other.offset, other.offset + length);
+  }
+
+  int compareKey(byte[] key) {
+    return Arrays.compareUnsigned(bytes, offset, offset + keyLength, key, 0, key.length);
+  }
+
+  int compareKey(Entry other) {
+    return Arrays.compareUnsigned(
+        bytes,
+        offset,
+        offset + keyLength,
+        other.bytes,
+        other.offset,
+        other.offset + other.keyLength);
+  }
+
+  @Override
+  public int compareTo(Entry other) {
+    int order = compareKey(other);
+    return order != 0 ? order : getDot().compareTo(other.getDot());
+  }
+}

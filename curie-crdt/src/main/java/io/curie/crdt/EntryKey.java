@@ -1,0 +1,135 @@
+package io.curie.crdt;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.MalformedDataException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The binary keys by which a record's entries are sorted.
+ *
+ * <pre>
+ * key  = path (MARKER | ELEMENT term | COUNTER run (TOTAL | FLOOR) | REGISTER) | ERASURE
+ * path = (CHILD varint(length) name)*
+ * </pre>
+ *
+ * A field and its descendants are exactly the keys that start with its path, and the kinds sort in
+ * display order: map, set, counter, register. The marker of the empty path is the existence entry.
+ * No key is a prefix of another.
+ */
+final class EntryKey {
+  static final int MARKER = 0;
+  static final int CHILD = 1;
+  static final int ELEMENT = 2;
+  static final int COUNTER = 3;
+  static final int REGISTER = 4;
+  static final int ERASURE = 5;
+
+  static final int TOTAL = 0;
+  static final int FLOOR = 1;
+
+  static final byte[] ROOT_PATH = {};
+  static final byte[] EXISTENCE_KEY = {MARKER};
+  static final byte[] ERASURE_KEY = {ERASURE};
+
+  private EntryKey() {}
+
+  static byte[] encodePath(FieldPath path) {
+    byte[] encoded = ROOT_PATH;
+    for (String name : path.segments()) {
+      encoded = appendName(encoded, name);
+    }
+    return encoded;
+  }
+
+  static FieldPath decodePath(byte[] bytes, int offset, int pathLength) {
+    var reader = new ByteReader(bytes, offset, pathLength);
+    List<String> names = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      reader.skip(1);
+      names.add(reader.readString());
+    }
+    return new FieldPath(names);
+  }
+
+  static byte[] appendName(byte[] path, String name) {
+    byte[] nameBytes = name.getBytes(UTF_8);
+    var writer = new ByteWriter(path.length + nameBytes.length + 11);
+    return writer.writeRaw(path).writeByte(CHILD).writeBytes(nameBytes).toByteArray();
+  }
+
+  static byte[] appendKind(byte[] path, int kind) {
+    byte[] prefix = Arrays.copyOf(path, path.length + 1);
+    prefix[path.length] = (byte) kind;
+    return prefix;
+  }
+
+  static byte[] concatenate(byte[] prefix, byte[] suffix) {
+    byte[] result = Arrays.copyOf(prefix, prefix.length + suffix.length);
+    System.arraycopy(suffix, 0, result, prefix.length, suffix.length);
+    return result;
+  }
+
+  /** Returns the lowest byte string above all that start with {@code prefix}. */
+  static byte[] getSuccessor(byte[] prefix) {
+    int length = prefix.length;
+    while (prefix[length - 1] == (byte) 0xFF) {
+      length--;
+    }
+    byte[] successor = Arrays.copyOf(prefix, length);
+    successor[length - 1]++;
+    return successor;
+  }
+
+  /** Returns the index after the path component whose CHILD byte is at {@code index}. */
+  static int skipName(byte[] bytes, int index) {
+    int length = bytes[index + 1];
+    if (length >= 0) {
+      return index + 2 + length;
+    }
+    var reader = new ByteReader(bytes, index + 1, bytes.length - index - 1);
+    reader.skip(reader.readVarInt());
+    return reader.position();
+  }
+
+  /** Returns the length of the path of the given key, whose kind it validates. */
+  static int getPathLength(byte[] bytes, int offset, int keyLength) {
+    int end = offset + keyLength;
+    int index = offset;
+    while (index + 1 < end && bytes[index] == CHILD) {
+      index = skipName(bytes, index);
+    }
+    if (index >= end || !isValidKind(bytes[index], index == offset, end - index - 1)) {
+      throw new MalformedDataException("entry key has no valid kind");
+    }
+    return index - offset;
+  }
+
+  /** Returns a bit set that contains the hash of each top-level field under the key prefix. */
+  static long getFieldMask(byte[] bytes, int offset, int length) {
+    if (length < 2 || bytes[offset] != CHILD) {
+      return length > 0 && bytes[offset] == MARKER ? 0 : -1;
+    }
+    int hash = 0;
+    int end = Math.min(offset + length, skipName(bytes, offset));
+    for (int index = offset; index < end; index++) {
+      hash = (hash + bytes[index]) * 0x9E3779B1;
+    }
+    return 1L << (hash >>> 26);
+  }
+
+  private static boolean isValidKind(int kind, boolean isRoot, int suffixLength) {
+    return switch (kind) {
+      case MARKER -> suffixLength == 0;
+      case ELEMENT, COUNTER -> !isRoot && suffixLength > 0;
+      case REGISTER -> !isRoot && suffixLength == 0;
+      case ERASURE -> isRoot && suffixLength == 0;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,34 @@
+package io.curie.crdt;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.MalformedDataException;
+import java.util.List;
+
+/** Checks that the binary formats of records, deltas, diffs and contexts share. */
+final class Formats {
+  /** The first byte of each of these formats. */
+  static final int VERSION = 1;
+
+  private Formats() {}
+
+  static void checkVersion(String formatName, ByteReader reader) {
+    int version = reader.readByte();
+    if (version != VERSION) {
+      throw new MalformedDataException(formatName + " has the unsupported version=" + version);
+    }
+  }
+
+  static void checkSorted(String formatName, List<Entry> entries) {
+    for (int index = 1; index < entries.size(); index++) {
+      if (entries.get(index - 1).compareTo(entries.get(index)) >= 0) {
+        throw new MalformedDataException("entries of a " + formatName + " are not sorted");
+      }
+    }
+  }
+
+  static void checkEnd(String formatName, ByteReader reader) {
+    if (reader.hasRemaining()) {
+      throw new MalformedDataException(formatName + " has trailing bytes");
+    }
+  }
+}

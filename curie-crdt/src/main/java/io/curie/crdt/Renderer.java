@@ -1,0 +1,151 @@
+package io.curie.crdt;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBodyWriter;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/** Converts entries without orphan floors to an encoded {@link io.curie.protocol.RecordBody}. */
+final class Renderer {
+  private Renderer() {}
+
+  static byte[] render(
+      List<Entry> entries, boolean hasConflicts, boolean isDeleted, List<String> siteNames) {
+    var writer = new RecordBodyWriter(SegmentCodec.estimateSize(entries));
+    var root = new Field(entries, 0);
+    writeMembers(root, writer);
+    writer.endFields();
+    if (hasConflicts) {
+      for (List<Field> values : listConflicts(entries)) {
+        writer.beginConflict(values.getFirst().getPath());
+        for (Field value : values) {
+          Stamp stamp = value.getStamp();
+          writer.beginCandidate(
+              siteNames.get(Actor.getSite(stamp.dot().actor())), stamp.timestampMillis());
+          writeValue(value, writer);
+        }
+        writer.endConflict();
+      }
+    }
+    return writer.finish(isDeleted);
+  }
+
+  /** Returns the displayed entries of {@code paths} and their descendants. */
+  static List<Entry> selectFields(EntryReader reader, List<FieldPath> paths) {
+    List<byte[]> prefixes = new ArrayList<>(paths.size());
+    paths.forEach(path -> prefixes.add(EntryKey.encodePath(path)));
+    prefixes.sort(Arrays::compareUnsigned);
+    List<Entry> selected = new ArrayList<>();
+    for (byte[] prefix : prefixes) {
+      Entry first = reader.findFirst(prefix);
+      // An ancestor or a duplicate of this path may already have selected its entries.
+      if (first != null && (selected.isEmpty() || selected.getLast().compareTo(first) < 0)) {
+        Set<Dot> hiddenDots = Field.findHiddenDots(reader, prefix);
+        selected.addAll(
+            Entries.filter(reader.list(prefix), entry -> !hiddenDots.contains(entry.getDot())));
+      }
+    }
+    return selected;
+  }
+
+  /** Returns the distinct values of each displayed field that has several. */
+  static List<List<Field>> listConflicts(List<Entry> entries) {
+    List<List<Field>> conflicts = new ArrayList<>();
+    collectConflicts(new Field(entries, 0), conflicts);
+    return conflicts;
+  }
+
+  private static void collectConflicts(Field map, List<List<Field>> conflicts) {
+    for (Field child : map.listChildren()) {
+      Field displayed = child;
+      if (!child.isSingleValued()) {
+        List<Field> values = removeDuplicates(child.listValues());
+        if (values.size() > 1) {
+          conflicts.add(values);
+        }
+        displayed = values.getFirst();
+      }
+      if (displayed.isMap()) {
+        collectConflicts(displayed, conflicts);
+      }
+    }
+  }
+
+  private static List<Field> removeDuplicates(List<Field> values) {
+    List<Field> distinct = new ArrayList<>();
+    for (Field value : values) {
+      if (distinct.stream().noneMatch(other -> isSameValue(value, other))) {
+        distinct.add(value);
+      }
+    }
+    return distinct;
+  }
+
+  private static boolean isSameValue(Field left, Field right) {
+    return left.getKind() == right.getKind() && Arrays.equals(encode(left), encode(right));
+  }
+
+  private static byte[] encode(Field value) {
+    var writer = new RecordBodyWriter(SegmentCodec.estimateSize(value.entries()));
+    writer.writeName("");
+    writeValue(value, writer);
+    writer.endFields();
+    return writer.finish(false);
+  }
+
+  private static void writeMembers(Field map, RecordBodyWriter writer) {
+    for (Field child : map.listChildren()) {
+      Entry first = child.entries().getFirst();
+      int nameStart = map.pathLength() + 1;
+      var name =
+          new ByteReader(first.bytes(), first.offset() + nameStart, child.pathLength() - nameStart);
+      int nameLength = name.readVarInt();
+      writer.writeName(first.bytes(), name.position(), nameLength);
+      writeValue(child.getDisplayedValue(), writer);
+    }
+  }
+
+  private static void writeValue(Field value, RecordBodyWriter writer) {
+    switch (value.getKind()) {
+      case EntryKey.REGISTER -> writeStoredValue(value.entries().getFirst(), writer);
+      case EntryKey.COUNTER ->
+          writer.writeValue(new Value.NumberValue(Counters.getValue(value.entries()).toString()));
+      case EntryKey.ELEMENT -> writeElements(value.entries(), writer);
+      default -> {
+        writer.beginObject();
+        writeMembers(value, writer);
+        writer.end();
+      }
+    }
+  }
+
+  private static void writeElements(List<Entry> entries, RecordBodyWriter writer) {
+    writer.beginArray();
+    var string = new ByteWriter();
+    for (int index = 0; index < entries.size(); index++) {
+      Entry entry = entries.get(index);
+      // Of concurrent adds of one element, the highest dot supplies a number's text.
+      if (index + 1 < entries.size() && entries.get(index + 1).compareKey(entry) == 0) {
+        continue;
+      }
+      if (entry.valueLength() > 0) {
+        writeStoredValue(entry, writer);
+      } else {
+        string.truncate(0);
+        TermCodec.transcodeString(entry.readKeySuffix(), string);
+        writer.writeEncodedValue(string.array(), 0, string.size());
+      }
+    }
+    writer.end();
+  }
+
+  private static void writeStoredValue(Entry entry, RecordBodyWriter writer) {
+    writer.writeEncodedValue(
+        entry.bytes(), entry.offset() + entry.keyLength(), entry.valueLength());
+  }
+}

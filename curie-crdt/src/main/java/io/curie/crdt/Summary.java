@@ -1,0 +1,80 @@
+package io.curie.crdt;
+
+import java.util.List;
+
+/**
+ * Sums over a record's entries and over their adjacent pairs. An edit of a large record updates
+ * them from the changed range alone.
+ *
+ * @param dataSize the bytes that count toward the limit on a record's size
+ * @param visibleCount the entries other than orphan floors
+ * @param overlapCount the adjacent entries that give one field two values; 0 implies no conflict
+ * @param idDigest a hash of the visible entries' ids, which any change to the record alters
+ */
+record Summary(
+    long dataSize,
+    int visibleCount,
+    int totalCount,
+    int orphanCount,
+    int overlapCount,
+    long idDigest) {
+
+  static Summary of(List<Entry> entries) {
+    long dataSize = 0;
+    int totalCount = 0;
+    int orphanCount = 0;
+    int overlapCount = 0;
+    long idDigest = 0;
+    Entry previous = null;
+    for (Entry entry : entries) {
+      dataSize += entry.getDataSize();
+      totalCount += entry.isTotal() ? 1 : 0;
+      overlapCount += previous != null && isOverlap(previous, entry) ? 1 : 0;
+      if (entry.isOrphanAfter(previous)) {
+        orphanCount++;
+      } else {
+        idDigest += hashId(entry);
+      }
+      previous = entry;
+    }
+    int visibleCount = entries.size() - orphanCount;
+    return new Summary(dataSize, visibleCount, totalCount, orphanCount, overlapCount, idDigest);
+  }
+
+  /** Returns the summary after a range changed; both ranges include the unchanged neighbors. */
+  Summary replace(Summary before, Summary after) {
+    return new Summary(
+        dataSize - before.dataSize + after.dataSize,
+        visibleCount - before.visibleCount + after.visibleCount,
+        totalCount - before.totalCount + after.totalCount,
+        orphanCount - before.orphanCount + after.orphanCount,
+        overlapCount - before.overlapCount + after.overlapCount,
+        idDigest - before.idDigest + after.idDigest);
+  }
+
+  private static boolean isOverlap(Entry previous, Entry next) {
+    int pathLength = Math.min(previous.pathLength(), next.pathLength());
+    if (pathLength == 0) {
+      return false;
+    }
+    int kind = previous.getKindAt(pathLength);
+    int nextKind = next.getKindAt(pathLength);
+    boolean isSameValue =
+        kind == EntryKey.MARKER
+            ? nextKind == EntryKey.CHILD
+            : kind == nextKind && (kind == EntryKey.ELEMENT || kind == EntryKey.COUNTER);
+    return !isSameValue && previous.hasCommonPrefix(next, pathLength);
+  }
+
+  private static long hashId(Entry entry) {
+    Dot dot = entry.getDot();
+    return mixBits(mixBits(dot.sequence()) + ((long) dot.actor() << 32 | entry.ordinal()));
+  }
+
+  /** The finalizer of SplitMix64. */
+  private static long mixBits(long value) {
+    long mixed = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+    return mixed ^ (mixed >>> 31);
+  }
+}
