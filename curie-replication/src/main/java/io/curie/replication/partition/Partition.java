@@ -3,6 +3,7 @@ package io.curie.replication.partition;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.storage.KeyedRecord;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * becomes newer, unless {@link #isIntact} turns false.
  */
 public interface Partition {
-  /** A stored record and its key. */
-  record KeyedRecord(RecordKey key, CrdtRecord record) {}
-
   /** Changed keys in the order of their changes, with repetitions, and the last one's position. */
   record ChangePage(List<RecordKey> keys, long position) {}
 

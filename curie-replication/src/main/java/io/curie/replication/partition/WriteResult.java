@@ -2,9 +2,14 @@ package io.curie.replication.partition;
 
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 
 /** The outcome of {@link Partition#write}. */
 public sealed interface WriteResult {
+  static WriteResult reject(ErrorCode code, String message) {
+    return new Rejected(new CurieException(code, message));
+  }
+
   /** The write is durable on a majority, and the epochs in {@code version} cover it. */
   record Applied(VersionVector version) implements WriteResult {}
 

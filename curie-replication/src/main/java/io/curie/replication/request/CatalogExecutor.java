@@ -5,6 +5,7 @@ import io.curie.protocol.Limits;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
 import io.curie.replication.partition.Partition;
+import io.curie.storage.KeyedRecord;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -46,10 +47,10 @@ final class CatalogExecutor {
   private Value readDefinitions(Partition replica) {
     Map<String, Value> definitions = new HashMap<>();
     RecordKey after = null;
-    List<Partition.KeyedRecord> step;
+    List<KeyedRecord> step;
     do {
       step = replica.scanRecords(Limits.SYSTEM_TABLE, after, SCAN_STEP_RECORD_COUNT);
-      for (Partition.KeyedRecord keyed : step) {
+      for (KeyedRecord keyed : step) {
         after = keyed.key();
         if (keyed.record().isPresent()) {
           RecordBody body = RecordBody.fromBytes(keyed.record().render(null, siteNames));

@@ -6,7 +6,6 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
-import io.curie.replication.partition.Partition;
 import io.curie.replication.request.ReadGate.Replicas;
 import io.curie.replication.request.ReplicaReply.Row;
 import io.curie.replication.request.ReplicaRequest.CountMatches;
@@ -17,6 +16,7 @@ import io.curie.storage.IndexDefinition;
 import io.curie.storage.IndexHit;
 import io.curie.storage.IndexQuery;
 import io.curie.storage.IndexStore;
+import io.curie.storage.KeyedRecord;
 import io.curie.storage.RecordStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ final class QueryExecutor {
 
   /** Lists up to {@code limit} keys of one partition; fewer only at its end. */
   private interface KeyLister {
-    List<Partition.KeyedRecord> list(int partition, @Nullable RecordKey after, int limit);
+    List<KeyedRecord> list(int partition, @Nullable RecordKey after, int limit);
   }
 
   private final Scheduler scheduler;
@@ -178,7 +178,7 @@ final class QueryExecutor {
     KeyLister lister =
         (id, after, limit) ->
             records.listConflictKeys(id, table, after, limit).stream()
-                .map(key -> new Partition.KeyedRecord(key, replicas.get(id).getRecord(key)))
+                .map(key -> new KeyedRecord(key, replicas.get(id).getRecord(key)))
                 .toList();
     return readPartitions(request, replicas, lister, CrdtRecord::hasConflicts);
   }
@@ -193,8 +193,8 @@ final class QueryExecutor {
     int examinedCount = 0;
     while (partition >= 0) {
       int limit = Math.min(request.limit() - slice.rows.size(), SCAN_STEP_RECORD_COUNT);
-      List<Partition.KeyedRecord> step = lister.list(partition, after, limit);
-      for (Partition.KeyedRecord keyed : step) {
+      List<KeyedRecord> step = lister.list(partition, after, limit);
+      for (KeyedRecord keyed : step) {
         after = keyed.key();
         var hit = new IndexHit(NO_TERM, partition, after);
         if (filter.test(keyed.record())) {

@@ -1,0 +1,38 @@
+package io.curie.replication.catchup;
+
+import io.curie.crdt.RecordDiff;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One key of a catch-up, with the source's record relative to what the receiver has applied. */
+record Row(RecordKey key, RecordDiff diff) {
+  /** Writes all keys before all diffs, because each column compresses better alone. */
+  static byte[] encodeAll(List<Row> rows) {
+    var writer = new ByteWriter(4096).writeList(rows, (row, output) -> row.key().encode(output));
+    rows.forEach(row -> writer.writeBytes(row.diff().toBytes()));
+    return writer.toByteArray();
+  }
+
+  static List<Row> decodeAll(byte[] bytes) {
+    var reader = new ByteReader(bytes);
+    List<Row> rows = new ArrayList<>();
+    for (RecordKey key : reader.readList(RecordKey::decode)) {
+      rows.add(new Row(key, RecordDiff.fromBytes(reader.readBytes())));
+    }
+    return rows;
+  }
+
+  /** Returns the diff of {@code key} in encoded rows, or null if they have none. */
+  static @Nullable RecordDiff find(byte[] bytes, RecordKey key) {
+    var reader = new ByteReader(bytes);
+    int rowIndex = reader.readList(RecordKey::decode).indexOf(key);
+    for (int index = 0; index < rowIndex; index++) {
+      reader.skip(reader.readVarInt());
+    }
+    return rowIndex < 0 ? null : RecordDiff.fromBytes(reader.readBytes());
+  }
+}

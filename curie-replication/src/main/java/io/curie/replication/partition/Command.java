@@ -1,0 +1,86 @@
+package io.curie.replication.partition;
+
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.MalformedDataException;
+import io.curie.replication.catchup.CatchUpMessage;
+import io.curie.replication.catchup.CatchUpMessage.RowChunk;
+import io.curie.replication.catchup.ChangeIndex;
+import io.curie.replication.control.Epoch;
+import io.curie.replication.stream.DeltaRun;
+import java.util.List;
+
+/** An entry of a partition's Raft log: a tag byte, then the components in order. */
+sealed interface Command {
+  /** Evaluates a client's write. The timestamp only chooses which concurrent value is displayed. */
+  record Write(WriteCommand write, long timestampMillis) implements Command {}
+
+  /** Moves the partition to {@code epoch}, through every admission and pin on the way. */
+  record Advance(Epoch epoch) implements Command {}
+
+  /** Stages deltas of another site's stream. */
+  record StageDeltas(DeltaRun run) implements Command {}
+
+  /** Stages rows of a catch-up. */
+  record StageRows(RowChunk chunk) implements Command {}
+
+  /** Applies the next rows of an admitted catch-up. */
+  record ApplyRows() implements Command {}
+
+  /** Prunes the backlog and the change index; see {@link ChangeIndex#prune}. */
+  record PruneBacklog(VersionVector acknowledged, VersionVector delivered) implements Command {}
+
+  /**
+   * Prunes, in {@code keys}, the floors of {@code owner}'s runs that {@code seenByOwner} covers.
+   */
+  record PruneFloors(int owner, VersionVector seenByOwner, List<RecordKey> keys)
+      implements Command {}
+
+  /** Starts a new generation of idempotency records, and drops the one before the last. */
+  record RotateIdempotency() implements Command {}
+
+  default byte[] toBytes() {
+    var writer =
+        new ByteWriter(
+            this instanceof StageDeltas stage ? stage.run().getByteCount() * 9 / 8 + 32 : 256);
+    switch (this) {
+      case Write(WriteCommand write, long timestampMillis) -> {
+        write.encode(writer.writeByte(0));
+        writer.writeSignedVarLong(timestampMillis);
+      }
+      case Advance(Epoch epoch) -> epoch.encode(writer.writeByte(1));
+      case StageDeltas(DeltaRun run) -> run.encode(writer.writeByte(2));
+      case StageRows(RowChunk chunk) -> chunk.encode(writer.writeByte(3));
+      case ApplyRows _ -> writer.writeByte(4);
+      case PruneBacklog(VersionVector acknowledged, VersionVector delivered) -> {
+        acknowledged.encode(writer.writeByte(5));
+        delivered.encode(writer);
+      }
+      case PruneFloors(int owner, VersionVector seenByOwner, List<RecordKey> keys) -> {
+        seenByOwner.encode(writer.writeByte(6).writeInt(owner));
+        writer.writeList(keys, RecordKey::encode);
+      }
+      case RotateIdempotency _ -> writer.writeByte(7);
+    }
+    return writer.toByteArray();
+  }
+
+  static Command fromBytes(byte[] bytes) {
+    var reader = new ByteReader(bytes);
+    return switch (reader.readByte()) {
+      case 0 -> new Write(WriteCommand.decode(reader), reader.readSignedVarLong());
+      case 1 -> new Advance(Epoch.decode(reader));
+      case 2 -> new StageDeltas(DeltaRun.decode(reader));
+      case 3 -> new StageRows((RowChunk) CatchUpMessage.decode(reader));
+      case 4 -> new ApplyRows();
+      case 5 -> new PruneBacklog(VersionVector.decode(reader), VersionVector.decode(reader));
+      case 6 ->
+          new PruneFloors(
+              reader.readInt(), VersionVector.decode(reader), reader.readList(RecordKey::decode));
+      case 7 -> new RotateIdempotency();
+      default -> throw new MalformedDataException("partition command has an unknown tag");
+    };
+  }
+}

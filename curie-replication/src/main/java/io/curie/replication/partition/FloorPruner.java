@@ -1,0 +1,88 @@
+package io.curie.replication.partition;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.replication.stream.DeltaLog;
+import io.curie.replication.stream.PeerLink;
+import io.curie.replication.stream.StreamMessage.Status;
+import io.curie.storage.RecordStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds counter floors that no total can need any more.
+ *
+ * <p>A floor without a total waits for an increment that the run's owner made before it saw the
+ * floor. When the owner reports its applied sequences, and its own deltas up to that report are
+ * applied here, no such increment is left for the floors that the report covers.
+ */
+final class FloorPruner {
+  private static final int STEP_KEY_COUNT = 512;
+
+  private final RecordStore records;
+  private final int partition;
+  private final DeltaLog deltas;
+
+  /** Per owner, the oldest report whose own deltas are not all applied yet. */
+  private final Map<Integer, VersionVector> pendingReports = new TreeMap<>();
+
+  private final Map<Integer, VersionVector> usableReports = new TreeMap<>();
+  private @Nullable RecordKey lastKey;
+
+  FloorPruner(RecordStore records, int partition, DeltaLog deltas) {
+    this.records = records;
+    this.partition = partition;
+    this.deltas = deltas;
+  }
+
+  static CrdtRecord prune(CrdtRecord record, int owner, VersionVector seenByOwner) {
+    return record.pruneFloors(
+        (runOwner, floor) -> runOwner == owner && floor.isCoveredBy(seenByOwner));
+  }
+
+  /** Examines the next records that have such floors, and returns the commands that prune them. */
+  List<Command> findPrunableFloors(int localActor, List<PeerLink> links) {
+    List<RecordKey> keys = records.listOrphanFloorKeys(partition, lastKey, STEP_KEY_COUNT);
+    lastKey = keys.size() < STEP_KEY_COUNT ? null : keys.getLast();
+    if (keys.isEmpty()) {
+      return List.of();
+    }
+    updateReports(localActor, links);
+    List<Command> commands = new ArrayList<>();
+    usableReports.forEach(
+        (owner, seenByOwner) -> {
+          List<RecordKey> prunable =
+              keys.stream().filter(key -> isPrunable(key, owner, seenByOwner)).toList();
+          if (!prunable.isEmpty()) {
+            commands.add(new Command.PruneFloors(owner, seenByOwner, prunable));
+          }
+        });
+    return commands;
+  }
+
+  private boolean isPrunable(RecordKey key, int owner, VersionVector seenByOwner) {
+    CrdtRecord record = records.get(partition, key);
+    return !prune(record, owner, seenByOwner).equals(record);
+  }
+
+  private void updateReports(int localActor, List<PeerLink> links) {
+    VersionVector applied = deltas.getAppliedSequences();
+    usableReports.put(localActor, applied);
+    for (PeerLink link : links) {
+      Status status = link.getStatus();
+      if (status != null) {
+        int owner = status.actor();
+        VersionVector report =
+            pendingReports.computeIfAbsent(owner, _ -> status.appliedSequences());
+        if (applied.get(owner) >= report.get(owner)) {
+          usableReports.put(owner, report);
+          pendingReports.remove(owner);
+        }
+      }
+    }
+  }
+}

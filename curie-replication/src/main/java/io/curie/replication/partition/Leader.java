@@ -1,0 +1,289 @@
+package io.curie.replication.partition;
+
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ErrorCode;
+import io.curie.replication.catchup.CatchUpMessage.PinLost;
+import io.curie.replication.catchup.CatchUpMessage.RowChunk;
+import io.curie.replication.catchup.CatchUpMessage.RowRequest;
+import io.curie.replication.catchup.CatchUpReceiver;
+import io.curie.replication.catchup.StagedRows;
+import io.curie.replication.control.CatchUp;
+import io.curie.replication.control.Epoch;
+import io.curie.replication.control.PartitionProgress;
+import io.curie.replication.group.Group;
+import io.curie.replication.group.ProposalListener;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.PartitionMessage;
+import io.curie.replication.stream.DeltaRun;
+import io.curie.replication.stream.StreamExchange;
+import io.curie.replication.stream.StreamMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One period of a replica's leadership: it decides what enters the partition's log, and speaks for
+ * the partition to the coordinator and to other sites. Once closed, it proposes nothing.
+ */
+final class Leader implements CatchUpReceiver.Proposer {
+  private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
+
+  private record EpochWatcher(long epoch, Consumer<Boolean> callback) {}
+
+  private final ShardServices services;
+  private final Group<Optional<WriteResult>> group;
+  private final PartitionState state;
+  private final StreamExchange streams;
+  private final Sealer sealer;
+  private final FloorPruner floorPruner;
+  private final Runnable update;
+  private final List<EpochWatcher> watchers = new ArrayList<>();
+  private Epoch latestEpoch;
+  private long proposedEpoch;
+  private @Nullable CatchUpReceiver catchUp;
+  private @Nullable PartitionProgress reportedProgress;
+  private List<VersionVector> lastPruning = List.of();
+  private boolean isClosed;
+
+  Leader(
+      ShardServices services,
+      Group<Optional<WriteResult>> group,
+      PartitionState state,
+      Epoch latestEpoch) {
+    this.services = services;
+    this.group = group;
+    this.state = state;
+    this.latestEpoch = latestEpoch;
+    proposedEpoch = state.getEpochNumber();
+    update = services.environment().scheduler().createTrigger(this::update);
+    sealer = new Sealer(group, update);
+    floorPruner = new FloorPruner(services.records(), group.getId(), state.getDeltas());
+    streams =
+        new StreamExchange(
+            services.environment(),
+            services.directory(),
+            group.getId(),
+            latestEpoch.actor(),
+            state.getDeltas(),
+            this::proposeDeltas);
+  }
+
+  void close() {
+    isClosed = true;
+    completeWatchers(Long.MAX_VALUE);
+  }
+
+  void write(WriteCommand command, Consumer<WriteResult> callback) {
+    if (!group.hasDiskSpace()) {
+      callback.accept(
+          WriteResult.reject(
+              ErrorCode.DISK_FULL, "no majority of the partition's replicas has disk space"));
+    } else if (group.getUncommittedBytes() > MAX_UNAPPLIED_BYTES) {
+      callback.accept(
+          WriteResult.reject(
+              ErrorCode.OVERLOADED, "the partition's log has too many pending writes"));
+    } else {
+      // The read starts after both the request and the election, so the write follows its causes
+      // and every epoch that an earlier leader sealed.
+      services.epochs().readCurrentEpoch(epoch -> proposeWrite(epoch, command, callback));
+    }
+  }
+
+  void runAtEndOfEpoch(long epoch, Consumer<Boolean> callback) {
+    watchers.add(new EpochWatcher(epoch, callback));
+    learnEpoch(latestEpoch);
+  }
+
+  void learnEpoch(Epoch epoch) {
+    latestEpoch = epoch;
+    if (!watchers.isEmpty() || state.needsAdvance(epoch)) {
+      proposeAdvance();
+    }
+    update.run();
+  }
+
+  void receive(Address sender, PartitionMessage message) {
+    switch (message) {
+      case StreamMessage stream -> streams.receive(sender, stream);
+      case RowRequest request -> state.getCatchUpSource().receive(sender, request);
+      case RowChunk chunk when catchUp != null && group.hasDiskSpace() -> catchUp.receive(chunk);
+      case PinLost lost when catchUp != null -> catchUp.receive(lost);
+      default -> {}
+    }
+    update.run();
+  }
+
+  /** Called before the state leaves its epoch for {@code next}. */
+  void prepareAdvance(Epoch next) {
+    completeWatchers(next.number());
+  }
+
+  /** Called after each command is applied. */
+  void recordApplied(Command command) {
+    boolean isWorkReported = reportedProgress != null && reportedProgress.hasWork();
+    if (!(command instanceof Command.Write) || !isWorkReported || sealer.isWaitingForLog()) {
+      update.run();
+    }
+  }
+
+  /** Repeats what may have been lost, and prunes. */
+  void sendHeartbeats() {
+    streams.sendHeartbeats();
+    if (catchUp != null) {
+      catchUp.sendHeartbeat();
+    }
+    VersionVector acknowledged = streams.getAcknowledgedSequences();
+    VersionVector delivered = streams.getDeliveredSequences();
+    List<VersionVector> pruning =
+        List.of(acknowledged, delivered, state.getDeltas().getAppliedSequences());
+    if (!pruning.equals(lastPruning)) {
+      lastPruning = pruning;
+      propose(new Command.PruneBacklog(acknowledged, delivered));
+    }
+    floorPruner.findPrunableFloors(latestEpoch.actor(), streams.getLinks()).forEach(this::propose);
+    reportedProgress = null;
+    update.run();
+  }
+
+  void propose(Command command) {
+    if (!isClosed) {
+      group.propose(command.toBytes(), null);
+    }
+  }
+
+  @Override
+  public void proposeStage(RowChunk chunk, Runnable onApplied) {
+    propose(new Command.StageRows(chunk), _ -> onApplied.run(), () -> {});
+  }
+
+  @Override
+  public void proposeApplyRows(Runnable onApplied) {
+    propose(new Command.ApplyRows(), _ -> onApplied.run(), () -> {});
+  }
+
+  private void proposeDeltas(DeltaRun run) {
+    propose(new Command.StageDeltas(run));
+  }
+
+  private void proposeWrite(
+      @Nullable Epoch epoch, WriteCommand command, Consumer<WriteResult> callback) {
+    if (isClosed) {
+      callback.accept(new WriteResult.NotLeader());
+    } else if (epoch == null) {
+      callback.accept(new WriteResult.NoQuorum());
+    } else {
+      proposeAdvance();
+      propose(
+          new Command.Write(command, services.environment().clock().getWallMillis()),
+          result -> callback.accept(result.orElseThrow()),
+          () -> callback.accept(new WriteResult.Unknown()));
+    }
+  }
+
+  private void proposeAdvance() {
+    if (latestEpoch.number() > proposedEpoch) {
+      proposedEpoch = latestEpoch.number();
+      propose(new Command.Advance(latestEpoch));
+    }
+  }
+
+  private void propose(
+      Command command, Consumer<Optional<WriteResult>> onApplied, Runnable onUnknown) {
+    if (isClosed) {
+      return;
+    }
+    group.propose(
+        command.toBytes(),
+        new ProposalListener<>() {
+          @Override
+          public void onApplied(Optional<WriteResult> result) {
+            onApplied.accept(result);
+          }
+
+          @Override
+          public void onUnknown() {
+            onUnknown.run();
+          }
+        });
+  }
+
+  /** Completes the watchers of the epochs before {@code endEpoch}. */
+  private void completeWatchers(long endEpoch) {
+    if (watchers.isEmpty()) {
+      return;
+    }
+    List<EpochWatcher> due =
+        watchers.stream().filter(watcher -> watcher.epoch() < endEpoch).toList();
+    watchers.removeIf(watcher -> watcher.epoch() < endEpoch);
+    due.forEach(
+        watcher ->
+            watcher.callback().accept(!isClosed && watcher.epoch() == state.getEpochNumber()));
+  }
+
+  /** Acts on whatever changed in the current batch of events. */
+  private void update() {
+    if (isClosed) {
+      return;
+    }
+    Epoch sealed = sealer.poll(latestEpoch);
+    if (sealed != null) {
+      streams.seal(sealed);
+    }
+    updateCatchUp();
+    streams.flush();
+    PartitionProgress progress = getProgress();
+    if (!progress.equals(reportedProgress)) {
+      reportedProgress = progress;
+      services.epochs().reportProgress(progress);
+    }
+  }
+
+  private void updateCatchUp() {
+    StagedRows rows = state.getRows();
+    if (catchUp != null && catchUp.getCatchUpId() != rows.getCatchUpId()) {
+      if (catchUp.getCatchUpId() != rows.getAppliedCatchUpId()) {
+        streams.restartStreams();
+      }
+      catchUp = null;
+    }
+    CatchUp listed = latestEpoch.catchUp();
+    if (catchUp == null && listed != null && listed.id() == rows.getCatchUpId()) {
+      catchUp =
+          new CatchUpReceiver(
+              services.environment(),
+              services.background(),
+              group.getId(),
+              state.getDeltas(),
+              rows,
+              streams.getLink(listed.sourceSite()),
+              this);
+      catchUp.sendHeartbeat();
+    }
+    if (catchUp != null) {
+      catchUp.applyRows();
+    }
+  }
+
+  private PartitionProgress getProgress() {
+    StagedRows rows = state.getRows();
+    VersionVector admissibleEpochs = streams.getAdmissibleEpochs();
+    boolean hasWork =
+        state.getLastWriteEpoch() >= latestEpoch.number()
+            || !watchers.isEmpty()
+            || state.getDeltas().hasStagedWithin(admissibleEpochs);
+    return new PartitionProgress(
+        group.getId(),
+        latestEpoch.number(),
+        admissibleEpochs,
+        hasWork,
+        rows.getPhase() == StagedRows.Phase.STAGED ? -1 : streams.findCatchUpSource(),
+        rows.getPhase() == StagedRows.Phase.STAGED ? rows.getCatchUpId() : 0,
+        rows.getAppliedCatchUpId(),
+        catchUp != null && catchUp.hasFailed() ? catchUp.getCatchUpId() : 0,
+        state.getDeltas().getByteCount(),
+        rows.getByteCount(),
+        catchUp == null ? 0 : catchUp.getStagedFraction());
+  }
+}

@@ -1,0 +1,278 @@
+package io.curie.replication.partition;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
+import io.curie.crdt.ReadContext;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.replication.catchup.CatchUpSource;
+import io.curie.replication.catchup.ChangeIndex;
+import io.curie.replication.catchup.PinnedState;
+import io.curie.replication.catchup.StagedRows;
+import io.curie.replication.control.CatchUp;
+import io.curie.replication.control.Epoch;
+import io.curie.replication.control.Pin;
+import io.curie.replication.partition.IdempotencyTable.Outcome;
+import io.curie.replication.runtime.Tuning;
+import io.curie.replication.stream.DeltaLog;
+import io.curie.replication.stream.DeltaRun;
+import io.curie.replication.stream.StreamEntry;
+import io.curie.storage.RecordStore;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a partition, and the meaning of each {@link Command}. Every decision that
+ * clients can see is made here, in log order, so all replicas make the same one.
+ *
+ * <p>Row {@code 'p' + partition} in {@link StoreTable#METADATA} holds the fields of this class and
+ * of its parts, in the order of {@link #save}.
+ */
+final class PartitionState {
+  private final int partition;
+  private final Store store;
+  private final RecordStore records;
+  private final DeltaLog deltas;
+  private final ChangeIndex changes;
+  private final StagedRows rows;
+  private final IdempotencyTable idempotency;
+  private final ChangeFeed feed;
+  private final CatchUpSource catchUpSource;
+
+  /**
+   * The epoch of the current log position. It lags behind the site's while nothing happens here.
+   */
+  private @Nullable Epoch epoch;
+
+  private long lastWriteEpoch;
+  private VersionVector version = VersionVector.EMPTY;
+
+  /** Opens the state that {@code store} holds, which is empty if nothing was ever saved. */
+  PartitionState(ShardServices services, int partition) {
+    this.partition = partition;
+    store = services.store();
+    records = services.records();
+    Tuning tuning = services.environment().tuning();
+    byte[] row = store.get(StoreTable.METADATA, getMetadataKey(partition));
+    ByteReader saved = row == null ? null : new ByteReader(row);
+    deltas = new DeltaLog(store, partition, tuning.chunkBytes(), saved);
+    changes = new ChangeIndex(store, partition, tuning, deltas, saved);
+    rows = new StagedRows(store, records, partition, deltas, changes, this::writeRecord, saved);
+    idempotency = new IdempotencyTable(store, partition, saved);
+    feed = new ChangeFeed(store, partition, tuning);
+    catchUpSource = new CatchUpSource(services.environment(), services.background());
+    if (saved != null) {
+      lastWriteEpoch = saved.readVarLong();
+      Epoch savedEpoch = saved.readNullable(Epoch::decode);
+      if (savedEpoch != null) {
+        setEpoch(savedEpoch);
+      }
+    }
+  }
+
+  static byte[] getMetadataKey(int partition) {
+    return new ByteWriter().writeByte('p').writeShort(partition).toByteArray();
+  }
+
+  void save() {
+    var writer = new ByteWriter();
+    deltas.save(writer);
+    changes.save(writer);
+    rows.save(writer);
+    idempotency.save(writer);
+    feed.save();
+    writer.writeVarLong(lastWriteEpoch).writeNullable(epoch, Epoch::encode);
+    store.put(StoreTable.METADATA, getMetadataKey(partition), writer.toByteArray());
+  }
+
+  /** Releases the pinned states. */
+  void close() {
+    catchUpSource.setPins(List.of());
+  }
+
+  DeltaLog getDeltas() {
+    return deltas;
+  }
+
+  StagedRows getRows() {
+    return rows;
+  }
+
+  ChangeFeed getFeed() {
+    return feed;
+  }
+
+  CatchUpSource getCatchUpSource() {
+    return catchUpSource;
+  }
+
+  boolean hasIdempotencyRecords() {
+    return !idempotency.isEmpty();
+  }
+
+  long getEpochNumber() {
+    return epoch == null ? 0 : epoch.number();
+  }
+
+  long getLastWriteEpoch() {
+    return lastWriteEpoch;
+  }
+
+  VersionVector getVersion() {
+    return version;
+  }
+
+  /** Returns false only if no epoch, known here or not, can change {@code key}; null is any key. */
+  boolean mayHaveStagedChange(@Nullable RecordKey key) {
+    return rows.getPhase() == StagedRows.Phase.STAGED
+        || (key == null ? deltas.hasUnapplied() : deltas.mayHaveStaged(key));
+  }
+
+  /** Returns whether advancing to {@code next} would change any record. */
+  boolean isChangedBy(Epoch next) {
+    return next.number() > getEpochNumber()
+        && (deltas.hasStagedWithin(next.vector()) || findAdmittedCatchUp(next) != null);
+  }
+
+  /** Returns whether {@code next} must enter the log even if no write follows it. */
+  boolean needsAdvance(Epoch next) {
+    return isChangedBy(next)
+        || !next.pins().equals(epoch == null ? List.of() : epoch.pins())
+        || !Objects.equals(next.catchUp(), epoch == null ? null : epoch.catchUp());
+  }
+
+  /** Applies {@code command}, and returns its result if it is a write. */
+  @Nullable WriteResult apply(Command command) {
+    switch (command) {
+      case Command.Write(WriteCommand write, long timestampMillis) -> {
+        return applyWrite(write, timestampMillis);
+      }
+      case Command.Advance(Epoch next) -> advance(next);
+      case Command.StageDeltas(DeltaRun run) -> deltas.stage(run);
+      case Command.StageRows stage -> rows.stage(stage.chunk());
+      case Command.ApplyRows _ -> rows.applyNextRows();
+      case Command.PruneBacklog prune -> changes.prune(prune.acknowledged(), prune.delivered());
+      case Command.PruneFloors prune -> pruneFloors(prune);
+      case Command.RotateIdempotency _ -> idempotency.rotate();
+    }
+    return null;
+  }
+
+  private WriteResult applyWrite(WriteCommand write, long timestampMillis) {
+    Outcome outcome = idempotency.find(write.idempotencyKey());
+    if (outcome == null) {
+      ReadContext context = write.context();
+      if (context != null && !deltas.getAppliedSequences().covers(context.getFrontier())) {
+        // Not recorded, so that a retry succeeds once the changes have arrived.
+        return WriteResult.reject(
+            ErrorCode.SITE_BEHIND,
+            "context has changes to this record that this site has not received");
+      }
+      outcome = new Outcome(write.bodyDigest(), evaluate(write, timestampMillis));
+      idempotency.add(write.idempotencyKey(), outcome);
+    } else if (outcome.bodyDigest() != write.bodyDigest()) {
+      return WriteResult.reject(
+          ErrorCode.IDEMPOTENCY_KEY_REUSED, "Idempotency-Key was used for a different request");
+    }
+    return outcome.error() == null
+        ? new WriteResult.Applied(version)
+        : new WriteResult.Rejected(outcome.error());
+  }
+
+  /** Turns {@code write} into a delta and applies it; returns the error if it is rejected. */
+  private @Nullable CurieException evaluate(WriteCommand write, long timestampMillis) {
+    Epoch current = Objects.requireNonNull(epoch, "a write precedes the partition's first epoch");
+    var dot = new Dot(current.actor(), deltas.getAppliedSequences().get(current.actor()) + 1);
+    CrdtRecord before = readForUpdate(write.key());
+    Delta delta;
+    try {
+      delta = before.evaluate(write.mutation(), write.context(), dot, timestampMillis);
+    } catch (CurieException rejection) {
+      return rejection;
+    }
+    if (!delta.isEmpty()) {
+      writeRecord(write.key(), before, before.apply(delta));
+      deltas.appendLocal(
+          new StreamEntry(current.number(), current.vector().getSum(), write.key(), delta));
+      lastWriteEpoch = current.number();
+      version = current.vector();
+    }
+    return null;
+  }
+
+  /**
+   * Skipped epochs only admit deltas, and a union of closed admissions is closed, so they merge.
+   * Pins and catch-ups name the exact vectors at which they happen.
+   */
+  private void advance(Epoch next) {
+    if (next.number() <= getEpochNumber()) {
+      return;
+    }
+    List<Pin> newPins = new ArrayList<>(next.pins());
+    newPins.removeIf(pin -> catchUpSource.isListed(pin.catchUpId()));
+    newPins.sort(Comparator.comparingLong(Pin::epoch));
+    for (Pin pin : newPins) {
+      admitDeltas(pin.vector());
+      catchUpSource.addPinnedState(
+          pin.catchUpId(), new PinnedState(store, partition, deltas, changes));
+    }
+    CatchUp admitted = findAdmittedCatchUp(next);
+    CatchUp listed = next.catchUp();
+    if (admitted != null) {
+      admitDeltas(admitted.vectorBefore());
+      rows.admit(admitted.id());
+    } else if (listed == null || !listed.isAdmitted()) {
+      rows.expect(listed == null ? 0 : listed.id());
+    }
+    admitDeltas(next.vector());
+    setEpoch(next);
+  }
+
+  private @Nullable CatchUp findAdmittedCatchUp(Epoch next) {
+    CatchUp catchUp = next.catchUp();
+    return catchUp != null && catchUp.admittedEpoch() > getEpochNumber() ? catchUp : null;
+  }
+
+  private void setEpoch(Epoch next) {
+    epoch = next;
+    version = next.vector().with(next.actor(), lastWriteEpoch);
+    catchUpSource.setPins(next.pins());
+  }
+
+  private void admitDeltas(VersionVector epochs) {
+    for (StreamEntry entry : deltas.admit(epochs)) {
+      CrdtRecord before = readForUpdate(entry.key());
+      writeRecord(entry.key(), before, before.apply(entry.delta()));
+    }
+  }
+
+  private void pruneFloors(Command.PruneFloors prune) {
+    for (RecordKey key : prune.keys()) {
+      CrdtRecord before = readForUpdate(key);
+      records.put(
+          partition, key, before, FloorPruner.prune(before, prune.owner(), prune.seenByOwner()));
+    }
+  }
+
+  private CrdtRecord readForUpdate(RecordKey key) {
+    rows.applyRow(key);
+    return records.get(partition, key);
+  }
+
+  private void writeRecord(RecordKey key, CrdtRecord before, CrdtRecord after) {
+    if (!after.equals(before)) {
+      records.put(partition, key, before, after);
+      feed.append(key);
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package io.curie.replication.partition;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.replication.catchup.StagedRows;
+import io.curie.replication.control.Epoch;
+import io.curie.replication.group.Group;
+import io.curie.replication.group.SnapshotSource;
+import io.curie.replication.group.StateMachine;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.PartitionMessage;
+import io.curie.storage.KeyedRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a partition's Raft group to its state, its reads and, while it leads, its leader. */
+final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
+  /** Idempotency records outlive one rotation period. */
+  private static final long IDEMPOTENCY_PERIOD_NANOS = Duration.ofSeconds(630).toNanos();
+
+  private final ShardServices services;
+  private final Group<Optional<WriteResult>> group;
+  private final int partition;
+  private final Runnable releaseReads;
+  private final Consumer<Replica> onClosed;
+  private PartitionState state;
+  private ReadGate readGate;
+  private @Nullable Leader leader;
+  private boolean isCleared;
+
+  /** No earlier than the commit of the last rotation, on this replica's own monotonic clock. */
+  private long lastRotationNanos;
+
+  Replica(ShardServices services, Group<Optional<WriteResult>> group, Consumer<Replica> onClosed) {
+    this.services = services;
+    this.group = group;
+    this.onClosed = onClosed;
+    partition = group.getId();
+    state = new PartitionState(services, partition);
+    readGate = new ReadGate(services, group, state);
+    releaseReads = services.environment().scheduler().createTrigger(() -> readGate.releaseReads());
+    lastRotationNanos = getNowNanos();
+  }
+
+  void learnEpoch(Epoch epoch) {
+    if (leader == null) {
+      startLeading();
+    } else {
+      leader.learnEpoch(epoch);
+    }
+  }
+
+  /** Returns false if this replica does not lead, and so ignores {@code message}. */
+  boolean receive(Address sender, PartitionMessage message) {
+    if (leader != null) {
+      leader.receive(sender, message);
+    }
+    return leader != null;
+  }
+
+  void runPeriodicTasks() {
+    readGate.releaseReads();
+    if (leader == null) {
+      startLeading();
+      return;
+    }
+    leader.sendHeartbeats();
+    if (state.hasIdempotencyRecords()
+        && getNowNanos() - lastRotationNanos > IDEMPOTENCY_PERIOD_NANOS) {
+      lastRotationNanos = getNowNanos();
+      leader.propose(new Command.RotateIdempotency());
+    }
+  }
+
+  @Override
+  public Optional<WriteResult> apply(byte[] bytes) {
+    Command command = Command.fromBytes(bytes);
+    WriteResult result = null;
+    switch (command) {
+      case Command.StageRows _, Command.ApplyRows _ ->
+          services.background().charge(() -> state.apply(command));
+      case Command.Advance advance -> {
+        if (leader != null) {
+          leader.prepareAdvance(advance.epoch());
+        }
+        state.apply(command);
+        releaseReads.run();
+      }
+      case Command.RotateIdempotency _ -> {
+        lastRotationNanos = getNowNanos();
+        state.apply(command);
+      }
+      default -> result = state.apply(command);
+    }
+    if (leader != null) {
+      leader.recordApplied(command);
+    }
+    return Optional.ofNullable(result);
+  }
+
+  @Override
+  public void onLeadershipChanged(boolean isLeader) {
+    stopLeading();
+    startLeading();
+  }
+
+  @Override
+  public void saveState() {
+    state.save();
+  }
+
+  @Override
+  public SnapshotSource openSnapshot() {
+    return new PartitionSnapshot(services, partition);
+  }
+
+  @Override
+  public boolean clearStep() {
+    if (!isCleared) {
+      isCleared = true;
+      stopLeading();
+      state.close();
+      readGate.close();
+    }
+    return PartitionSnapshot.clearStep(services, partition);
+  }
+
+  @Override
+  public void installChunk(byte[] chunk) {
+    PartitionSnapshot.installChunk(services, partition, chunk);
+  }
+
+  @Override
+  public void finishInstall() {
+    state = new PartitionState(services, partition);
+    readGate = new ReadGate(services, group, state);
+    lastRotationNanos = getNowNanos();
+    isCleared = false;
+  }
+
+  @Override
+  public void close() {
+    onClosed.accept(this);
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leader != null;
+  }
+
+  @Override
+  public int getLeaderNode() {
+    return group.getLeaderNode();
+  }
+
+  @Override
+  public boolean isIntact() {
+    return !isCleared && group.hasState();
+  }
+
+  @Override
+  public void write(WriteCommand command, Consumer<WriteResult> callback) {
+    services.background().recordLiveRequest();
+    if (leader == null) {
+      callback.accept(new WriteResult.NotLeader());
+    } else {
+      leader.write(command, callback);
+    }
+  }
+
+  @Override
+  public void awaitReadable(@Nullable RecordKey key, Consumer<Boolean> callback) {
+    services.background().recordLiveRequest();
+    readGate.await(key, callback);
+  }
+
+  @Override
+  public void runAtEndOfEpoch(long epoch, Consumer<Boolean> callback) {
+    if (leader == null || epoch < state.getEpochNumber()) {
+      callback.accept(false);
+    } else {
+      leader.runAtEndOfEpoch(epoch, callback);
+    }
+  }
+
+  @Override
+  public CrdtRecord getRecord(RecordKey key) {
+    return state.getRows().read(key);
+  }
+
+  @Override
+  public VersionVector getVersion() {
+    return state.getVersion();
+  }
+
+  @Override
+  public boolean isIndexing() {
+    return state.getRows().getPhase() == StagedRows.Phase.APPLYING;
+  }
+
+  @Override
+  public List<KeyedRecord> scanRecords(String table, @Nullable RecordKey after, int limit) {
+    List<KeyedRecord> stored = services.records().scan(partition, table, after, limit);
+    if (!isIndexing()) {
+      return stored;
+    }
+    var keys =
+        new TreeSet<>(
+            state.getRows().listKeys(after == null ? RecordKey.of(table, "") : after, limit));
+    keys.removeIf(key -> !key.getTable().equals(table));
+    stored.forEach(record -> keys.add(record.key()));
+    return keys.stream().limit(limit).map(key -> new KeyedRecord(key, getRecord(key))).toList();
+  }
+
+  @Override
+  public long getChangePosition() {
+    return state.getFeed().getPosition();
+  }
+
+  @Override
+  public @Nullable ChangePage readChanges(long position, int limit) {
+    return state.getFeed().read(position, limit);
+  }
+
+  private void startLeading() {
+    Epoch epoch = services.epochs().getLatestEpoch();
+    if (group.isLeader() && epoch != null && services.directory().hasLayout()) {
+      var started = new Leader(services, group, state, epoch);
+      leader = started;
+      started.learnEpoch(epoch);
+      started.sendHeartbeats();
+    }
+  }
+
+  private void stopLeading() {
+    Leader stopped = leader;
+    leader = null;
+    if (stopped != null) {
+      stopped.close();
+    }
+  }
+
+  private long getNowNanos() {
+    return services.environment().clock().getMonotonicNanos();
+  }
+}

@@ -1,0 +1,73 @@
+package io.curie.replication.partition;
+
+import io.curie.replication.group.Group;
+import io.curie.replication.group.StateMachine;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.Environment;
+import io.curie.replication.runtime.PartitionMessage;
+import io.curie.replication.stream.StreamMessage.Status;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The partition replicas of one shard. */
+public final class Replicas implements Partitions {
+  private static final Duration HEARTBEAT_PERIOD = Duration.ofMillis(200);
+
+  /** A status goes to any node, from there to a replica, and from there to the leader. */
+  private static final int MAX_HOP_COUNT = 2;
+
+  private final ShardServices services;
+  private final @Nullable Replica[] replicasByPartition;
+  private final Map<Integer, Replica> replicas = new TreeMap<>();
+
+  public Replicas(ShardServices services) {
+    this.services = services;
+    replicasByPartition = new Replica[services.environment().cluster().partitionCount()];
+  }
+
+  public void start() {
+    services
+        .epochs()
+        .addListener(epoch -> replicas.values().forEach(replica -> replica.learnEpoch(epoch)));
+    services
+        .environment()
+        .scheduler()
+        .repeat(HEARTBEAT_PERIOD, () -> replicas.values().forEach(Replica::runPeriodicTasks));
+  }
+
+  /** Creates the state machine of the partition that {@code group} replicates. */
+  public StateMachine<?> createStateMachine(Group<?> group) {
+    int partition = group.getId();
+    var replica =
+        new Replica(
+            services,
+            group.withResultType(),
+            closed -> {
+              if (replicas.remove(partition, closed)) {
+                replicasByPartition[partition] = null;
+              }
+            });
+    replicas.put(partition, replica);
+    replicasByPartition[partition] = replica;
+    return replica;
+  }
+
+  @Override
+  public @Nullable Partition get(int partition) {
+    return replicasByPartition[partition];
+  }
+
+  public void receive(Address sender, PartitionMessage message) {
+    Replica replica = replicasByPartition[message.partition()];
+    if ((replica == null || !replica.receive(sender, message))
+        && message instanceof Status status
+        && status.hopCount() < MAX_HOP_COUNT
+        && services.directory().hasLayout()) {
+      Environment environment = services.environment();
+      int leaderNode = services.directory().getLeaderNode(status.partition());
+      environment.network().send(environment.address().withNode(leaderNode), status.forward());
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.curie.replication.stream;
+
+import io.curie.crdt.VersionVector;
+import io.curie.replication.control.Epoch;
+import io.curie.replication.control.SiteDirectory;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.Environment;
+import io.curie.replication.stream.StreamMessage.Batch;
+import io.curie.replication.stream.StreamMessage.Status;
+import io.curie.replication.stream.StreamMessage.Unavailable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/**
+ * A partition leader's streams to and from all other sites. Receivers subscribe, so a delta crosses
+ * to each site once, and any site can relay an actor that another cannot reach. All state here is
+ * volatile: a new leader learns it again from the next statuses.
+ */
+public final class StreamExchange {
+  private final Environment environment;
+  private final int partition;
+  private final int localActor;
+  private final DeltaLog deltas;
+  private final Consumer<DeltaRun> stager;
+  private final List<PeerLink> links = new ArrayList<>();
+  private final List<StreamSender> senders = new ArrayList<>();
+  private final TreeMap<Integer, StreamReceiver> receivers = new TreeMap<>();
+  private long localSealedEpoch;
+
+  /**
+   * Creates the exchange. {@code stager} proposes {@link DeltaLog#stage} to the partition's log.
+   */
+  public StreamExchange(
+      Environment environment,
+      SiteDirectory directory,
+      int partition,
+      int localActor,
+      DeltaLog deltas,
+      Consumer<DeltaRun> stager) {
+    this.environment = environment;
+    this.partition = partition;
+    this.localActor = localActor;
+    this.deltas = deltas;
+    this.stager = stager;
+    for (int site = 0; site < environment.cluster().sites().size(); site++) {
+      if (site != environment.address().site()) {
+        links.add(new PeerLink(environment, directory, site));
+        senders.add(new StreamSender(environment, partition, deltas, links.getLast()));
+      }
+    }
+    List.copyOf(deltas.getActors()).forEach(this::addReceiver);
+  }
+
+  public List<PeerLink> getLinks() {
+    return links;
+  }
+
+  public PeerLink getLink(int site) {
+    return links.get(getLinkIndex(site));
+  }
+
+  public void receive(Address sender, StreamMessage message) {
+    switch (message) {
+      case Status status -> receiveStatus(status);
+      case Batch batch -> {
+        PeerLink link = getLink(sender.site());
+        link.recordMessage(sender);
+        StreamReceiver receiver = receivers.get(batch.run().actor());
+        if (receiver != null && link.equals(receiver.getSource()) && receiver.receiveBatch(batch)) {
+          sendStatus(link);
+        }
+      }
+      case Unavailable unavailable -> {
+        StreamReceiver receiver = receivers.get(unavailable.actor());
+        if (receiver != null && getLink(sender.site()).equals(receiver.getSource())) {
+          receiver.receiveUnavailable(unavailable);
+        }
+      }
+    }
+  }
+
+  /**
+   * Records that every delta of the local actor before {@code epoch}, and every remote delta that
+   * {@code epoch} admits, is in the log.
+   */
+  public void seal(Epoch epoch) {
+    localSealedEpoch = epoch.number() - 1;
+    addReceivers(epoch.vector());
+    receivers.forEach((actor, receiver) -> receiver.recordAdmission(epoch.vector().get(actor)));
+  }
+
+  /** Sends the new seals with their deltas, and the acknowledgments that are due. */
+  public void flush() {
+    VersionVector sealedEpochs = getSealedEpochs();
+    for (StreamSender sender : senders) {
+      sender.sendBatches(sealedEpochs);
+    }
+    for (StreamReceiver receiver : receivers.values()) {
+      PeerLink source = receiver.getSource();
+      if (source != null && receiver.pollAcknowledgment()) {
+        sendStatus(source);
+      }
+    }
+  }
+
+  /** Reconsiders the sources and sends a status to every site. */
+  public void sendHeartbeats() {
+    selectSources();
+    for (PeerLink link : links) {
+      link.rotateLookup();
+      sendStatus(link);
+    }
+  }
+
+  /** Requests every stream again, because {@link DeltaLog#abandonGap} dropped received deltas. */
+  public void restartStreams() {
+    receivers.values().forEach(StreamReceiver::restart);
+  }
+
+  /** Returns, per remote actor, the last epoch that the coordinator may admit. */
+  public VersionVector getAdmissibleEpochs() {
+    return collect(StreamReceiver::getAdmissibleEpoch);
+  }
+
+  /** Returns a site that has applied deltas which no stream can supply any more, or -1. */
+  public int findCatchUpSource() {
+    for (StreamReceiver receiver : receivers.values()) {
+      PeerLink source = receiver.getSource();
+      if (source != null && receiver.isBlocked()) {
+        return source.getSite();
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the sequences that every site has applied. */
+  public VersionVector getAcknowledgedSequences() {
+    VersionVector sequences = deltas.getAppliedSequences();
+    for (PeerLink link : links) {
+      Status status = link.getStatus();
+      sequences = sequences.min(status == null ? VersionVector.EMPTY : status.appliedSequences());
+    }
+    return sequences;
+  }
+
+  /** Returns the sequences that every site which is not cut off has received. */
+  public VersionVector getDeliveredSequences() {
+    VersionVector sequences = deltas.getAppliedSequences();
+    for (PeerLink link : links) {
+      Status status = link.getStatus();
+      if (!link.isDisconnected()) {
+        sequences =
+            sequences.min(status == null ? VersionVector.EMPTY : status.receivedSequences());
+      }
+    }
+    return sequences;
+  }
+
+  private void receiveStatus(Status status) {
+    int index = getLinkIndex(status.sender().site());
+    boolean needsReply = links.get(index).recordStatus(status);
+    senders.get(index).receiveStatus(status);
+    addReceivers(status.sealedEpochs());
+    if (selectSources() || needsReply) {
+      sendStatus(links.get(index));
+    }
+  }
+
+  private boolean selectSources() {
+    boolean hasChanged = false;
+    for (StreamReceiver receiver : receivers.values()) {
+      hasChanged |= receiver.selectSource(links);
+    }
+    return hasChanged;
+  }
+
+  private void sendStatus(PeerLink link) {
+    VersionVector receivedSequences = deltas.getAppliedSequences();
+    for (int actor : receivers.keySet()) {
+      receivedSequences = receivedSequences.with(actor, deltas.getReceivedSequence(actor));
+    }
+    link.send(
+        new Status(
+            partition,
+            environment.address(),
+            0,
+            localActor,
+            link.isHeard(),
+            deltas.getAppliedSequences(),
+            receivedSequences,
+            getSealedEpochs(),
+            collect(receiver -> receiver.getGeneration(link))));
+  }
+
+  private VersionVector getSealedEpochs() {
+    return collect(StreamReceiver::getSealedEpoch).with(localActor, localSealedEpoch);
+  }
+
+  private VersionVector collect(ToLongFunction<StreamReceiver> counter) {
+    VersionVector vector = VersionVector.EMPTY;
+    for (Map.Entry<Integer, StreamReceiver> receiver : receivers.entrySet()) {
+      vector = vector.with(receiver.getKey(), counter.applyAsLong(receiver.getValue()));
+    }
+    return vector;
+  }
+
+  private void addReceivers(VersionVector vector) {
+    for (int index = 0; index < vector.size(); index++) {
+      addReceiver(vector.getActor(index));
+    }
+  }
+
+  private void addReceiver(int actor) {
+    if (actor != localActor && !receivers.containsKey(actor)) {
+      receivers.put(actor, new StreamReceiver(environment, actor, deltas, stager));
+    }
+  }
+
+  private int getLinkIndex(int site) {
+    return site < environment.address().site() ? site : site - 1;
+  }
+}

@@ -1,0 +1,2 @@
+/** The stream of deltas and seals between the leaders of one partition in different sites. */
+package io.curie.replication.stream;
