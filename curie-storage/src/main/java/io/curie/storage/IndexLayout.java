@@ -68,12 +68,7 @@ final class IndexLayout {
     List<byte[]> prefixes = new ArrayList<>(recordTerms.size());
     for (byte[] term : recordTerms) {
       if (!isOverflow(term)) {
-        byte[] prefix =
-            Arrays.copyOf(
-                term,
-                level == 0
-                    ? 0
-                    : new IndexTerms(definition.fields().subList(0, level)).getTermLength(term, 0));
+        byte[] prefix = Arrays.copyOf(term, IndexTerms.getPrefixLength(term, level));
         if (prefixes.isEmpty() || !Arrays.equals(prefixes.getLast(), prefix)) {
           prefixes.add(prefix);
         }

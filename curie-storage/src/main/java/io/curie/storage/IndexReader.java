@@ -25,6 +25,7 @@ record IndexReader(
     IndexLayout layout,
     BitSet partitions,
     TermQuery query,
+    List<TermRange> ranges,
     int whereLevel,
     boolean isExact) {
 
@@ -35,18 +36,19 @@ record IndexReader(
       isExact &= !(condition instanceof Condition.Range);
     }
     TermQuery query = layout.getTerms().createQuery(where);
-    return new IndexReader(reader, layout, partitions, query, where.conditions().size(), isExact);
+    return new IndexReader(
+        reader, layout, partitions, query, query.getRanges(), where.conditions().size(), isExact);
   }
 
   /** Returns this filter on {@code snapshot}, with a private copy of the partitions. */
   IndexReader bindTo(StoreSnapshot snapshot) {
     return new IndexReader(
-        snapshot, layout, (BitSet) partitions.clone(), query, whereLevel, isExact);
+        snapshot, layout, (BitSet) partitions.clone(), query, ranges, whereLevel, isExact);
   }
 
   /** Returns whether at most one row of {@code level} matches, so that no record is met twice. */
   boolean matchesSingleRow(int level) {
-    return level == whereLevel && isExact && query.getRanges().size() <= 1;
+    return level == whereLevel && isExact && ranges.size() <= 1;
   }
 
   /**
@@ -61,7 +63,7 @@ record IndexReader(
     if (level == 0) {
       return after != null || visitor.test(new byte[0], getRow(0, new byte[0]));
     }
-    for (TermRange terms : reverse ? query.getRanges().reversed() : query.getRanges()) {
+    for (TermRange terms : reverse ? ranges.reversed() : ranges) {
       var range =
           new KeyRange(
               layout.encodeRowKey(level, terms.from()),
@@ -128,7 +130,7 @@ record IndexReader(
   }
 
   private boolean matchesTerm(byte[] term) {
-    return query.getRanges().stream().anyMatch(range -> range.contains(term));
+    return ranges.stream().anyMatch(range -> range.contains(term));
   }
 
   private TermRow getRow(int level, byte[] prefix) {

@@ -1,0 +1,51 @@
+package io.curie.storage;
+
+import static io.curie.storage.StoreTable.METADATA;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+final class MemoryStorageTest {
+  private static final byte[] KEY = {1};
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private final Store store = storage.openStore(Runnable::run);
+
+  @Test
+  void copyKeepsTheCheckpointOfItsTime() {
+    store.put(METADATA, KEY, new byte[] {1});
+    store.checkpoint(() -> {});
+    store.put(METADATA, KEY, new byte[] {2});
+    MemoryStorage copy = storage.copy();
+    store.checkpoint(() -> {});
+
+    assertThat(copy.openStore(Runnable::run).get(METADATA, KEY)).containsExactly(1);
+    assertThat(storage.openStore(Runnable::run).get(METADATA, KEY)).containsExactly(2);
+  }
+
+  @Test
+  void checkpointWaitsForDiskSpace() {
+    var isDurable = new AtomicBoolean();
+    storage.setFull(true);
+    store.put(METADATA, KEY, new byte[] {1});
+    store.checkpoint(() -> isDurable.set(true));
+    assertThat(isDurable).isFalse();
+    assertThat(store.isOutOfSpace()).isTrue();
+    assertThat(store.get(METADATA, KEY)).containsExactly(1);
+
+    storage.setFull(false);
+    assertThat(isDurable).isTrue();
+    assertThat(store.isOutOfSpace()).isFalse();
+    assertThat(storage.openStore(Runnable::run).get(METADATA, KEY)).containsExactly(1);
+  }
+
+  @Test
+  void deleteCancelsBufferedInsert() {
+    store.insert(METADATA, KEY, new byte[] {1});
+    store.put(METADATA, KEY, new byte[] {2});
+    store.delete(METADATA, KEY);
+
+    assertThat(store.getBufferedBytes()).isZero();
+  }
+}

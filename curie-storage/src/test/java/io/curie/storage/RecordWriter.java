@@ -1,0 +1,81 @@
+package io.curie.storage;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Update;
+import java.util.BitSet;
+import java.util.List;
+
+/** Applies mutations to a record store, as the state machines of one site would. */
+final class RecordWriter {
+  static final String TABLE = "cases";
+
+  private static final int ACTOR = 16;
+
+  private final int partitionCount;
+  private long sequence;
+
+  RecordWriter(int partitionCount) {
+    this.partitionCount = partitionCount;
+  }
+
+  static IndexDefinition defineIndex(String... fields) {
+    return new IndexDefinition(
+        TABLE, String.join("_", fields), FieldPath.parseAll(List.of(fields)));
+  }
+
+  static void buildIndexes(RecordStore records, IndexDefinition... definitions) {
+    records.getIndexes().setDefinitions(List.of(definitions));
+    while (!records.getIndexes().buildStep()) {
+      // Each step advances the build.
+    }
+  }
+
+  static IndexCount runCount(IndexQuery query, int groupFieldIndex) {
+    try (IndexCount count = query.startCount(groupFieldIndex)) {
+      while (!count.step()) {
+        // Each step advances the count.
+      }
+      return count;
+    }
+  }
+
+  static IndexCheck runCheck(RecordStore records, IndexDefinition definition, BitSet partitions) {
+    try (IndexCheck check = records.getIndexes().startCheck(definition, partitions)) {
+      while (!check.step()) {
+        // Each step advances the check.
+      }
+      return check;
+    }
+  }
+
+  int getPartition(RecordKey key) {
+    return Math.floorMod(key.hashCode(), partitionCount);
+  }
+
+  BitSet getAllPartitions() {
+    var partitions = new BitSet();
+    partitions.set(0, partitionCount);
+    return partitions;
+  }
+
+  /** Returns {@code record} after a mutation that observed only {@code observed}. */
+  CrdtRecord mutate(CrdtRecord record, CrdtRecord observed, Mutation mutation) {
+    sequence++;
+    return record.apply(observed.evaluate(mutation, null, new Dot(ACTOR, sequence), sequence));
+  }
+
+  CrdtRecord write(RecordStore records, RecordKey key, Mutation mutation) {
+    CrdtRecord before = records.get(getPartition(key), key);
+    CrdtRecord after = mutate(before, before, mutation);
+    records.put(getPartition(key), key, before, after);
+    return after;
+  }
+
+  CrdtRecord write(RecordStore records, RecordKey key, Update.Builder update) {
+    return write(records, key, Mutation.of(update.build()));
+  }
+}
