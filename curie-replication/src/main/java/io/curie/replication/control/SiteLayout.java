@@ -1,51 +1,119 @@
 package io.curie.replication.control;
 
+import io.curie.crdt.Actor;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.replication.group.GroupHost;
 import io.curie.replication.runtime.ClusterConfig.Node;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes of one site and the intended placement of its Raft groups. Each group's leader changes
- * the group's membership until it matches.
+ * The nodes of one site and the intended placement of its Raft groups.
  *
  * @param actor the site's incarnation
  * @param version rises with each change within the incarnation
+ * @param siteNodes per site index, its nodes; those of other sites are the last that they reported
  * @param drainedNodeIds the nodes that are to hold no replica
  * @param controlMembers the node ids of the control group
  * @param replicas per partition, its node ids, with the preferred leader first
+ * @param moves the groups whose Raft membership does not match this layout yet
  */
 public record SiteLayout(
     int actor,
     long version,
-    List<Node> nodes,
+    List<List<Node>> siteNodes,
     List<Integer> drainedNodeIds,
     List<Integer> controlMembers,
-    List<List<Integer>> replicas) {
-  /** Returns the node ids of {@code partition}, with the preferred leader first. */
-  public List<Integer> getReplicas(int partition) {
-    return replicas.get(partition);
+    List<List<Integer>> replicas,
+    List<Move> moves,
+    RegisterConfig register) {
+
+  /**
+   * A membership change that the group's leader carries out.
+   *
+   * @param version the layout version that last changed the group's members
+   * @param leavingNodeIds former members, which keep their replicas until the move ends
+   */
+  public record Move(int group, long version, int joiningNodeId, List<Integer> leavingNodeIds) {
+    void encode(ByteWriter writer) {
+      writer.writeSignedVarLong(group).writeVarLong(version).writeVarInt(joiningNodeId);
+      Codecs.writeIds(leavingNodeIds, writer);
+    }
+
+    static Move decode(ByteReader reader) {
+      return new Move(
+          (int) reader.readSignedVarLong(),
+          reader.readVarLong(),
+          reader.readVarInt(),
+          Codecs.readIds(reader));
+    }
+  }
+
+  /** The members of the epoch register. Consecutive versions differ by one member. */
+  public record RegisterConfig(int version, List<Integer> members) {
+    public int getMajoritySize() {
+      return members.size() / 2 + 1;
+    }
+
+    public void encode(ByteWriter writer) {
+      Codecs.writeIds(members, writer.writeVarInt(version));
+    }
+
+    public static RegisterConfig decode(ByteReader reader) {
+      return new RegisterConfig(reader.readVarInt(), Codecs.readIds(reader));
+    }
+  }
+
+  /** Returns the nodes of the local site. */
+  public List<Node> nodes() {
+    return siteNodes.get(Actor.getSite(actor));
   }
 
   public @Nullable Node findNode(int nodeId) {
-    return nodes.stream().filter(node -> node.id() == nodeId).findFirst().orElse(null);
+    return nodes().stream().filter(node -> node.id() == nodeId).findFirst().orElse(null);
+  }
+
+  /**
+   * Returns the node ids of a partition, with the preferred leader first, or of the control group.
+   */
+  public List<Integer> getReplicas(int group) {
+    return group == GroupHost.CONTROL_GROUP ? controlMembers : replicas.get(group);
+  }
+
+  public @Nullable Move findMove(int group) {
+    for (Move move : moves) {
+      if (move.group() == group) {
+        return move;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code nodeId} is a member of {@code group} or is still leaving it. */
+  public boolean hasReplica(int group, int nodeId) {
+    Move move = findMove(group);
+    return getReplicas(group).contains(nodeId)
+        || (move != null && move.leavingNodeIds().contains(nodeId));
   }
 
   public void encode(ByteWriter writer) {
-    writer.writeInt(actor).writeVarLong(version).writeList(nodes, Codecs::writeNode);
+    writer.writeInt(actor).writeVarLong(version).writeList(siteNodes, Codecs::writeNodes);
     Codecs.writeIds(drainedNodeIds, writer);
     Codecs.writeIds(controlMembers, writer);
-    writer.writeList(replicas, Codecs::writeIds);
+    writer.writeList(replicas, Codecs::writeIds).writeList(moves, Move::encode);
+    register.encode(writer);
   }
 
   public static SiteLayout decode(ByteReader reader) {
     return new SiteLayout(
         reader.readInt(),
         reader.readVarLong(),
-        reader.readList(Codecs::readNode),
+        reader.readList(Codecs::readNodes),
         Codecs.readIds(reader),
         Codecs.readIds(reader),
-        reader.readList(Codecs::readIds));
+        reader.readList(Codecs::readIds),
+        reader.readList(Move::decode),
+        RegisterConfig.decode(reader));
   }
 }

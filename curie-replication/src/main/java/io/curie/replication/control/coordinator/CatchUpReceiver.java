@@ -1,0 +1,222 @@
+package io.curie.replication.control.coordinator;
+
+import io.curie.crdt.VersionVector;
+import io.curie.replication.control.CatchUp;
+import io.curie.replication.control.Epoch;
+import io.curie.replication.control.PartitionProgress;
+import io.curie.replication.control.Pin;
+import io.curie.replication.runtime.Environment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the local site through one catch-up at a time: request a pin, transfer, admit, apply. Only
+ * the request is volatile; the later steps are in the epochs, so they survive a failover.
+ */
+final class CatchUpReceiver {
+  /** Lets the other links come up after a heal, and outdated reports be replaced. */
+  private static final long NEED_DELAY_NANOS = Duration.ofMillis(600).toNanos();
+
+  private static final long MAX_ADMISSION_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(30);
+  private static final long MAX_REQUEST_ID = 1L << 62;
+
+  /** Since {@code sinceNanos}, a site with {@code vector} has had data that no stream supplies. */
+  private record Need(long sinceNanos, VersionVector vector) {}
+
+  private record PinRequest(long id, PeerLink source) {}
+
+  private final Environment environment;
+  private final ControlState state;
+  private final ProgressTable progress;
+  private final HistoryExchange exchange;
+  private final List<PeerLink> links;
+  private final Map<Integer, Need> needsBySite = new TreeMap<>();
+
+  private @Nullable PinRequest request;
+  private long lastAdmittedEpoch;
+  private long stagedId;
+  private long stagedNanos;
+
+  CatchUpReceiver(
+      Environment environment,
+      ControlState state,
+      ProgressTable progress,
+      HistoryExchange exchange,
+      List<PeerLink> links) {
+    this.environment = environment;
+    this.state = state;
+    this.progress = progress;
+    this.exchange = exchange;
+    this.links = links;
+  }
+
+  /** Starts or withdraws the request for a pin; returns whether it did. */
+  boolean updateRequest() {
+    CatchUp catchUp = state.getEpoch().catchUp();
+    PinRequest previous = request;
+    if (catchUp != null || state.isRolledBack()) {
+      lastAdmittedEpoch =
+          Math.max(lastAdmittedEpoch, catchUp == null ? 0 : catchUp.admittedEpoch());
+      needsBySite.clear();
+      request = null;
+      return previous != null;
+    }
+    updateNeeds();
+    if (previous != null && (needsBySite.isEmpty() || previous.source().findLiveUpdate() == null)) {
+      request = null;
+      return true;
+    }
+    PeerLink source = previous == null ? chooseSource() : null;
+    if (source != null) {
+      request = new PinRequest(environment.random().nextLong(1, MAX_REQUEST_ID), source);
+      return true;
+    }
+    return false;
+  }
+
+  /** Returns the catch-up that the next epoch should list. */
+  @Nullable CatchUp planCatchUp() {
+    Epoch epoch = state.getEpoch();
+    CatchUp catchUp = epoch.catchUp();
+    if (catchUp == null) {
+      return planTransfer();
+    }
+    if (catchUp.isAdmitted()) {
+      return progress.allMatch(report -> report.appliedCatchUpId() == catchUp.id())
+          ? null
+          : catchUp;
+    }
+    if (state.isRolledBack() || epoch.vector().covers(catchUp.vectorAfter())) {
+      return null;
+    }
+    if (!isStaged(catchUp)) {
+      return hasFailed(catchUp) ? null : catchUp;
+    }
+    if (isWaitingForPeers(catchUp)) {
+      return catchUp;
+    }
+    long number = epoch.number() + 1;
+    VersionVector after = epoch.vector().max(catchUp.vectorAfter()).with(epoch.actor(), number);
+    return new CatchUp(catchUp.id(), catchUp.sourceSite(), number, epoch.vector(), after);
+  }
+
+  /** Returns the id of the outstanding request for a pin from {@code site}, or 0. */
+  long getPinRequestId(int site) {
+    return request != null && request.source().getSite() == site ? request.id() : 0;
+  }
+
+  /** Returns the id of the pin of {@code site} that is being transferred, or 0. */
+  long getHeldPinId(int site) {
+    CatchUp catchUp = state.getEpoch().catchUp();
+    return catchUp != null && !catchUp.isAdmitted() && catchUp.sourceSite() == site
+        ? catchUp.id()
+        : 0;
+  }
+
+  boolean isTransferring() {
+    CatchUp catchUp = state.getEpoch().catchUp();
+    return catchUp == null ? request != null : !catchUp.isAdmitted() && !isStaged(catchUp);
+  }
+
+  private void updateNeeds() {
+    Set<Integer> sites = exchange.listSitesBeyondGap();
+    for (PartitionProgress report : progress.listCurrent()) {
+      if (report.catchUpSourceSite() >= 0 && report.epoch() >= lastAdmittedEpoch) {
+        sites.add(report.catchUpSourceSite());
+      }
+    }
+    for (PeerLink link : links) {
+      PeerUpdate update = link.findLiveUpdate();
+      if (update != null && sites.contains(link.getSite())) {
+        needsBySite.putIfAbsent(link.getSite(), new Need(getNowNanos(), update.vector()));
+      } else {
+        needsBySite.remove(link.getSite());
+      }
+    }
+  }
+
+  /**
+   * Returns the site with the most unseen epochs among those that satisfy some need. Without that
+   * restriction, sites that all lack the same deltas could choose each other forever.
+   */
+  private @Nullable PeerLink chooseSource() {
+    VersionVector local = state.getEpoch().vector();
+    long latestStartNanos = getNowNanos() - NEED_DELAY_NANOS;
+    PeerLink best = null;
+    long bestSum = local.getSum();
+    for (PeerLink link : links) {
+      PeerUpdate update = link.findLiveUpdate();
+      if (update != null) {
+        VersionVector merged = local.max(update.vector());
+        boolean satisfiesNeed =
+            needsBySite.values().stream()
+                .anyMatch(
+                    need -> need.sinceNanos() <= latestStartNanos && merged.covers(need.vector()));
+        if (satisfiesNeed && merged.getSum() > bestSum) {
+          best = link;
+          bestSum = merged.getSum();
+        }
+      }
+    }
+    return best;
+  }
+
+  private @Nullable CatchUp planTransfer() {
+    if (request == null) {
+      return null;
+    }
+    PeerUpdate update = request.source().findLiveUpdate();
+    Pin pin = update == null ? null : update.catchUp().grantedPin();
+    if (pin == null || !PinPlanner.answersRequest(pin, request.id())) {
+      return null;
+    }
+    return new CatchUp(
+        pin.catchUpId(), request.source().getSite(), 0, VersionVector.EMPTY, pin.vector());
+  }
+
+  private boolean isStaged(CatchUp catchUp) {
+    return progress.allMatch(report -> report.stagedCatchUpId() == catchUp.id());
+  }
+
+  private boolean hasFailed(CatchUp catchUp) {
+    for (PeerLink link : links) {
+      if (link.getSite() == catchUp.sourceSite()
+          && (link.isDisconnectedFor(SOURCE_TIMEOUT) || hasReleasedPin(link, catchUp))) {
+        return true;
+      }
+    }
+    return progress.listCurrent().stream()
+        .anyMatch(report -> report.failedCatchUpId() == catchUp.id());
+  }
+
+  private static boolean hasReleasedPin(PeerLink source, CatchUp catchUp) {
+    PeerUpdate update = source.findLastUpdate();
+    if (update == null || update.getEpoch() <= catchUp.vectorAfter().get(update.actor())) {
+      return false;
+    }
+    Pin pin = update.catchUp().grantedPin();
+    return pin == null || pin.catchUpId() != catchUp.id();
+  }
+
+  /** Writes made after the admission are invisible to a site that is still transferring. */
+  private boolean isWaitingForPeers(CatchUp catchUp) {
+    if (stagedId != catchUp.id()) {
+      stagedId = catchUp.id();
+      stagedNanos = getNowNanos();
+    }
+    return getNowNanos() - stagedNanos < MAX_ADMISSION_WAIT_NANOS
+        && links.stream()
+            .filter(link -> link.getSite() != catchUp.sourceSite())
+            .map(PeerLink::findLiveUpdate)
+            .anyMatch(update -> update != null && update.catchUp().isTransferring());
+  }
+
+  private long getNowNanos() {
+    return environment.clock().getMonotonicNanos();
+  }
+}

@@ -1,0 +1,360 @@
+package io.curie.replication.control.coordinator;
+
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.Value;
+import io.curie.replication.control.CatchUp;
+import io.curie.replication.control.ControlMessage;
+import io.curie.replication.control.Epoch;
+import io.curie.replication.control.PartitionProgress;
+import io.curie.replication.control.SiteLayout;
+import io.curie.replication.control.coordinator.ControlCommand.MarkRolledBack;
+import io.curie.replication.control.coordinator.ControlCommand.StartEpoch;
+import io.curie.replication.control.coordinator.ControlReplica.Services;
+import io.curie.replication.control.coordinator.CoordinatorMessage.AdminReply;
+import io.curie.replication.control.coordinator.CoordinatorMessage.AdminRequest;
+import io.curie.replication.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.replication.control.coordinator.CoordinatorMessage.ShardReport;
+import io.curie.replication.control.layout.LayoutMessage.LayoutReply;
+import io.curie.replication.group.Group;
+import io.curie.replication.group.ProposalListener;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.ClusterConfig.Node;
+import io.curie.replication.runtime.Environment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The epoch coordinator of one leadership term. It proposes one epoch at a time, publishes it,
+ * announces it to every shard, and keeps the other sites informed.
+ */
+public final class Coordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
+
+  /** Below the tick interval, so that an epoch started between two ticks delays the next by one. */
+  private static final long MIN_EPOCH_NANOS = Duration.ofMillis(15).toNanos();
+
+  private static final long MAX_EPOCH_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long PEER_UPDATE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final int TICKS_PER_CATCH_UP_CHECK = 5;
+  private static final int TICKS_PER_REBALANCE = 25;
+
+  private final Services services;
+  private final Environment environment;
+  private final Group<Boolean> group;
+  private final ControlState state;
+  private final List<PeerLink> links = new ArrayList<>();
+  private final ProgressTable progress;
+  private final NodeTracker nodes;
+  private final HistoryExchange exchange;
+  private final CatchUpReceiver catchUpReceiver;
+  private final EpochPlanner planner;
+  private final LayoutManager layoutManager;
+  private final Runnable peerUpdateTrigger;
+
+  /** Whether this term has committed an epoch, which orders its messages after earlier terms'. */
+  private boolean isEstablished;
+
+  private boolean isClosed;
+  private boolean isEpochInFlight;
+  private boolean hasNewLeaderHints;
+  private long epochStartNanos;
+  private long peerUpdateNanos;
+  private long peerUpdateCount;
+  private long catchUpStartNanos;
+  private long tickCount;
+
+  Coordinator(Services services, Group<Boolean> group, ControlState state) {
+    this.services = services;
+    this.group = group;
+    this.state = state;
+    environment = services.environment();
+    for (int site = 0; site < environment.cluster().sites().size(); site++) {
+      if (site != environment.address().site()) {
+        links.add(new PeerLink(environment, site));
+      }
+    }
+    var received = new ReceivedHistory();
+    progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
+    nodes = new NodeTracker(environment.clock(), services.directory());
+    exchange = new HistoryExchange(environment, state, received, links);
+    catchUpReceiver = new CatchUpReceiver(environment, state, progress, exchange, links);
+    planner =
+        new EpochPlanner(environment, state, progress, received, exchange, catchUpReceiver, links);
+    SiteLayout layout =
+        Objects.requireNonNullElse(state.findLayout(), services.directory().getLayout());
+    layoutManager = new LayoutManager(group, state, nodes, services.registerClient(), layout);
+    peerUpdateTrigger = environment.scheduler().createTrigger(this::sendPeerUpdates);
+    catchUpStartNanos = getNowNanos();
+  }
+
+  void start() {
+    if (isClosed) {
+      return;
+    }
+    LOG.info("This node is the epoch coordinator in term {}", group.getTerm());
+    layoutManager.commitEdit(_ -> {}, onCommit(this::proposeEpoch));
+    isEpochInFlight = true;
+    environment.scheduler().schedule(TICK_INTERVAL, this::tick);
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  /** Handles a message for the coordinator. Before the term's first epoch it is dropped. */
+  public void receive(Address source, ControlMessage message) {
+    if (!isEstablished) {
+      return;
+    }
+    if (message instanceof ShardReport report) {
+      receiveReport(source, report);
+    } else if (message instanceof PeerUpdate update) {
+      links.stream()
+          .filter(link -> link.getSite() == update.getSite())
+          .forEach(link -> receivePeerUpdate(link, update));
+    } else if (message instanceof AdminRequest request) {
+      try {
+        executeAdmin(source, request);
+      } catch (CurieException error) {
+        environment.network().send(source, new AdminReply(request.id(), Value.NULL, error));
+      }
+    }
+  }
+
+  private void tick() {
+    if (isClosed) {
+      return;
+    }
+    environment.scheduler().schedule(TICK_INTERVAL, this::tick);
+    if (!isEstablished) {
+      return;
+    }
+    tickCount++;
+    if ((tickCount % TICKS_PER_CATCH_UP_CHECK == 0 && catchUpReceiver.updateRequest())
+        || getNowNanos() - peerUpdateNanos >= PEER_UPDATE_INTERVAL_NANOS) {
+      peerUpdateTrigger.run();
+    }
+    if (tickCount % TICKS_PER_REBALANCE == 0) {
+      layoutManager.rebalance();
+    }
+    if (mayStartEpoch()
+        && (getNowNanos() - epochStartNanos >= MAX_EPOCH_NANOS
+            || progress.hasWork()
+            || planner.isCatchUpStepDue())) {
+      proposeEpoch();
+    } else if (hasNewLeaderHints && !isEpochInFlight) {
+      announceEpoch(services.registerClient().getLatestEpoch());
+    }
+  }
+
+  private boolean mayStartEpoch() {
+    return !isEpochInFlight && getNowNanos() - epochStartNanos >= MIN_EPOCH_NANOS;
+  }
+
+  private void proposeEpoch() {
+    Epoch previous = state.findEpoch();
+    StartEpoch command = planner.planEpoch();
+    isEpochInFlight = true;
+    epochStartNanos = getNowNanos();
+    group.propose(
+        command.toBytes(),
+        onCommit(
+            () -> {
+              isEstablished = true;
+              recordCatchUpStep(
+                  previous == null ? null : previous.catchUp(), command.epoch().catchUp());
+              peerUpdateTrigger.run();
+              publishEpoch(command.epoch());
+            }));
+  }
+
+  private void publishEpoch(Epoch epoch) {
+    services
+        .registerClient()
+        .publishEpoch(
+            epoch,
+            published -> {
+              if (isClosed) {
+                return;
+              }
+              if (published == null) {
+                publishEpoch(epoch);
+              } else {
+                isEpochInFlight = false;
+                announceEpoch(published);
+              }
+            });
+  }
+
+  private void announceEpoch(@Nullable Epoch published) {
+    if (published == null) {
+      return;
+    }
+    hasNewLeaderHints = false;
+    SiteLayout layout = state.getLayout();
+    var announcement =
+        new Announcement(
+            published,
+            layout.version(),
+            nodes.getLeaderHints(layout),
+            List.copyOf(nodes.listDownNodes(layout)));
+    for (Node node : layout.nodes()) {
+      for (int shard = 0; shard < environment.cluster().shardCount(); shard++) {
+        environment
+            .network()
+            .send(new Address(environment.address().site(), node.id(), shard), announcement);
+      }
+    }
+  }
+
+  private void recordCatchUpStep(@Nullable CatchUp before, @Nullable CatchUp after) {
+    if (before == null && after != null) {
+      catchUpStartNanos = getNowNanos();
+      LOG.info("Catch-up {} from site {} started", after.id(), after.sourceSite());
+    } else if (before != null && after == null) {
+      LOG.info("Catch-up {} was {}", before.id(), before.isAdmitted() ? "applied" : "aborted");
+    }
+  }
+
+  private void receiveReport(Address source, ShardReport report) {
+    SiteLayout layout = state.getLayout();
+    if (report.actor() != layout.actor()) {
+      return;
+    }
+    if (report.layoutVersion() < layout.version()) {
+      environment.network().send(source, new LayoutReply(0, layout));
+    }
+    hasNewLeaderHints |= nodes.recordReport(source, report);
+    boolean hasWork = false;
+    for (PartitionProgress partitionProgress : report.progress()) {
+      progress.recordProgress(partitionProgress);
+      hasWork |= partitionProgress.hasWork();
+    }
+    layoutManager.finishMoves(report);
+    // After idleness the first write does not wait for the next tick.
+    if (hasWork
+        && mayStartEpoch()
+        && getNowNanos() - epochStartNanos >= 2 * TICK_INTERVAL.toNanos()) {
+      proposeEpoch();
+    }
+  }
+
+  private void receivePeerUpdate(PeerLink link, PeerUpdate update) {
+    if (!state.isRolledBack() && exchange.provesRollback(update)) {
+      // A deposed coordinator also lacks epochs that others have seen, but it cannot commit.
+      group.propose(
+          new MarkRolledBack().toBytes(),
+          onCommit(
+              () ->
+                  LOG.error(
+                      "Site {} has seen epochs that this site lost in a rollback; merging has stopped",
+                      link.getSite())));
+      return;
+    }
+    PeerUpdate previous = link.findLiveUpdate();
+    boolean wasHeard = link.isHeard();
+    if (!link.recordUpdate(update)) {
+      return;
+    }
+    if (!update.nodes().isEmpty()) {
+      layoutManager.editLayout(editor -> editor.setSiteNodes(link.getSite(), update.nodes()));
+    }
+    boolean hasLongSegment = exchange.receiveSegments(update);
+    boolean hasConnected = !wasHeard || (previous == null && link.findLiveUpdate() != null);
+    if (hasLongSegment || hasConnected || exchange.hasUnservedRequest(previous, update)) {
+      peerUpdateTrigger.run();
+    }
+  }
+
+  private void sendPeerUpdates() {
+    if (isClosed) {
+      return;
+    }
+    peerUpdateNanos = getNowNanos();
+    Epoch epoch = state.getEpoch();
+    SiteLayout layout = state.getLayout();
+    Map<Integer, VersionVector> requests = exchange.planRequests();
+    boolean isTransferring = catchUpReceiver.isTransferring();
+    for (PeerLink link : links) {
+      int site = link.getSite();
+      PeerUpdate last = link.findLiveUpdate();
+      boolean lacksNodes = last != null && last.knownNodesHash() != layout.nodes().hashCode();
+      var update =
+          new PeerUpdate(
+              epoch.actor(),
+              environment.address().node(),
+              ++peerUpdateCount,
+              link.isHeard(),
+              state.isRolledBack(),
+              epoch.vector(),
+              exchange.createHistory(link, requests.getOrDefault(site, VersionVector.EMPTY)),
+              new PeerUpdate.CatchUpState(
+                  catchUpReceiver.getPinRequestId(site),
+                  catchUpReceiver.getHeldPinId(site),
+                  isTransferring,
+                  PinPlanner.findPin(epoch, site)),
+              layout.siteNodes().get(site).hashCode(),
+              lacksNodes ? layout.nodes() : List.of());
+      link.send(update, services.directory().getNodeIds(site));
+    }
+  }
+
+  private void executeAdmin(Address source, AdminRequest request) {
+    SiteLayout layout = layoutManager.getProposedLayout();
+    if (request.operation().equals(AdminClient.STATUS_OPERATION)) {
+      var view =
+          new StatusReport.CoordinatorView(
+              nodes,
+              progress.listCurrent(),
+              links,
+              state.isRolledBack(),
+              getNowNanos() - catchUpStartNanos);
+      Value status =
+          new StatusReport(environment, state.getLayout(), state.getEpoch(), view).toValue();
+      environment.network().send(source, new AdminReply(request.id(), status, null));
+    } else if (request.operation().equals("node.ok_to_stop")) {
+      Value result =
+          new NodeOperations(layout, request.arguments())
+              .checkStop(nodes.listUnhealthyNodes(layout));
+      environment.network().send(source, new AdminReply(request.id(), result, null));
+    } else {
+      layoutManager.commitEdit(
+          new NodeOperations(layout, request.arguments()).planEdit(request.operation()),
+          onCommit(
+              () -> {
+                Value result = Value.from(Map.of("layout_version", state.getLayout().version()));
+                environment.network().send(source, new AdminReply(request.id(), result, null));
+              }));
+    }
+  }
+
+  /** Returns a listener that runs {@code task} if the command commits while this term lasts. */
+  private ProposalListener<Boolean> onCommit(Runnable task) {
+    return new ProposalListener<>() {
+      @Override
+      public void onApplied(Boolean result) {
+        if (!isClosed) {
+          task.run();
+        }
+      }
+
+      @Override
+      public void onUnknown() {
+        // Leadership has ended, and the next coordinator starts from the committed state.
+      }
+    };
+  }
+
+  private long getNowNanos() {
+    return environment.clock().getMonotonicNanos();
+  }
+}

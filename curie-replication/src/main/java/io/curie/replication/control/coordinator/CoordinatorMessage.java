@@ -1,0 +1,110 @@
+package io.curie.replication.control.coordinator;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.Value;
+import io.curie.replication.control.Codecs;
+import io.curie.replication.control.ControlMessage;
+import io.curie.replication.control.Epoch;
+import io.curie.replication.control.PartitionProgress;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between a site's coordinator and its shards. */
+public sealed interface CoordinatorMessage extends ControlMessage {
+  /**
+   * Tells every shard a published epoch, and that the sender is the coordinator.
+   *
+   * @param leaderHints the leader's node of each partition that the preferred replica does not lead
+   */
+  record Announcement(
+      Epoch epoch, long layoutVersion, Map<Integer, Integer> leaderHints, List<Integer> downNodeIds)
+      implements CoordinatorMessage {
+    public static final int TAG = 7;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      epoch.encode(writer.writeByte(TAG));
+      writer.writeVarLong(layoutVersion).writeVarInt(leaderHints.size());
+      leaderHints.forEach((partition, node) -> writer.writeVarInt(partition).writeVarInt(node));
+      Codecs.writeIds(downNodeIds, writer);
+    }
+
+    public static Announcement decode(ByteReader reader) {
+      Epoch epoch = Epoch.decode(reader);
+      long layoutVersion = reader.readVarLong();
+      Map<Integer, Integer> leaderHints = new TreeMap<>();
+      for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+        leaderHints.put(reader.readVarInt(), reader.readVarInt());
+      }
+      return new Announcement(epoch, layoutVersion, leaderHints, Codecs.readIds(reader));
+    }
+  }
+
+  /**
+   * A shard's heartbeat, with the progress of the partitions that it leads.
+   *
+   * @param movedGroups the groups whose move, as listed in {@code layoutVersion}, is complete
+   * @param laggingNodeIds the voters that do not keep up in some group that the shard leads
+   */
+  record ShardReport(
+      int actor,
+      long layoutVersion,
+      List<PartitionProgress> progress,
+      List<Integer> movedGroups,
+      List<Integer> laggingNodeIds)
+      implements CoordinatorMessage {
+    public static final int TAG = 8;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TAG).writeInt(actor).writeVarLong(layoutVersion);
+      writer.writeList(progress, PartitionProgress::encode);
+      Codecs.writeIds(movedGroups, writer);
+      Codecs.writeIds(laggingNodeIds, writer);
+    }
+
+    public static ShardReport decode(ByteReader reader) {
+      return new ShardReport(
+          reader.readInt(),
+          reader.readVarLong(),
+          reader.readList(PartitionProgress::decode),
+          Codecs.readIds(reader),
+          Codecs.readIds(reader));
+    }
+  }
+
+  /** An administrative operation. All of them are idempotent. */
+  record AdminRequest(long id, String operation, Value arguments) implements CoordinatorMessage {
+    public static final int TAG = 9;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      arguments.writeTo(writer.writeByte(TAG).writeLong(id).writeString(operation));
+    }
+
+    public static AdminRequest decode(ByteReader reader) {
+      return new AdminRequest(reader.readLong(), reader.readString(), Value.readFrom(reader));
+    }
+  }
+
+  /** The outcome of an {@link AdminRequest}: {@code error}, or else {@code result}. */
+  record AdminReply(long id, Value result, @Nullable CurieException error)
+      implements CoordinatorMessage {
+    public static final int TAG = 10;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      result.writeTo(writer.writeByte(TAG).writeLong(id));
+      writer.writeNullable(error, CurieException::writeTo);
+    }
+
+    public static AdminReply decode(ByteReader reader) {
+      return new AdminReply(
+          reader.readLong(), Value.readFrom(reader), reader.readNullable(CurieException::readFrom));
+    }
+  }
+}

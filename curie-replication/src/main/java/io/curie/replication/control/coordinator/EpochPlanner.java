@@ -1,0 +1,140 @@
+package io.curie.replication.control.coordinator;
+
+import io.curie.crdt.Actor;
+import io.curie.crdt.VersionVector;
+import io.curie.replication.control.CatchUp;
+import io.curie.replication.control.Epoch;
+import io.curie.replication.control.Pin;
+import io.curie.replication.control.coordinator.ControlCommand.StartEpoch;
+import io.curie.replication.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what the next epoch admits, pins and drops. */
+final class EpochPlanner {
+  private final Environment environment;
+  private final ControlState state;
+  private final ProgressTable progress;
+  private final ReceivedHistory received;
+  private final HistoryExchange exchange;
+  private final CatchUpReceiver catchUpReceiver;
+  private final List<PeerLink> links;
+  private final int termId;
+
+  EpochPlanner(
+      Environment environment,
+      ControlState state,
+      ProgressTable progress,
+      ReceivedHistory received,
+      HistoryExchange exchange,
+      CatchUpReceiver catchUpReceiver,
+      List<PeerLink> links) {
+    this.environment = environment;
+    this.state = state;
+    this.progress = progress;
+    this.received = received;
+    this.exchange = exchange;
+    this.catchUpReceiver = catchUpReceiver;
+    this.links = links;
+    termId = environment.random().nextInt(1, Integer.MAX_VALUE);
+  }
+
+  /** Returns whether the next epoch would list other pins or another catch-up than the last. */
+  boolean isCatchUpStepDue() {
+    Epoch current = state.getEpoch();
+    CatchUp catchUp = catchUpReceiver.planCatchUp();
+    return !Objects.equals(catchUp, current.catchUp())
+        || !planPins(current, catchUp).equals(current.pins());
+  }
+
+  /** Returns the command that starts the epoch after the last committed one. */
+  StartEpoch planEpoch() {
+    int actor = state.getLayout().actor();
+    Epoch current = state.findEpoch();
+    if (current == null) {
+      return createCommand(actor, VersionVector.EMPTY.with(actor, 1), List.of(), null, List.of());
+    }
+    received.dropAdmitted(current.vector());
+    long number = current.number() + 1;
+    CatchUp catchUp = catchUpReceiver.planCatchUp();
+    List<Pin> pins = planPins(current, catchUp);
+    if (catchUp != null && catchUp.admittedEpoch() == number) {
+      return createCommand(actor, catchUp.vectorAfter(), pins, catchUp, List.of());
+    }
+    VersionVector staged = state.isRolledBack() ? VersionVector.EMPTY : progress.getStagedVector();
+    VersionVector closed = received.getClosedVector(current.vector(), staged, actor);
+    return createCommand(
+        actor, closed.with(actor, number), pins, catchUp, listSegments(current.vector(), closed));
+  }
+
+  /** A partition cannot pin a state that includes a catch-up which it has not applied. */
+  private List<Pin> planPins(Epoch current, @Nullable CatchUp catchUp) {
+    boolean isApplying = catchUp != null && catchUp.isAdmitted();
+    return state.isRolledBack() ? List.of() : PinPlanner.planPins(current, links, !isApplying);
+  }
+
+  private List<HistorySegment> listSegments(VersionVector before, VersionVector after) {
+    List<HistorySegment> segments = new ArrayList<>();
+    for (int index = 0; index < after.size(); index++) {
+      int actor = after.getActor(index);
+      List<byte[]> summaries = new ArrayList<>();
+      for (long epoch = before.get(actor) + 1; epoch <= after.getCounter(index); epoch++) {
+        summaries.add(received.getSummary(actor, epoch).toBytes());
+      }
+      if (!summaries.isEmpty()) {
+        segments.add(new HistorySegment(actor, before.get(actor) + 1, summaries));
+      }
+    }
+    return segments;
+  }
+
+  private StartEpoch createCommand(
+      int actor,
+      VersionVector vector,
+      List<Pin> pins,
+      @Nullable CatchUp catchUp,
+      List<HistorySegment> admitted) {
+    long number = vector.get(actor);
+    long wallMillis = Math.max(0, environment.clock().getWallMillis());
+    List<HistorySegment> segments = new ArrayList<>(admitted);
+    segments.add(
+        new HistorySegment(
+            actor, number, List.of(new EpochSummary(vector, wallMillis, termId).toBytes())));
+    VersionVector floors = exchange.planFloors(vector);
+    if (catchUp != null && catchUp.admittedEpoch() == number) {
+      // A catch-up brings no summaries, so those before it would precede a gap.
+      for (int index = 0; index < vector.size(); index++) {
+        int origin = vector.getActor(index);
+        if (origin != actor && vector.getCounter(index) > catchUp.vectorBefore().get(origin)) {
+          floors = floors.with(origin, vector.getCounter(index));
+        }
+      }
+    }
+    var epoch =
+        new Epoch(
+            number, actor, vector, pins, catchUp, planAsOfMillis(vector, admitted, wallMillis));
+    return new StartEpoch(epoch, segments, floors);
+  }
+
+  /** An epoch holds every write acknowledged before the origin proposed its successor. */
+  private List<Long> planAsOfMillis(
+      VersionVector vector, List<HistorySegment> admitted, long wallMillis) {
+    Epoch current = state.findEpoch();
+    List<Long> asOfMillis = new ArrayList<>(current == null ? List.of() : current.asOfMillis());
+    while (asOfMillis.size() < environment.cluster().sites().size()) {
+      asOfMillis.add(0L);
+    }
+    for (HistorySegment segment : admitted) {
+      int actor = segment.actor();
+      long epoch =
+          Math.min(vector.get(actor) + 1, received.getContiguousEnd(actor, vector.get(actor)));
+      int site = Actor.getSite(actor);
+      asOfMillis.set(
+          site, Math.max(asOfMillis.get(site), received.getSummary(actor, epoch).wallMillis()));
+    }
+    asOfMillis.set(environment.address().site(), wallMillis);
+    return List.copyOf(asOfMillis);
+  }
+}

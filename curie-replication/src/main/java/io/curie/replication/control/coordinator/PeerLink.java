@@ -1,0 +1,89 @@
+package io.curie.replication.control.coordinator;
+
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.Environment;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator's view of one other site: its last update, and how to reach its coordinator. */
+final class PeerLink {
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** After this silence, updates also go to other nodes, in case the coordinator has moved. */
+  private static final long PROBE_DELAY_NANOS = Duration.ofMillis(600).toNanos();
+
+  private final Environment environment;
+  private final int site;
+  private @Nullable PeerUpdate lastUpdate;
+  private long lastUpdateNanos;
+  private long lastConnectedNanos;
+  private int probeIndex;
+
+  PeerLink(Environment environment, int site) {
+    this.environment = environment;
+    this.site = site;
+    lastUpdateNanos = getNowNanos();
+    lastConnectedNanos = lastUpdateNanos;
+    probeIndex = environment.random().nextInt(1 << 16);
+  }
+
+  int getSite() {
+    return site;
+  }
+
+  /** Records {@code update} and returns true, unless a later one has arrived recently. */
+  boolean recordUpdate(PeerUpdate update) {
+    if (lastUpdate != null && isHeard() && update.precedes(lastUpdate)) {
+      return false;
+    }
+    lastUpdate = update;
+    lastUpdateNanos = getNowNanos();
+    if (findLiveUpdate() != null) {
+      lastConnectedNanos = lastUpdateNanos;
+    }
+    return true;
+  }
+
+  /** Returns the last update of this coordinator term, however old. */
+  @Nullable PeerUpdate findLastUpdate() {
+    return lastUpdate;
+  }
+
+  /** Returns the last update if the link works in both directions and the site can be merged. */
+  @Nullable PeerUpdate findLiveUpdate() {
+    PeerUpdate update = lastUpdate;
+    return update != null && isHeard() && update.hearsRecipient() && !update.isRolledBack()
+        ? update
+        : null;
+  }
+
+  boolean isHeard() {
+    return lastUpdate != null && getNowNanos() - lastUpdateNanos < TIMEOUT_NANOS;
+  }
+
+  boolean isDisconnectedFor(Duration duration) {
+    return getNowNanos() - lastConnectedNanos >= duration.toNanos();
+  }
+
+  /**
+   * Sends {@code update} to the site's coordinator and, if that may be lost, to one of {@code
+   * nodeIds}.
+   */
+  void send(PeerUpdate update, List<Integer> nodeIds) {
+    int coordinatorNode = lastUpdate != null && isHeard() ? lastUpdate.coordinatorNode() : -1;
+    if (coordinatorNode >= 0) {
+      environment.network().send(new Address(site, coordinatorNode, 0), update);
+    }
+    if (findLiveUpdate() == null || getNowNanos() - lastUpdateNanos > PROBE_DELAY_NANOS) {
+      int probedNode = nodeIds.get(Math.floorMod(probeIndex++, nodeIds.size()));
+      if (probedNode != coordinatorNode) {
+        environment.network().send(new Address(site, probedNode, 0), update);
+      }
+    }
+  }
+
+  private long getNowNanos() {
+    return environment.clock().getMonotonicNanos();
+  }
+}

@@ -1,0 +1,53 @@
+package io.curie.replication.control.coordinator;
+
+import io.curie.replication.control.Epoch;
+import io.curie.replication.control.Pin;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Grants and releases the pins of a catch-up source. A pin's id is the request's id plus the pinned
+ * epoch, so a request that is granted twice never gives two states the same id.
+ */
+final class PinPlanner {
+  private static final Duration RECEIVER_TIMEOUT = Duration.ofMinutes(3);
+
+  private PinPlanner() {}
+
+  /** Returns the pins that the epoch after {@code current} should list. */
+  static List<Pin> planPins(Epoch current, List<PeerLink> links, boolean mayGrant) {
+    List<Pin> pins = new ArrayList<>();
+    for (PeerLink link : links) {
+      Pin pin = findPin(current, link.getSite());
+      PeerUpdate update = link.findLiveUpdate();
+      if (pin != null && isInUse(pin, link)) {
+        pins.add(pin);
+      } else if (mayGrant && update != null && update.catchUp().pinRequestId() != 0) {
+        long id = update.catchUp().pinRequestId() + current.number();
+        pins.add(new Pin(id, link.getSite(), current.number(), current.vector()));
+      }
+    }
+    return pins;
+  }
+
+  static @Nullable Pin findPin(Epoch epoch, int receiverSite) {
+    return epoch.pins().stream()
+        .filter(pin -> pin.receiverSite() == receiverSite)
+        .findFirst()
+        .orElse(null);
+  }
+
+  static boolean answersRequest(Pin pin, long requestId) {
+    return requestId != 0 && pin.catchUpId() == requestId + pin.epoch();
+  }
+
+  private static boolean isInUse(Pin pin, PeerLink receiver) {
+    PeerUpdate update = receiver.findLastUpdate();
+    return !receiver.isDisconnectedFor(RECEIVER_TIMEOUT)
+        && (update == null
+            || update.catchUp().heldPinId() == pin.catchUpId()
+            || answersRequest(pin, update.catchUp().pinRequestId()));
+  }
+}

@@ -1,0 +1,183 @@
+package io.curie.replication.control.layout;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.raft.Membership;
+import io.curie.replication.control.Codecs;
+import io.curie.replication.control.SiteLayout;
+import io.curie.replication.control.SiteLayout.Move;
+import io.curie.replication.group.Group;
+import io.curie.replication.group.GroupHost;
+import io.curie.replication.runtime.Environment;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one shard's replicas, and the membership of the groups that it leads, match the layout. A
+ * layout is persisted before it takes effect, so a restart never acts on an older one than that
+ * which created a replica.
+ */
+public final class ReplicaReconciler {
+  private static final byte[] LAYOUT_KEY = {'c', 'l'};
+
+  private final Environment environment;
+  private final Store store;
+  private final GroupHost host;
+  private final int localNode;
+  private final List<Integer> groupIds = new ArrayList<>();
+
+  private @Nullable SiteLayout storedLayout;
+  private @Nullable SiteLayout durableLayout;
+
+  /** Whether this shard founded the site and may not have created its first replicas yet. */
+  private boolean isFounding;
+
+  public ReplicaReconciler(Environment environment, Store store, GroupHost host) {
+    this.environment = environment;
+    this.store = store;
+    this.host = host;
+    localNode = environment.address().node();
+    int shard = environment.address().shard();
+    IntStream.range(0, environment.cluster().partitionCount())
+        .filter(partition -> environment.cluster().getShardIndex(partition) == shard)
+        .forEach(groupIds::add);
+    if (shard == 0) {
+      groupIds.add(GroupHost.CONTROL_GROUP);
+    }
+  }
+
+  /** Returns the layout that {@code store} holds, if any. */
+  public static @Nullable SiteLayout readLayout(Store store) {
+    byte[] row = store.get(StoreTable.METADATA, LAYOUT_KEY);
+    return row == null ? null : SiteLayout.decode(Codecs.openVersioned(row));
+  }
+
+  /** Resumes from the stored layout, if there is one. */
+  public void start() {
+    byte[] row = store.get(StoreTable.METADATA, LAYOUT_KEY);
+    if (row != null) {
+      ByteReader reader = Codecs.openVersioned(row);
+      SiteLayout layout = SiteLayout.decode(reader);
+      storedLayout = layout;
+      isFounding = reader.readBoolean();
+      reconcileReplicas(layout);
+    }
+  }
+
+  /** Persists {@code layout}, applies it, and then runs {@code onApplied}. */
+  public void setLayout(SiteLayout layout, boolean isFounder, Runnable onApplied) {
+    isFounding |= isFounder;
+    writeLayout(layout);
+    host.requestCheckpoint(
+        () -> {
+          reconcileReplicas(layout);
+          onApplied.run();
+        });
+  }
+
+  /** Takes the next step of each move whose group this shard leads; returns the completed ones. */
+  public List<Integer> advanceMoves() {
+    SiteLayout layout = storedLayout;
+    if (layout == null) {
+      return List.of();
+    }
+    List<Integer> completedGroups = new ArrayList<>();
+    for (Move move : layout.moves()) {
+      Group<?> group = host.getGroup(move.group());
+      if (group != null
+          && group.isLeader()
+          && advanceMove(group, layout.getReplicas(move.group()))) {
+        completedGroups.add(move.group());
+      }
+    }
+    return completedGroups;
+  }
+
+  /** Returns the members of groups led here that do not keep up. */
+  public List<Integer> listLaggingNodes() {
+    List<Integer> nodeIds = new ArrayList<>();
+    for (Group<?> group : host.getGroups()) {
+      if (group.isLeader()) {
+        for (int nodeId : group.getMembership().voters()) {
+          if (nodeId != localNode && !group.isCaughtUp(nodeId) && !nodeIds.contains(nodeId)) {
+            nodeIds.add(nodeId);
+          }
+        }
+      }
+    }
+    return nodeIds;
+  }
+
+  /** Returns whether the replicas that the layout asks for have been created. */
+  public boolean hasReconciled() {
+    return durableLayout != null;
+  }
+
+  /** Adds before it removes, so that a move never lowers the number of copies. */
+  private boolean advanceMove(Group<?> group, List<Integer> targets) {
+    Membership membership = group.getMembership();
+    if (!membership.equals(group.getLatestMembership())) {
+      return false;
+    }
+    for (int nodeId : membership.learners()) {
+      if (!targets.contains(nodeId)) {
+        group.removeMember(nodeId);
+        return false;
+      }
+    }
+    if (!membership.voters().containsAll(targets)) {
+      for (int nodeId : targets) {
+        if (!membership.isMember(nodeId)) {
+          group.addLearner(nodeId);
+        } else if (!membership.isVoter(nodeId)) {
+          group.promoteLearner(nodeId);
+        }
+      }
+      return false;
+    }
+    for (int nodeId : membership.voters()) {
+      if (!targets.contains(nodeId)) {
+        if (nodeId == localNode) {
+          LeaderBalancer.transferToAny(group, targets);
+        } else {
+          group.removeMember(nodeId);
+        }
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void reconcileReplicas(SiteLayout layout) {
+    durableLayout = layout;
+    SiteLayout founding =
+        isFounding ? Placement.createLayout(environment.cluster(), layout.actor()) : null;
+    for (int groupId : groupIds) {
+      if (!layout.hasReplica(groupId, localNode)) {
+        if (host.getGroup(groupId) != null) {
+          host.destroyReplica(groupId);
+        }
+      } else if (founding != null && founding.hasReplica(groupId, localNode)) {
+        host.createInitialReplica(groupId, founding.getReplicas(groupId));
+      } else {
+        host.createEmptyReplica(groupId);
+      }
+    }
+    if (isFounding && storedLayout != null) {
+      isFounding = false;
+      writeLayout(storedLayout);
+      host.requestCheckpoint(() -> {});
+    }
+  }
+
+  private void writeLayout(SiteLayout layout) {
+    storedLayout = layout;
+    ByteWriter writer = Codecs.createVersionedWriter();
+    layout.encode(writer);
+    store.put(StoreTable.METADATA, LAYOUT_KEY, writer.writeBoolean(isFounding).toByteArray());
+  }
+}

@@ -1,0 +1,2 @@
+/** The max-register that holds a site's published epoch on a majority of the control members. */
+package io.curie.replication.control.register;
