@@ -1,16 +1,60 @@
 package io.curie.replication.group;
 
+import static java.util.Objects.requireNonNull;
+
+import io.curie.raft.Raft;
+import io.curie.raft.RaftLog;
+import io.curie.raft.RaftMessage;
+import io.curie.raft.ReplicaState;
+import io.curie.replication.group.GroupMessage.Batch;
+import io.curie.replication.group.GroupMessage.Envelope;
+import io.curie.replication.group.GroupMessage.SnapshotChunk;
+import io.curie.replication.group.GroupMessage.SnapshotOffer;
+import io.curie.replication.group.GroupMessage.SnapshotReply;
+import io.curie.replication.group.GroupMessage.TransferId;
+import io.curie.replication.group.ShardState.StoredReplica;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.Environment;
+import io.curie.replication.runtime.Tuning;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All Raft groups of one shard. Confined to the shard's thread. */
 public final class GroupHost {
   public static final int CONTROL_GROUP = 0xFFFF;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
+  private static final int SPACE_CHECK_TICKS = 4;
+  private static final int MARK_EXCHANGE_TICKS = 10;
+  private static final int MARK_PERSISTENCE_TICKS = 20;
+
+  private final Environment environment;
+  private final Runnable beforeCheckpoint;
+  private final StateMachineFactory factory;
+  private final ShardLog log;
+  private final Peers peers;
+  private final ReplicaDriver driver;
+  private final SnapshotSenders snapshotSenders;
+  private final Map<Integer, Replica<?>> replicasById = new HashMap<>();
+
+  /** Destroyed replicas whose state is still being cleared. */
+  private final NavigableMap<Integer, Replica<?>> unclearedReplicas = new TreeMap<>();
+
+  /** An immutable copy in order of id, so that callbacks may create and destroy replicas. */
+  private List<Replica<?>> replicas = List.of();
+
+  private long tickCount;
+  private boolean isApplyLagging;
 
   /** Creates a host. {@code beforeCheckpoint} runs after every {@code saveState}. */
   public GroupHost(
@@ -18,25 +62,61 @@ public final class GroupHost {
       WriteAheadLog log,
       Store store,
       Runnable beforeCheckpoint,
-      StateMachineFactory factory) {}
+      StateMachineFactory factory) {
+    this.environment = environment;
+    this.beforeCheckpoint = beforeCheckpoint;
+    this.factory = factory;
+    this.log = new ShardLog(environment, log, store);
+    peers = new Peers(environment, this.log);
+    driver = new ReplicaDriver(environment.scheduler(), this.log, this::flush);
+    snapshotSenders = new SnapshotSenders(environment);
+  }
 
   /** Recovers the log and the replicas, creates their state machines and starts the timers. */
   public void start() {
-    throw new UnsupportedOperationException();
+    boolean isIntact = log.recover(driver::onDurable);
+    log.startGeneration(false, 0);
+    for (int groupId : log.state.unclearedGroups) {
+      Replica<?> replica = newReplica(groupId, new StoredReplica(ReplicaState.createEmpty(0), 0));
+      replica.destroy();
+      replica.createStateMachine(factory);
+      unclearedReplicas.put(groupId, replica);
+    }
+    List.copyOf(log.state.replicas.keySet()).forEach(this::openReplica);
+    if (!isIntact) {
+      LOGGER.error("The write-ahead log of {} is corrupt or incomplete", environment.address());
+      startRecovery(0);
+      // Until a checkpoint passes the gap, a restart would lose the records after it.
+      requestCheckpoint(() -> {});
+    }
+    environment.scheduler().repeat(Raft.TICK, this::tick);
+    driver.requestRun();
   }
 
   public void receive(Address source, GroupMessage message) {
-    throw new UnsupportedOperationException();
+    switch (message) {
+      case Batch batch -> receiveBatch(source.node(), batch);
+      case SnapshotOffer offer -> receiveOffer(source, offer);
+      case SnapshotChunk chunk -> receiveChunk(source, chunk);
+      case SnapshotReply reply -> {
+        Replica<?> replica = replicasById.get(reply.id().groupId());
+        if (replica != null) {
+          snapshotSenders.onReply(replica, source.node(), reply);
+          driver.schedule(replica);
+        }
+      }
+    }
+    driver.requestRun();
   }
 
   /** Returns the local replica of a group, or null if there is none. */
   public @Nullable Group<?> getGroup(int groupId) {
-    throw new UnsupportedOperationException();
+    return replicasById.get(groupId);
   }
 
-  /** Returns the local replicas in ascending order of id. */
+  /** Returns an immutable copy of the local replicas, in ascending order of id. */
   public Collection<? extends Group<?>> getGroups() {
-    throw new UnsupportedOperationException();
+    return replicas;
   }
 
   /**
@@ -45,7 +125,11 @@ public final class GroupHost {
    * when a peer reports that it knew this shard, before it exchanges a vote with that peer.
    */
   public void createInitialReplica(int groupId, List<Integer> voters) {
-    throw new UnsupportedOperationException();
+    if (hasLostData() || log.state.destroyedGroups.contains(groupId)) {
+      createEmptyReplica(groupId);
+    } else if (!replicasById.containsKey(groupId)) {
+      createReplica(groupId, ReplicaState.createInitial(voters, environment.random().nextInt()));
+    }
   }
 
   /**
@@ -53,21 +137,222 @@ public final class GroupHost {
    * serves a new learner as well as a member that lost its disk.
    */
   public void createEmptyReplica(int groupId) {
-    throw new UnsupportedOperationException();
+    if (!replicasById.containsKey(groupId)) {
+      createReplica(groupId, ReplicaState.createEmpty(environment.random().nextInt()));
+    }
   }
 
   /** Removes the replica of a group that this node has left, and clears its state gradually. */
   public void destroyReplica(int groupId) {
-    throw new UnsupportedOperationException();
+    Replica<?> replica = replicasById.remove(groupId);
+    if (replica != null) {
+      sortReplicas();
+      log.append(new ShardRecord.ReplicaDestruction(groupId));
+      unclearedReplicas.put(groupId, replica);
+      snapshotSenders.cancel(replica);
+      replica.destroy();
+      replica.updateLeadership();
+      driver.schedule(replica);
+    }
   }
 
   /** Runs {@code onDurable} once all earlier store writes and replica changes are durable. */
   public void requestCheckpoint(Runnable onDurable) {
-    throw new UnsupportedOperationException();
+    log.requestCheckpoint(onDurable);
+    driver.requestRun();
   }
 
   /** Returns whether this shard has ever found its disk wiped, rolled back or corrupt. */
   public boolean hasLostData() {
-    throw new UnsupportedOperationException();
+    return log.state.lineage.hasLostData();
+  }
+
+  private void createReplica(int groupId, ReplicaState state) {
+    // The snapshot installation clears what a destroyed predecessor left.
+    Replica<?> predecessor = unclearedReplicas.remove(groupId);
+    if (predecessor != null) {
+      predecessor.getStateMachine().close();
+    }
+    log.appendStructural(new ShardRecord.ReplicaCreation(groupId, state));
+    openReplica(groupId);
+  }
+
+  private void openReplica(int groupId) {
+    Replica<?> replica = newReplica(groupId, requireNonNull(log.state.replicas.get(groupId)));
+    replicasById.put(groupId, replica);
+    sortReplicas();
+    replica.createStateMachine(factory);
+    peers.exchangeMarks(replica.getLatestMembership());
+    driver.schedule(replica);
+  }
+
+  private Replica<?> newReplica(int groupId, StoredReplica stored) {
+    return new Replica<>(groupId, stored, environment, log, peers, driver::schedule);
+  }
+
+  private void sortReplicas() {
+    replicas =
+        replicasById.values().stream().sorted(Comparator.comparingInt(Group::getId)).toList();
+  }
+
+  private void receiveBatch(int node, Batch batch) {
+    if (!log.state.lineage.covers(batch.witnessedMark())) {
+      LOGGER.error(
+          "The disk of {} was wiped or rolled back: node={} witnessed {}",
+          environment.address(),
+          node,
+          batch.witnessedMark());
+      startRecovery(batch.witnessedMark().generation());
+    }
+    if (!peers.acceptBatch(node, batch)) {
+      return;
+    }
+    for (Envelope envelope : batch.envelopes()) {
+      Replica<?> replica = replicasById.get(envelope.groupId());
+      if (replica != null && isAdmissible(replica, envelope.message())) {
+        replica.raft.receive(node, envelope.message());
+        replica.updateLeadership();
+        driver.schedule(replica);
+      }
+    }
+  }
+
+  private boolean isAdmissible(Replica<?> replica, RaftMessage message) {
+    return switch (message) {
+      // The leader resends the entries when a later heartbeat reveals the gap.
+      case RaftMessage.Append append -> !isApplyLagging || append.entries().isEmpty();
+      case RaftMessage.VoteRequest _ -> peers.isMajorityChecked(replica.getLatestMembership());
+      default -> true;
+    };
+  }
+
+  private void receiveOffer(Address source, SnapshotOffer offer) {
+    TransferId id = offer.id();
+    Replica<?> replica = replicasById.get(id.groupId());
+    SnapshotReceiver receiver = replica == null ? null : replica.snapshotReceiver;
+    if (receiver != null && receiver.getId().equals(id)) {
+      receiver.acknowledge();
+    } else if (replica != null
+        && log.hasSpace()
+        && (receiver == null || receiver.canBeReplacedBy(id))
+        && replica.raft.acceptSnapshot(
+            source.node(), id.term(), offer.prefix(), offer.senderBase())) {
+      replica.snapshotReceiver =
+          new SnapshotReceiver(
+              replica, offer, log, reply -> environment.network().send(source, reply));
+      replica.updateLeadership();
+      driver.schedule(replica);
+    } else {
+      rejectSnapshot(source, id);
+    }
+  }
+
+  private void receiveChunk(Address source, SnapshotChunk chunk) {
+    Replica<?> replica = replicasById.get(chunk.id().groupId());
+    if (replica != null
+        && replica.snapshotReceiver != null
+        && replica.snapshotReceiver.getId().equals(chunk.id())) {
+      replica.snapshotReceiver.onChunk(chunk);
+      driver.schedule(replica);
+    } else {
+      rejectSnapshot(source, chunk.id());
+    }
+  }
+
+  private void rejectSnapshot(Address source, TransferId id) {
+    environment.network().send(source, new SnapshotReply(id, SnapshotReply.REJECTED));
+  }
+
+  /** Turns every replica recovering, in the same log write that starts a new generation. */
+  private void startRecovery(long lostGeneration) {
+    for (Replica<?> replica : replicas) {
+      replica.raft.startRecovery();
+      replica.raft.flush();
+    }
+    peers.discardMessages();
+    log.startGeneration(true, lostGeneration);
+    for (Replica<?> replica : replicas) {
+      replica.updateLeadership();
+      driver.schedule(replica);
+    }
+  }
+
+  private void tick() {
+    tickCount++;
+    if (tickCount % SPACE_CHECK_TICKS == 0) {
+      log.checkSpace();
+    }
+    if (tickCount % MARK_PERSISTENCE_TICKS == 0 && log.hasSpace()) {
+      peers.persistMarks();
+    }
+    for (Replica<?> replica : replicas) {
+      if (tickCount % MARK_EXCHANGE_TICKS == 0) {
+        peers.exchangeMarks(replica.getLatestMembership());
+      }
+      replica.tick(tickCount);
+      if (!replica.isDestroyed()) {
+        snapshotSenders.tick(replica, tickCount);
+      }
+      driver.schedule(replica);
+    }
+    compactLogs();
+    clearDestroyedReplica();
+    driver.requestRun();
+  }
+
+  /** Drops the entries that every member has, and those that exceed the retention budget. */
+  private void compactLogs() {
+    Tuning tuning = environment.tuning();
+    long retainedBytes = 0;
+    long unappliedBytes = 0;
+    for (Replica<?> replica : replicas) {
+      RaftLog raftLog = replica.raft.getLog();
+      long appliedIndex = replica.getAppliedIndex();
+      raftLog.compact(Math.min(appliedIndex, replica.raft.getReplicatedIndex()));
+      retainedBytes += raftLog.getSizeBytes(0, appliedIndex);
+      if (replica.hasState()) {
+        unappliedBytes += raftLog.getSizeBytes(appliedIndex, replica.raft.getCommitIndex());
+      }
+    }
+    isApplyLagging = unappliedBytes > tuning.retainedLogBytes();
+    if (retainedBytes > tuning.retainedLogBytes()) {
+      for (Replica<?> replica : replicas) {
+        // A snapshot is useless unless the entries after it are still there when it is installed.
+        int shareCount = snapshotSenders.isSending(replica) ? 1 : replicas.size();
+        long maxBytes = tuning.retainedLogBytes() / shareCount;
+        replica.raft.getLog().compact(replica.findRetainedStart(maxBytes));
+      }
+    }
+  }
+
+  private void clearDestroyedReplica() {
+    Map.Entry<Integer, Replica<?>> first = unclearedReplicas.firstEntry();
+    if (first != null && first.getValue().getStateMachine().clearStep()) {
+      unclearedReplicas.remove(first.getKey());
+      log.state.unclearedGroups.remove(first.getKey());
+      first.getValue().getStateMachine().close();
+    }
+  }
+
+  private void flush() {
+    log.flush();
+    peers.flush();
+    if (log.isCheckpointDue()) {
+      checkpoint();
+    }
+  }
+
+  private void checkpoint() {
+    for (Replica<?> replica : replicas) {
+      if (replica.hasState()) {
+        replica.getStateMachine().saveState();
+      }
+    }
+    beforeCheckpoint.run();
+    // A short applied suffix spares slightly lagging members a snapshot after a restart.
+    int suffixBytes = environment.tuning().chunkBytes();
+    log.checkpoint(
+        groupId -> requireNonNull(replicasById.get(groupId)).findRetainedStart(suffixBytes),
+        driver::requestRun);
   }
 }

@@ -34,6 +34,6 @@ public interface StateMachine<R> {
   /** Reloads the in-memory state after the last chunk. */
   void finishInstall();
 
-  /** Releases the replica, after it was destroyed and cleared. */
+  /** Releases a destroyed replica, once it is cleared or before its successor is created. */
   void close();
 }

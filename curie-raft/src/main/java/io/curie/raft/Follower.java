@@ -1,0 +1,153 @@
+package io.curie.raft;
+
+import io.curie.raft.RaftMessage.Append;
+import io.curie.raft.RaftMessage.AppendReply;
+import io.curie.raft.RaftMessage.AppendStatus;
+import io.curie.raft.RaftMessage.ReadIndexReply;
+import io.curie.raft.RaftMessage.ReadIndexRequest;
+import io.curie.raft.RaftMessage.ReadProbe;
+import io.curie.raft.RaftMessage.ReadProbeReply;
+import java.util.List;
+
+/** Follows one leader in one term, or waits for one. */
+final class Follower implements Role {
+  private final LocalReplica local;
+  private final int leaderNode;
+  private final ReadRounds reads;
+  private final int timeoutTicks;
+  private int elapsedTicks;
+
+  /** The last index at which the log is known to equal the leader's. */
+  private long matchIndex;
+
+  private long acknowledgedIndex;
+  private long leaderCommitIndex;
+  private boolean isAcknowledgmentDue;
+
+  Follower(LocalReplica local, int leaderNode, int timeoutTicks) {
+    this.local = local;
+    this.leaderNode = leaderNode;
+    this.timeoutTicks = timeoutTicks;
+    reads = new ReadRounds(local);
+  }
+
+  int getLeaderNode() {
+    return leaderNode;
+  }
+
+  int getRemainingTicks() {
+    return timeoutTicks - elapsedTicks;
+  }
+
+  boolean hasLeaderContact() {
+    return leaderNode != Raft.NO_NODE && elapsedTicks < Timeouts.LEADER_CONTACT_TICKS;
+  }
+
+  void onAppend(Append append) {
+    elapsedTicks = 0;
+    RaftLog log = local.log;
+    if (!local.hasDurableState()) {
+      sendReply(AppendStatus.NEEDS_SNAPSHOT, local.state.commitIndex);
+    } else if (log.matches(append.previousIndex(), append.previousTerm())) {
+      long endIndex = appendEntries(append.previousIndex(), append.entries());
+      // New entries are acknowledged when they become durable.
+      isAcknowledgmentDue |= append.entries().isEmpty() || endIndex <= acknowledgedIndex;
+      matchIndex = Math.max(matchIndex, endIndex);
+      local.replicatedIndex = append.replicatedIndex();
+      learnCommitIndex(append.commitIndex());
+      finishRecovery(append);
+    } else {
+      // After a conflict, only the committed entries are certain to match.
+      boolean isGap = append.previousIndex() > log.getLastIndex();
+      long retryIndex = isGap ? log.getLastIndex() : local.state.commitIndex;
+      sendReply(AppendStatus.REJECTED, retryIndex);
+    }
+  }
+
+  void onReadProbe(ReadProbe probe) {
+    elapsedTicks = 0;
+    if (!local.isRecovering()) {
+      local.send(leaderNode, new ReadProbeReply(probe.term(), probe.round()));
+    }
+  }
+
+  void onReadIndexReply(ReadIndexReply reply) {
+    if (local.hasDurableState()) {
+      learnCommitIndex(reply.commitIndex());
+    }
+    reads.confirm(reply.round(), reply.commitIndex());
+  }
+
+  @Override
+  public boolean tick() {
+    reads.tick();
+    // A candidate that has this replica's vote is still waiting for it to become durable.
+    return local.isHardStateDurable() && ++elapsedTicks >= timeoutTicks;
+  }
+
+  @Override
+  public void flush() {
+    long durableMatchIndex = Math.min(matchIndex, local.getDurableIndex());
+    if (local.hasDurableState() && (isAcknowledgmentDue || durableMatchIndex > acknowledgedIndex)) {
+      acknowledgedIndex = durableMatchIndex;
+      sendReply(AppendStatus.ACCEPTED, durableMatchIndex);
+    }
+    isAcknowledgmentDue = false;
+    if (reads.startRound()) {
+      local.send(leaderNode, new ReadIndexRequest(local.getTerm(), reads.getSentNumber()));
+    }
+  }
+
+  @Override
+  public ReadRound requestRead() {
+    boolean canRead = leaderNode != Raft.NO_NODE && local.state.hasState && !local.isRecovering();
+    return canRead ? reads.joinNextRound() : ReadRound.FAILED;
+  }
+
+  @Override
+  public void close() {
+    reads.failAll();
+  }
+
+  /** Appends as many of {@code entries} as the disk allows, and returns the last one's index. */
+  private long appendEntries(long previousIndex, List<Entry> entries) {
+    boolean hasDiskSpace = local.host.canStoreCommands();
+    long index = previousIndex;
+    for (Entry entry : entries) {
+      if (!local.log.matches(index + 1, entry.term())) {
+        if (!hasDiskSpace && entry.type() == Entry.Type.COMMAND) {
+          break;
+        }
+        if (index < local.log.getLastIndex()) {
+          local.truncateLog(index);
+        }
+        local.log.append(entry);
+      }
+      index++;
+    }
+    return index;
+  }
+
+  private void learnCommitIndex(long commitIndex) {
+    leaderCommitIndex = Math.max(leaderCommitIndex, commitIndex);
+    local.advanceCommitIndex(Math.min(leaderCommitIndex, matchIndex));
+  }
+
+  private void finishRecovery(Append append) {
+    int incarnation = local.state.hardState.incarnation();
+    Integer recovered = append.recoveredIncarnation();
+    if (local.isRecovering() && recovered != null && recovered == incarnation) {
+      // The lost state may have held a vote in this term, so no other candidate may get one.
+      local.setHardState(new HardState(append.term(), leaderNode, incarnation, false));
+    }
+  }
+
+  private void sendReply(AppendStatus status, long index) {
+    HardState state = local.state.hardState;
+    boolean hasDiskSpace = local.host.canStoreCommands();
+    local.send(
+        leaderNode,
+        new AppendReply(
+            state.term(), status, index, state.incarnation(), state.isRecovering(), hasDiskSpace));
+  }
+}

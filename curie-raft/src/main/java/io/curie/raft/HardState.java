@@ -1,0 +1,30 @@
+package io.curie.raft;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+
+/**
+ * The state that must be durable before a message reveals it.
+ *
+ * @param votedFor the node that has this replica's vote in {@code term}, or {@link Raft#NO_NODE}
+ * @param incarnation a random id that changes whenever the replica may have lost state
+ * @param isRecovering whether no leader has yet confirmed that this incarnation caught up
+ */
+public record HardState(long term, int votedFor, int incarnation, boolean isRecovering) {
+  HardState withVote(long newTerm, int node) {
+    return new HardState(newTerm, node, incarnation, isRecovering);
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeVarLong(term).writeSignedVarLong(votedFor);
+    writer.writeInt(incarnation).writeBoolean(isRecovering);
+  }
+
+  static HardState decode(ByteReader reader) {
+    return new HardState(
+        reader.readVarLong(),
+        (int) reader.readSignedVarLong(),
+        reader.readInt(),
+        reader.readBoolean());
+  }
+}

@@ -1,0 +1,305 @@
+package io.curie.raft;
+
+import io.curie.raft.RaftMessage.AppendReply;
+import io.curie.raft.RaftMessage.ReadIndexReply;
+import io.curie.raft.RaftMessage.ReadIndexRequest;
+import io.curie.raft.RaftMessage.ReadProbe;
+import io.curie.raft.RaftMessage.ReadProbeReply;
+import io.curie.raft.RaftMessage.TimeoutNow;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The leadership of one term. The leader is always a voter. */
+public final class Leader implements Role {
+  private record ForwardedRead(int node, long requestRound, ReadRound round) {}
+
+  private final LocalReplica local;
+  private final ReadRounds reads;
+  private final Queue<ForwardedRead> forwardedReads = new ArrayDeque<>();
+  private final List<Replicator> replicators = new ArrayList<>();
+  private final List<Replicator> otherVoters = new ArrayList<>();
+  private final long firstIndex;
+  private long[] voterValues = new long[0];
+  private long readyIndex;
+  private @Nullable Replicator transferTarget;
+  private int transferTicks;
+  private boolean isTimeoutNowDue;
+
+  Leader(LocalReplica local) {
+    this.local = local;
+    reads = new ReadRounds(local);
+    updateReplicators();
+    firstIndex = appendNoOp();
+    readyIndex = firstIndex;
+  }
+
+  /** Returns whether proposals are welcome once the host has applied {@code appliedIndex}. */
+  public boolean isReady(long appliedIndex) {
+    return transferTarget == null && appliedIndex >= readyIndex;
+  }
+
+  /** Appends {@code command} and returns its index. */
+  public long propose(byte[] command) {
+    local.log.append(new Entry(local.getTerm(), Entry.Type.COMMAND, command));
+    return local.log.getLastIndex();
+  }
+
+  /** Returns whether this replica and enough other voters for a majority have disk space. */
+  public boolean hasDiskSpace() {
+    return local.host.canStoreCommands() && isMajority(true, Replicator::hasDiskSpace);
+  }
+
+  public boolean isCaughtUp(int node) {
+    Replicator replicator = findReplicator(node);
+    return replicator == null ? node == local.node : replicator.isCaughtUp();
+  }
+
+  /** Returns whether {@code node} responds but cannot be served from the log. */
+  public boolean needsSnapshot(int node) {
+    Replicator replicator = findReplicator(node);
+    return replicator != null && replicator.needsSnapshot();
+  }
+
+  /** Resumes replication to {@code node} after the durable snapshot at {@code index}. */
+  public void onSnapshotInstalled(int node, long index) {
+    Replicator replicator = findReplicator(node);
+    if (replicator != null) {
+      replicator.onSnapshotInstalled(index);
+    }
+  }
+
+  /** Adds {@code node} as a learner, and returns whether the change started. */
+  public boolean addLearner(int node) {
+    Membership current = local.getMembership();
+    return !current.isMember(node)
+        && changeMembership(current.voters(), addNode(current.learners(), node));
+  }
+
+  /** Makes the caught-up learner {@code node} a voter, and returns whether the change started. */
+  public boolean promoteLearner(int node) {
+    Membership current = local.getMembership();
+    return !current.isVoter(node)
+        && isCaughtUp(node)
+        && changeMembership(addNode(current.voters(), node), removeNode(current.learners(), node));
+  }
+
+  /** Removes another member, and returns whether the change started. */
+  public boolean removeMember(int node) {
+    Membership current = local.getMembership();
+    return findReplicator(node) != null
+        && changeMembership(
+            removeNode(current.voters(), node), removeNode(current.learners(), node));
+  }
+
+  /** Hands leadership to the caught-up voter {@code node}, and returns whether that started. */
+  public boolean transferLeadership(int node) {
+    Replicator target = findReplicator(node);
+    if (transferTarget != null
+        || target == null
+        || !otherVoters.contains(target)
+        || !target.isCaughtUp()
+        || !target.hasDiskSpace()) {
+      return false;
+    }
+    transferTarget = target;
+    transferTicks = 0;
+    isTimeoutNowDue = true;
+    return true;
+  }
+
+  void onAppendReply(int node, AppendReply reply) {
+    Replicator replicator = findReplicator(node);
+    if (replicator != null) {
+      replicator.onAppendReply(reply);
+      advanceCommitIndex();
+    }
+  }
+
+  void onReadProbeReply(int node, ReadProbeReply reply) {
+    Replicator replicator = findReplicator(node);
+    if (replicator != null) {
+      replicator.confirmedRound = Math.max(replicator.confirmedRound, reply.round());
+      confirmReads();
+    }
+  }
+
+  void onReadIndexRequest(int node, ReadIndexRequest request) {
+    Membership membership = local.getMembership();
+    if (hasCommittedInTerm() && membership.getQuorumSize() == 2 && membership.isVoter(node)) {
+      // The follower accepts the reply only while it is in this term. The two are a majority.
+      sendReadIndex(node, request.round(), local.state.commitIndex);
+    } else if (membership.isMember(node)) {
+      forwardedReads.add(new ForwardedRead(node, request.round(), reads.joinNextRound()));
+    }
+  }
+
+  void advanceCommitIndex() {
+    long index =
+        getQuorumValue(
+            local.getDurableIndex(), voter -> voter.isRecovering() ? 0 : voter.getMatchIndex());
+    if (index >= firstIndex) {
+      local.advanceCommitIndex(index);
+    }
+    long replicatedIndex = local.state.commitIndex;
+    for (Replicator replicator : replicators) {
+      replicatedIndex = Math.min(replicatedIndex, replicator.getMatchIndex());
+    }
+    local.replicatedIndex = replicatedIndex;
+    confirmReads();
+  }
+
+  @Override
+  public boolean tick() {
+    if (!local.isHardStateDurable()) {
+      return false;
+    }
+    reads.tick();
+    replicators.forEach(Replicator::tick);
+    if (transferTarget != null) {
+      isTimeoutNowDue = true;
+      if (++transferTicks >= Timeouts.RESPONSE_TICKS) {
+        transferTarget = null;
+        readyIndex = appendNoOp();
+      }
+    } else if (!local.host.canStoreCommands() && isMajority(false, Replicator::hasDiskSpace)) {
+      otherVoters.forEach(voter -> transferLeadership(voter.node));
+    }
+    return !isMajority(true, voter -> voter.isResponsive() && !voter.isRecovering());
+  }
+
+  @Override
+  public void flush() {
+    for (Replicator replicator : replicators) {
+      replicator.flush();
+    }
+    if (reads.startRound()) {
+      var probe = new ReadProbe(local.getTerm(), reads.getSentNumber());
+      for (Replicator voter : otherVoters) {
+        local.send(voter.node, probe);
+      }
+      confirmReads();
+    }
+    answerForwardedReads();
+    // Waiting for the commit lets every proposal of this term end with a definite result.
+    if (isTimeoutNowDue
+        && transferTarget != null
+        && Math.min(transferTarget.getMatchIndex(), local.state.commitIndex)
+            == local.log.getLastIndex()) {
+      isTimeoutNowDue = false;
+      local.send(transferTarget.node, new TimeoutNow(local.getTerm()));
+    }
+  }
+
+  @Override
+  public ReadRound requestRead() {
+    return reads.joinNextRound();
+  }
+
+  @Override
+  public void close() {
+    reads.failAll();
+  }
+
+  private boolean hasCommittedInTerm() {
+    return local.state.commitIndex >= firstIndex;
+  }
+
+  private long appendNoOp() {
+    local.log.append(Entry.createNoOp(local.getTerm()));
+    return local.log.getLastIndex();
+  }
+
+  private void confirmReads() {
+    if (!reads.isEmpty() && hasCommittedInTerm()) {
+      long round = getQuorumValue(reads.getSentNumber(), voter -> voter.confirmedRound);
+      reads.confirm(round, local.state.commitIndex);
+    }
+  }
+
+  private void answerForwardedReads() {
+    for (ForwardedRead read; (read = forwardedReads.peek()) != null; forwardedReads.remove()) {
+      if (read.round.isConfirmed()) {
+        sendReadIndex(read.node, read.requestRound, read.round.getIndex());
+      } else if (!read.round.isFailed()) {
+        return;
+      }
+    }
+  }
+
+  private void sendReadIndex(int node, long round, long commitIndex) {
+    local.send(node, new ReadIndexReply(local.getTerm(), round, commitIndex));
+  }
+
+  /** Returns the highest value that a majority of the voters has reached. */
+  private long getQuorumValue(long ownValue, ToLongFunction<Replicator> valueFunction) {
+    for (int index = 0; index < otherVoters.size(); index++) {
+      voterValues[index] = valueFunction.applyAsLong(otherVoters.get(index));
+    }
+    voterValues[otherVoters.size()] = ownValue;
+    Arrays.sort(voterValues);
+    return voterValues[voterValues.length - local.getMembership().getQuorumSize()];
+  }
+
+  private boolean isMajority(boolean includesLeader, Predicate<Replicator> condition) {
+    int voterCount = includesLeader ? 1 : 0;
+    for (Replicator voter : otherVoters) {
+      voterCount += condition.test(voter) ? 1 : 0;
+    }
+    return voterCount >= local.getMembership().getQuorumSize();
+  }
+
+  private boolean changeMembership(List<Integer> voters, List<Integer> learners) {
+    // Without a commit in this term, a change that an earlier leader started could still win.
+    if (transferTarget != null
+        || !hasCommittedInTerm()
+        || local.getMembership().index() > local.state.commitIndex) {
+      return false;
+    }
+    var membership = new Membership(local.log.getLastIndex() + 1, voters, learners);
+    local.log.append(Entry.createMembership(local.getTerm(), membership));
+    updateReplicators();
+    return true;
+  }
+
+  private void updateReplicators() {
+    Membership membership = local.getMembership();
+    // A removed voter must not receive its removal: it could then neither campaign nor, with the
+    // longest log, vote for anyone else.
+    replicators.removeIf(replicator -> !membership.isMember(replicator.node));
+    for (int node : membership.getMembers()) {
+      if (node != local.node && findReplicator(node) == null) {
+        replicators.add(new Replicator(local, node));
+      }
+    }
+    otherVoters.clear();
+    replicators.stream()
+        .filter(member -> membership.isVoter(member.node))
+        .forEach(otherVoters::add);
+    voterValues = new long[otherVoters.size() + 1];
+  }
+
+  private @Nullable Replicator findReplicator(int node) {
+    for (Replicator replicator : replicators) {
+      if (replicator.node == node) {
+        return replicator;
+      }
+    }
+    return null;
+  }
+
+  private static List<Integer> addNode(List<Integer> nodes, int node) {
+    List<Integer> result = new ArrayList<>(nodes);
+    result.add(node);
+    return result;
+  }
+
+  private static List<Integer> removeNode(List<Integer> nodes, int node) {
+    return nodes.stream().filter(other -> other != node).toList();
+  }
+}

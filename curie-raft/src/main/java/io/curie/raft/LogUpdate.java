@@ -1,0 +1,29 @@
+package io.curie.raft;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic change to a {@link ReplicaState}.
+ *
+ * @param hardState null if unchanged
+ * @param entries if not empty, they replace the log from {@code firstIndex} on
+ * @param commitIndex applies only together with {@code entries}
+ */
+public record LogUpdate(
+    @Nullable HardState hardState, long firstIndex, List<Entry> entries, long commitIndex) {
+  public void encode(ByteWriter writer) {
+    writer.writeNullable(hardState, HardState::encode).writeVarLong(firstIndex);
+    writer.writeList(entries, Entry::encode).writeVarLong(commitIndex);
+  }
+
+  public static LogUpdate decode(ByteReader reader) {
+    return new LogUpdate(
+        reader.readNullable(HardState::decode),
+        reader.readVarLong(),
+        reader.readList(Entry::decode),
+        reader.readVarLong());
+  }
+}

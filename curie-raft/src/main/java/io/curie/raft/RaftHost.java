@@ -1,0 +1,15 @@
+package io.curie.raft;
+
+/** The network and disk of one replica. No method may call back into {@link Raft}. */
+public interface RaftHost {
+  void send(int node, RaftMessage message);
+
+  /**
+   * Starts to persist {@code update} after all earlier ones, and returns an increasing position
+   * that the host later passes to {@link Raft#onDurable}.
+   */
+  long persist(LogUpdate update);
+
+  /** Returns whether the disk can take more commands. */
+  boolean canStoreCommands();
+}

@@ -1,0 +1,42 @@
+package io.curie.raft;
+
+/** One attempt to learn a commit index that is current. All reads of one batch share it. */
+public final class ReadRound {
+  /** A round that could not start. */
+  static final ReadRound FAILED = new ReadRound(0, 0);
+
+  static {
+    FAILED.fail();
+  }
+
+  final long number;
+  final long startTick;
+  private long index = -1;
+  private boolean isFailed;
+
+  ReadRound(long number, long startTick) {
+    this.number = number;
+    this.startTick = startTick;
+  }
+
+  public boolean isFailed() {
+    return isFailed;
+  }
+
+  public boolean isConfirmed() {
+    return index >= 0;
+  }
+
+  /** Once confirmed, returns an index that covers everything committed before the round. */
+  public long getIndex() {
+    return index;
+  }
+
+  void confirm(long commitIndex) {
+    index = commitIndex;
+  }
+
+  void fail() {
+    isFailed = true;
+  }
+}

@@ -1,0 +1,182 @@
+package io.curie.raft;
+
+import io.curie.raft.RaftMessage.Append;
+import io.curie.raft.RaftMessage.AppendReply;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's knowledge of one other member, and the pipeline of appends to it. */
+final class Replicator {
+  private static final int MAX_IN_FLIGHT_BYTES = 1 << 20;
+  private static final int MAX_APPEND_BYTES = 256 << 10;
+
+  final int node;
+
+  /** The last read round in which the member confirmed the leader's term. */
+  long confirmedRound;
+
+  private final LocalReplica local;
+  private @Nullable Integer incarnation;
+  private long matchIndex;
+  private long sentIndex;
+  private long sentCommitIndex;
+
+  /** While the member is recovering, the entry that it must catch up to; otherwise 0. */
+  private long recoveryIndex;
+
+  /** The commit index at the last heartbeat, which a member that keeps up has reached since. */
+  private long heartbeatCommitIndex;
+
+  private int silentTicks;
+  private boolean isKeepingUp;
+  private boolean isProbing;
+  private boolean isHeartbeatDue = true;
+  private boolean hasState = true;
+  private boolean hasDiskSpace = true;
+
+  Replicator(LocalReplica local, int node) {
+    this.local = local;
+    this.node = node;
+    sentIndex = local.log.getLastIndex();
+  }
+
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  boolean isRecovering() {
+    return recoveryIndex != 0;
+  }
+
+  boolean isResponsive() {
+    return silentTicks < Timeouts.RESPONSE_TICKS;
+  }
+
+  boolean hasDiskSpace() {
+    return hasDiskSpace;
+  }
+
+  boolean isCaughtUp() {
+    return isKeepingUp && !isRecovering() && silentTicks < Timeouts.LEADER_CONTACT_TICKS;
+  }
+
+  boolean needsSnapshot() {
+    return incarnation != null
+        && isResponsive()
+        && hasDiskSpace
+        && (!hasState || sentIndex < local.log.getBaseIndex());
+  }
+
+  void onAppendReply(AppendReply reply) {
+    silentTicks = 0;
+    hasDiskSpace = reply.hasDiskSpace();
+    trackIncarnation(reply);
+    long index = reply.index();
+    switch (reply.status()) {
+      case ACCEPTED -> {
+        hasState = true;
+        isProbing = false;
+        matchIndex = Math.max(matchIndex, index);
+        sentIndex = Math.max(sentIndex, index);
+        isKeepingUp |= matchIndex >= local.state.commitIndex;
+      }
+      case REJECTED -> {
+        hasState = true;
+        matchIndex = Math.min(matchIndex, index);
+        if (index < sentIndex) {
+          sentIndex = index;
+          isProbing = true;
+          isHeartbeatDue = true;
+        }
+      }
+      case NEEDS_SNAPSHOT -> {
+        hasState = false;
+        isKeepingUp = false;
+        // A restarted leader may not know of these commits, nor be able to commit without the
+        // member. Its snapshot has to include them.
+        local.advanceCommitIndex(Math.min(index, local.log.getLastIndex()));
+      }
+    }
+  }
+
+  void onSnapshotInstalled(long index) {
+    hasState = true;
+    sentIndex = index;
+    isProbing = true;
+    isHeartbeatDue = true;
+  }
+
+  void tick() {
+    silentTicks = Math.min(silentTicks + 1, Timeouts.RESPONSE_TICKS);
+    long commitIndex = local.state.commitIndex;
+    // Under load the next append carries the commit index. Otherwise it waits for this tick.
+    isHeartbeatDue |= sentCommitIndex < commitIndex;
+    if (local.tickCount % Timeouts.HEARTBEAT_TICKS == 0) {
+      isHeartbeatDue = true;
+      isKeepingUp = hasState && matchIndex > 0 && matchIndex >= heartbeatCommitIndex;
+      heartbeatCommitIndex = commitIndex;
+    }
+  }
+
+  void flush() {
+    RaftLog log = local.log;
+    // A heartbeat is answered at once, even by a member whose disk is slow.
+    if (isHeartbeatDue) {
+      isHeartbeatDue = false;
+      sendAppend(Math.max(sentIndex, log.getBaseIndex()), List.of());
+    }
+    if (isProbing || !hasState || !isResponsive() || sentIndex < log.getBaseIndex()) {
+      return;
+    }
+    while (canSendAfter(sentIndex)) {
+      long endIndex = sentIndex + 1;
+      while (canSendAfter(endIndex) && log.getSizeBytes(sentIndex, endIndex) < MAX_APPEND_BYTES) {
+        endIndex++;
+      }
+      sendAppend(sentIndex, log.getEntries(sentIndex, endIndex));
+      sentIndex = endIndex;
+    }
+  }
+
+  private boolean canSendAfter(long index) {
+    RaftLog log = local.log;
+    return index < log.getLastIndex()
+        && log.getSizeBytes(matchIndex, index) < MAX_IN_FLIGHT_BYTES
+        && (hasDiskSpace || log.getEntry(index + 1).type() != Entry.Type.COMMAND);
+  }
+
+  /**
+   * Forgets what an earlier incarnation acknowledged. A recovering one must reach a new entry that
+   * the other voters commit without it. That proves that this leader was current after the loss, so
+   * its log holds everything that the lost state helped to commit.
+   */
+  private void trackIncarnation(AppendReply reply) {
+    if (incarnation == null || incarnation != reply.incarnation()) {
+      incarnation = reply.incarnation();
+      matchIndex = 0;
+      isKeepingUp = false;
+      if (reply.isRecovering()) {
+        local.log.append(Entry.createNoOp(local.getTerm()));
+        recoveryIndex = local.log.getLastIndex();
+      }
+    }
+    if (!reply.isRecovering()) {
+      recoveryIndex = 0;
+    }
+  }
+
+  private void sendAppend(long previousIndex, List<Entry> entries) {
+    sentCommitIndex = local.state.commitIndex;
+    boolean hasRecovered = isRecovering() && Math.min(matchIndex, sentCommitIndex) >= recoveryIndex;
+    local.send(
+        node,
+        new Append(
+            local.getTerm(),
+            previousIndex,
+            local.log.getTerm(previousIndex),
+            entries,
+            sentCommitIndex,
+            local.replicatedIndex,
+            hasRecovered ? incarnation : null));
+  }
+}

@@ -1,0 +1,15 @@
+package io.curie.raft;
+
+/** The volatile state and behavior of a replica in one role and term. {@link Raft} switches it. */
+sealed interface Role permits Follower, Candidate, Leader {
+  /** Advances the role's timers, and returns whether it has timed out. */
+  boolean tick();
+
+  /** Sends the messages that the events since the last call made due. */
+  void flush();
+
+  ReadRound requestRead();
+
+  /** Ends the role. */
+  void close();
+}

@@ -1,0 +1,24 @@
+package io.curie.raft;
+
+/**
+ * Timeouts in ticks of {@link Raft#TICK}. They affect only liveness. A process that was paused
+ * skips its missed ticks, so it reads its peers' queued messages before it suspects them.
+ */
+final class Timeouts {
+  static final int HEARTBEAT_TICKS = 2;
+  static final int MIN_ELECTION_TICKS = 8;
+  static final int MAX_ELECTION_TICKS = 12;
+
+  /** Pre-votes are denied this long after a heartbeat. It allows for unaligned ticks. */
+  static final int LEADER_CONTACT_TICKS = MIN_ELECTION_TICKS - 2;
+
+  static final int PRE_VOTE_RETRY_TICKS = 2;
+
+  /** The extra time that the preferred leader of a new group gets to start. */
+  static final int PREFERRED_LEADER_TICKS = 20;
+
+  /** A leader gives up after this long without a majority, as do reads and transfers. */
+  static final int RESPONSE_TICKS = 20;
+
+  private Timeouts() {}
+}

@@ -1,0 +1,142 @@
+package io.curie.replication.group;
+
+import io.curie.replication.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Runs the replicas that have work, in two stages at the end of each batch of events. The progress
+ * stage applies entries and completes barriers. The flush stage follows the tasks that those
+ * callbacks deferred, so that one log write and one message per peer carry the whole iteration.
+ */
+final class ReplicaDriver {
+  /** Bounds the time between two polls of the network. */
+  private static final int MAX_SLICE_BYTES = 256 << 10;
+
+  /** The nominal cost of one step of a snapshot installation. */
+  private static final int SNAPSHOT_STEP_BYTES = MAX_SLICE_BYTES / 4;
+
+  private final Scheduler scheduler;
+  private final ShardLog log;
+  private final Runnable afterFlush;
+  private final Queue<Replica<?>> progressQueue = new ArrayDeque<>();
+  private final Queue<Replica<?>> flushQueue = new ArrayDeque<>();
+  private final Queue<Replica<?>> syncQueue = new ArrayDeque<>();
+  private final Runnable progressTrigger;
+  private final Runnable flushTrigger;
+  private long sliceBytes = MAX_SLICE_BYTES;
+  private boolean isNextSliceScheduled;
+
+  ReplicaDriver(Scheduler scheduler, ShardLog log, Runnable afterFlush) {
+    this.scheduler = scheduler;
+    this.log = log;
+    this.afterFlush = afterFlush;
+    progressTrigger = scheduler.createTrigger(this::runProgressStage);
+    flushTrigger = scheduler.createTrigger(this::runFlushStage);
+  }
+
+  /** Makes both stages run in this iteration. */
+  void requestRun() {
+    progressTrigger.run();
+  }
+
+  /** Makes both stages run {@code replica} in this iteration. */
+  void schedule(Replica<?> replica) {
+    queueProgress(replica);
+    queueFlush(replica);
+    requestRun();
+  }
+
+  void onDurable() {
+    for (int count = syncQueue.size(); count > 0; count--) {
+      Replica<?> replica = syncQueue.remove();
+      replica.isSyncQueued = false;
+      if (!replica.isDestroyed()) {
+        replica.raft.onDurable(log.getDurablePosition());
+        schedule(replica);
+      }
+    }
+    requestRun();
+  }
+
+  private void runProgressStage() {
+    boolean isWorkLeft = false;
+    if (!isNextSliceScheduled) {
+      sliceBytes = MAX_SLICE_BYTES;
+    }
+    for (int count = progressQueue.size(); count > 0; count--) {
+      Replica<?> replica = progressQueue.remove();
+      replica.isProgressQueued = false;
+      // A congested store is retried at the next tick.
+      boolean isCongested = log.isStoreCongested();
+      if (!isCongested && runSlice(replica, count)) {
+        isWorkLeft = true;
+        queueProgress(replica);
+      }
+      replica.completeBarriers();
+    }
+    if (isWorkLeft && !isNextSliceScheduled) {
+      isNextSliceScheduled = true;
+      scheduler.schedule(Duration.ZERO, this::startNextSlice);
+    }
+    flushTrigger.run();
+  }
+
+  /** Gives {@code replica} its share of the slice, and returns whether it has work left. */
+  private boolean runSlice(Replica<?> replica, int remainingReplicaCount) {
+    SnapshotReceiver receiver = replica.snapshotReceiver;
+    if (receiver != null && receiver.hasWork()) {
+      if (sliceBytes > 0) {
+        sliceBytes -= SNAPSHOT_STEP_BYTES;
+        receiver.runStep();
+      }
+      return receiver.hasWork();
+    }
+    // Every replica applies at least one entry, so that no backlog delays another group.
+    sliceBytes -= replica.applyEntries(Math.max(1, sliceBytes / remainingReplicaCount));
+    return replica.hasUnappliedEntries();
+  }
+
+  private void startNextSlice() {
+    isNextSliceScheduled = false;
+    requestRun();
+  }
+
+  private void runFlushStage() {
+    for (Replica<?> replica; (replica = flushQueue.poll()) != null; ) {
+      replica.isFlushQueued = false;
+      if (!replica.isDestroyed()) {
+        flush(replica);
+      }
+    }
+    afterFlush.run();
+  }
+
+  private void flush(Replica<?> replica) {
+    replica.raft.flush();
+    if (replica.raft.hasPendingWrites() && !replica.isSyncQueued) {
+      replica.isSyncQueued = true;
+      syncQueue.add(replica);
+    }
+    // A sole voter confirms its reads in the flush itself.
+    if (replica.canCompleteBarriers() && !replica.isProgressQueued) {
+      queueProgress(replica);
+      requestRun();
+    }
+  }
+
+  private void queueProgress(Replica<?> replica) {
+    if (!replica.isProgressQueued) {
+      replica.isProgressQueued = true;
+      progressQueue.add(replica);
+    }
+  }
+
+  private void queueFlush(Replica<?> replica) {
+    if (!replica.isFlushQueued) {
+      replica.isFlushQueued = true;
+      flushQueue.add(replica);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.curie.replication.group;
+
+import io.curie.raft.LogUpdate;
+import io.curie.replication.runtime.Environment;
+import io.curie.storage.Store;
+import io.curie.storage.wal.WriteAheadLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/** Keeps the {@link ShardState} durable, through log records and periodic checkpoints. */
+final class ShardLog {
+  private static final long CHECKPOINT_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
+  final ShardState state;
+
+  private final Environment environment;
+  private final WriteAheadLog log;
+  private final Store store;
+  private final List<Runnable> checkpointCallbacks = new ArrayList<>();
+  private long structurePosition;
+  private long checkpointNanos;
+  private boolean isCheckpointRunning;
+
+  ShardLog(Environment environment, WriteAheadLog log, Store store) {
+    this.environment = environment;
+    this.log = log;
+    this.store = store;
+    state = ShardState.load(store);
+  }
+
+  /** Replays the log onto the last checkpoint, and returns false if synced records are lost. */
+  boolean recover(Runnable durabilityListener) {
+    log.setDurabilityListener(durabilityListener);
+    checkpointNanos = environment.clock().getMonotonicNanos();
+    return log.recover(state.checkpointPosition, reader -> state.apply(ShardRecord.decode(reader)));
+  }
+
+  /** Logs a change that Raft has already made to a replica's state, and returns its position. */
+  long appendUpdate(int groupId, LogUpdate update) {
+    return log.append(new ShardRecord.ReplicaUpdate(groupId, update)::encode);
+  }
+
+  /** Logs and applies {@code record}. */
+  void append(ShardRecord record) {
+    log.append(record::encode);
+    state.apply(record);
+  }
+
+  /** Logs and applies a record that must be durable before any further message is sent. */
+  void appendStructural(ShardRecord record) {
+    append(record);
+    structurePosition = log.getEndPosition();
+  }
+
+  boolean isStructureDurable() {
+    return log.getDurablePosition() >= structurePosition;
+  }
+
+  /** Starts a generation after {@code lostGeneration}, which is 0 if unknown. */
+  void startGeneration(boolean isAfterDataLoss, long lostGeneration) {
+    long wallMillis = environment.clock().getWallMillis();
+    long next = state.lineage.chooseGeneration(lostGeneration, wallMillis, environment.random());
+    appendStructural(new ShardRecord.GenerationStart(next, log.getEndPosition(), isAfterDataLoss));
+  }
+
+  long getDurablePosition() {
+    return log.getDurablePosition();
+  }
+
+  boolean hasSpace() {
+    return log.hasSpace() && !store.isOutOfSpace();
+  }
+
+  void checkSpace() {
+    log.checkSpace();
+  }
+
+  /** Returns whether writes to the store should wait for a checkpoint to finish. */
+  boolean isStoreCongested() {
+    return store.getBufferedBytes() > 4 * environment.tuning().checkpointBytes();
+  }
+
+  void flush() {
+    log.flush();
+  }
+
+  void requestCheckpoint(Runnable onDurable) {
+    checkpointCallbacks.add(onDurable);
+  }
+
+  boolean isCheckpointDue() {
+    // Recovery takes a checkpoint without any log for damage, so the log's first record goes first.
+    if (isCheckpointRunning || !isStructureDurable()) {
+      return false;
+    }
+    long newBytes =
+        Math.max(log.getEndPosition() - state.checkpointPosition, store.getBufferedBytes());
+    long ageNanos = environment.clock().getMonotonicNanos() - checkpointNanos;
+    return !checkpointCallbacks.isEmpty()
+        || newBytes >= environment.tuning().checkpointBytes()
+        || (newBytes > 0 && ageNanos >= CHECKPOINT_INTERVAL_NANOS);
+  }
+
+  /**
+   * Checkpoints the store, to which the state machines have just been saved, and then truncates the
+   * log and runs {@code onDurable}.
+   */
+  void checkpoint(IntToLongFunction baseIndexes, Runnable onDurable) {
+    List<Runnable> callbacks = List.copyOf(checkpointCallbacks);
+    checkpointCallbacks.clear();
+    isCheckpointRunning = true;
+    checkpointNanos = environment.clock().getMonotonicNanos();
+    state.checkpointPosition = log.getEndPosition();
+    state.save(store, baseIndexes);
+    store.checkpoint(
+        () ->
+            environment
+                .scheduler()
+                .defer(
+                    () -> {
+                      isCheckpointRunning = false;
+                      log.truncate(state.checkpointPosition);
+                      callbacks.forEach(Runnable::run);
+                      onDurable.run();
+                    }));
+  }
+}
