@@ -9,6 +9,11 @@
   <artifactId>curie-server</artifactId>
   <description>Threads, transport, HTTP API, security and metrics</description>
 
+  <properties>
+    <!-- Netty reports a failed write or close through the pipeline, so its futures can be ignored. -->
+    <errorprone.moduleFlags>-Xep:FutureReturnValueIgnored:OFF</errorprone.moduleFlags>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.curie</groupId>
@@ -33,6 +38,10 @@
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
       <artifactId>netty-transport-native-epoll</artifactId>
       <classifier>linux-x86_64</classifier>
     </dependency>
@@ -54,6 +63,10 @@
     <dependency>
       <groupId>io.prometheus</groupId>
       <artifactId>prometheus-metrics-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.prometheus</groupId>
+      <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>

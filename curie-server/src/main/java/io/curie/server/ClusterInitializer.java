@@ -1,18 +1,15 @@
 package io.curie.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.curie.replication.request.Credential;
 import io.curie.replication.runtime.ClusterConfig;
+import io.curie.server.net.Endpoint;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +63,7 @@ public final class ClusterInitializer {
             sites.getFirst().nodes().getFirst(),
             directory,
             cluster,
-            hashToken(token),
+            Credential.hashToken(token),
             null,
             null,
             NodeConfig.DEFAULT_CACHE_MEBIBYTES,
@@ -139,14 +136,5 @@ public final class ClusterInitializer {
     byte[] secret = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(secret);
     return secret;
-  }
-
-  static String hashToken(String token) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the JDK lacks SHA-256", e);
-    }
   }
 }

@@ -1,6 +1,7 @@
 package io.curie.server;
 
 import io.curie.replication.runtime.ClusterConfig;
+import io.curie.server.net.Endpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.curie.server;
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.server.NodeConfig.DialOverride;
 import io.curie.server.NodeConfig.Tls;
+import io.curie.server.net.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

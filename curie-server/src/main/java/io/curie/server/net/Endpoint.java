@@ -1,4 +1,4 @@
-package io.curie.server;
+package io.curie.server.net;
 
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
@@ -28,6 +28,10 @@ public record Endpoint(String host, int port) {
   public boolean isLoopback() {
     InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
     return address == null ? host.equals("localhost") : address.isLoopbackAddress();
+  }
+
+  public boolean isIpAddress() {
+    return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
   }
 
   /** Resolves the host, which blocks unless it is an IP address. */

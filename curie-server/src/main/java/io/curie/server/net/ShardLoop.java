@@ -1,0 +1,151 @@
+package io.curie.server.net;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.curie.replication.runtime.Clock;
+import io.curie.replication.runtime.Scheduler;
+import io.netty.channel.Channel;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread of one shard. Each iteration reads all ready sockets, runs the scheduler's tasks, and
+ * then flushes every socket that has output, so batches grow with the load without any delay timer.
+ * Methods are confined to this thread unless they state otherwise.
+ */
+public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
+  private static final long START_NANOS = System.nanoTime();
+
+  private final Scheduler scheduler = new Scheduler(this);
+  private final Queue<FlushTrigger> pendingFlushes = new ArrayDeque<>();
+  private final Consumer<Throwable> fatalErrorHandler;
+  private @Nullable Future<?> wakeUp;
+  private long wakeUpNanos;
+
+  /** {@code fatalErrorHandler} receives exceptions that leave the shard in an unknown state. */
+  public ShardLoop(int shardIndex, Consumer<Throwable> fatalErrorHandler) {
+    super(null, new DefaultThreadFactory("shard" + shardIndex), Sockets.createIoHandlerFactory());
+    this.fatalErrorHandler = fatalErrorHandler;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime() - START_NANOS;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  /** Runs {@code task} now. Netty would only log its exceptions; here they are fatal. */
+  public void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable e) {
+      fatalErrorHandler.accept(e);
+    }
+  }
+
+  /** Runs the guarded {@code task} on this loop. Thread-safe. */
+  public <T> Future<T> submitGuarded(Supplier<T> task) {
+    Promise<T> result = newPromise();
+    execute(() -> runGuarded(() -> result.setSuccess(task.get())));
+    return result;
+  }
+
+  /** Returns a thread-safe executor of guarded tasks, which drops them once the loop stops. */
+  public Executor getGuardedExecutor() {
+    return task -> {
+      try {
+        execute(() -> runGuarded(task));
+      } catch (RejectedExecutionException e) {
+        // The shard has stopped, so nothing waits for the task.
+      }
+    };
+  }
+
+  /** Returns a trigger that runs {@code flush} once at the end of the current iteration. */
+  public Runnable createFlushTrigger(Runnable flush) {
+    return new FlushTrigger(flush);
+  }
+
+  /** Moves {@code channel} to this loop and then runs {@code task}. Call on the channel's loop. */
+  public void adoptChannel(Channel channel, Runnable task) {
+    if (inEventLoop()) {
+      task.run();
+      return;
+    }
+    channel
+        .deregister()
+        .addListener(
+            deregistration ->
+                register(channel)
+                    .addListener(
+                        registration -> {
+                          if (registration.isSuccess()) {
+                            task.run();
+                          }
+                        }));
+  }
+
+  @Override
+  protected int runIo() {
+    if (!isShuttingDown()) {
+      runGuarded(this::finishIteration);
+    }
+    return super.runIo();
+  }
+
+  private void finishIteration() {
+    long deadlineNanos = scheduler.runTasks();
+    while (!pendingFlushes.isEmpty()) {
+      FlushTrigger trigger = pendingFlushes.remove();
+      trigger.isPending = false;
+      trigger.flush.run();
+    }
+    if (deadlineNanos != Long.MAX_VALUE && (wakeUp == null || deadlineNanos < wakeUpNanos)) {
+      if (wakeUp != null) {
+        wakeUp.cancel(false);
+      }
+      wakeUpNanos = deadlineNanos;
+      wakeUp =
+          schedule(
+              () -> {
+                wakeUp = null;
+              },
+              deadlineNanos - getMonotonicNanos(),
+              NANOSECONDS);
+    }
+  }
+
+  private final class FlushTrigger implements Runnable {
+    private final Runnable flush;
+    private boolean isPending;
+
+    FlushTrigger(Runnable flush) {
+      this.flush = flush;
+    }
+
+    @Override
+    public void run() {
+      if (!isPending) {
+        isPending = true;
+        pendingFlushes.add(this);
+      }
+    }
+  }
+}

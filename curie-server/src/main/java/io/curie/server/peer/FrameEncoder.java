@@ -1,0 +1,72 @@
+package io.curie.server.peer;
+
+import com.github.luben.zstd.EndDirective;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the frames of one connection:
+ *
+ * <pre>
+ * frame = int32(wireLength) int32(payloadLength, or 0 if not compressed) byte[wireLength]
+ * </pre>
+ *
+ * <p>All compressed frames form one zstd stream, so a small frame can refer to earlier ones.
+ */
+final class FrameEncoder implements AutoCloseable {
+  static final int HEADER_BYTES = 8;
+  static final int MAX_PAYLOAD_BYTES = 128 << 20;
+
+  /** Smaller frames, mostly heartbeats and acknowledgments, are not worth a call to zstd. */
+  private static final int MIN_COMPRESSED_BYTES = 512;
+
+  private static final int ZSTD_LEVEL = 1;
+  private static final int ZSTD_WINDOW_LOG = 17;
+  private static final int ZSTD_STREAM_HEADER_BYTES = 32;
+
+  private final ByteBufAllocator allocator;
+  private @Nullable ZstdCompressCtx compressor;
+
+  FrameEncoder(ByteBufAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  ByteBuf encodePlain(byte[] payload) {
+    return encode(payload, payload.length, /* shouldCompress= */ false);
+  }
+
+  ByteBuf encode(byte[] payload, int length, boolean shouldCompress) {
+    if (!shouldCompress || length < MIN_COMPRESSED_BYTES) {
+      return allocator
+          .directBuffer(HEADER_BYTES + length)
+          .writeInt(length)
+          .writeInt(0)
+          .writeBytes(payload, 0, length);
+    }
+    if (compressor == null) {
+      compressor = new ZstdCompressCtx().setLevel(ZSTD_LEVEL).setWindowLog(ZSTD_WINDOW_LOG);
+    }
+    int capacity = (int) Zstd.compressBound(length) + ZSTD_STREAM_HEADER_BYTES;
+    ByteBuf frame = allocator.directBuffer(HEADER_BYTES + capacity);
+    ByteBuffer output = frame.nioBuffer(HEADER_BYTES, capacity).slice();
+    if (!compressor.compressByteBufferStream(
+        output, ByteBuffer.wrap(payload, 0, length), EndDirective.FLUSH)) {
+      throw new IllegalStateException("length=" + length + " compressed to more than " + capacity);
+    }
+    return frame
+        .writeInt(output.position())
+        .writeInt(length)
+        .writerIndex(HEADER_BYTES + output.position());
+  }
+
+  @Override
+  public void close() {
+    if (compressor != null) {
+      compressor.close();
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.curie.server.peer;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.MalformedDataException;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.ClusterConfig;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Negotiates the wire version and proves that both ends know the cluster secret. It runs inside TLS
+ * when TLS is configured. Each step is one frame:
+ *
+ * <pre>
+ * dialer:   hello     = magic minVersion maxVersion source destination isBulk endpoint constants nonce
+ * acceptor: challenge = version nonce HMAC(secret, 'A' hello version nonce)
+ *           refusal   = 0 reason
+ * dialer:   proof     = HMAC(secret, 'D' hello challenge)
+ * </pre>
+ */
+final class Handshake {
+  static final int MAX_FRAME_BYTES = 8192;
+
+  private static final int MAGIC = 0x43555250;
+  private static final int MIN_VERSION = 1;
+  private static final int MAX_VERSION = 1;
+  private static final int REFUSAL = 0;
+  private static final int NONCE_BYTES = 16;
+  private static final String MAC_ALGORITHM = "HmacSHA256";
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** What a dialer states about itself. {@code endpoint} is its own peer listener. */
+  record Hello(Address source, Address destination, boolean isBulk, String endpoint) {}
+
+  /** The acceptor's view of a valid hello, which is unauthenticated until the proof matches. */
+  record Acceptance(Hello hello, byte[] challenge, byte[] expectedProof) {
+    void checkProof(byte[] proof) throws RefusedException {
+      checkMac(expectedProof, proof);
+    }
+  }
+
+  /** The two ends must not talk. The message is safe to log and to send. */
+  static final class RefusedException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    RefusedException(String reason) {
+      super(reason);
+    }
+
+    byte[] toRefusal() {
+      return new ByteWriter()
+          .writeVarInt(REFUSAL)
+          .writeString(String.valueOf(getMessage()))
+          .toByteArray();
+    }
+  }
+
+  private final ClusterConfig cluster;
+  private final String constants;
+
+  Handshake(ClusterConfig cluster) {
+    this.cluster = cluster;
+    constants =
+        "partition_count=%d shard_count=%d sites=%s"
+            .formatted(
+                cluster.partitionCount(),
+                cluster.shardCount(),
+                cluster.sites().stream().map(ClusterConfig.Site::name).toList());
+  }
+
+  byte[] createHello(Hello hello) {
+    var writer = new ByteWriter().writeInt(MAGIC).writeVarInt(MIN_VERSION).writeVarInt(MAX_VERSION);
+    hello.source().encode(writer);
+    hello.destination().encode(writer);
+    writer.writeBoolean(hello.isBulk()).writeString(hello.endpoint()).writeString(constants);
+    return writer.writeRaw(generateNonce()).toByteArray();
+  }
+
+  /** Checks a hello that arrived at node {@code node} of {@code site}. */
+  Acceptance acceptHello(byte[] helloBytes, int site, int node) throws RefusedException {
+    var reader = new ByteReader(helloBytes);
+    if (reader.readInt() != MAGIC) {
+      throw new MalformedDataException("hello has an unknown magic number");
+    }
+    int lowestVersion = Math.max(MIN_VERSION, reader.readVarInt());
+    int version = Math.min(MAX_VERSION, reader.readVarInt());
+    if (version < lowestVersion) {
+      throw new RefusedException(
+          "the acceptor supports only wire versions %d to %d".formatted(MIN_VERSION, MAX_VERSION));
+    }
+    var hello =
+        new Hello(
+            Address.decode(reader),
+            Address.decode(reader),
+            reader.readBoolean(),
+            reader.readString());
+    if (!reader.readString().equals(constants)) {
+      throw new RefusedException("the cluster settings differ; the acceptor has " + constants);
+    }
+    Address destination = hello.destination();
+    if (destination.site() != site
+        || destination.node() != node
+        || !isInCluster(destination)
+        || !isInCluster(hello.source())) {
+      throw new RefusedException(
+          "the acceptor is node %d of site %d, not %s".formatted(node, site, destination));
+    }
+    var writer = new ByteWriter().writeVarInt(version).writeRaw(generateNonce());
+    byte[] challenge =
+        writer.writeRaw(computeMac('A', helloBytes, writer.toByteArray())).toByteArray();
+    return new Acceptance(hello, challenge, computeMac('D', helloBytes, challenge));
+  }
+
+  /** Authenticates the acceptor and returns the dialer's proof. */
+  byte[] answerChallenge(byte[] helloBytes, byte[] challenge) throws RefusedException {
+    var reader = new ByteReader(challenge);
+    if (reader.readVarInt() == REFUSAL) {
+      throw new RefusedException(reader.readString());
+    }
+    reader.skip(NONCE_BYTES);
+    byte[] signedPart = new ByteReader(challenge).readRaw(reader.position());
+    checkMac(computeMac('A', helloBytes, signedPart), reader.readRaw(reader.remaining()));
+    return computeMac('D', helloBytes, challenge);
+  }
+
+  private boolean isInCluster(Address address) {
+    return address.site() < cluster.sites().size() && address.shard() < cluster.shardCount();
+  }
+
+  private byte[] computeMac(char role, byte[] hello, byte[] reply) {
+    try {
+      Mac mac = Mac.getInstance(MAC_ALGORITHM);
+      mac.init(new SecretKeySpec(cluster.secret(), MAC_ALGORITHM));
+      return mac.doFinal(
+          new ByteWriter()
+              .writeInt(MAGIC)
+              .writeByte(role)
+              .writeBytes(hello)
+              .writeBytes(reply)
+              .toByteArray());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK lacks " + MAC_ALGORITHM, e);
+    }
+  }
+
+  private static void checkMac(byte[] expected, byte[] actual) throws RefusedException {
+    if (!MessageDigest.isEqual(expected, actual)) {
+      throw new RefusedException("cluster.secret differs, so the peer belongs to another cluster");
+    }
+  }
+
+  private static byte[] generateNonce() {
+    byte[] nonce = new byte[NONCE_BYTES];
+    RANDOM.nextBytes(nonce);
+    return nonce;
+  }
+}

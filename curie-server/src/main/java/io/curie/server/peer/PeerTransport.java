@@ -1,0 +1,152 @@
+package io.curie.server.peer;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.ClusterConfig;
+import io.curie.replication.runtime.Message;
+import io.curie.server.net.Endpoint;
+import io.curie.server.net.ShardLoop;
+import io.curie.server.net.TlsContexts;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.DecoderException;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The part of the transport that all shards of a node share. Thread-safe. */
+public final class PeerTransport {
+  /** A connection that has not completed its handshake by then is closed. */
+  static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
+  private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Converts messages to and from a self-delimiting encoding. */
+  public record Codec(
+      BiConsumer<Message, ByteWriter> encoder, Function<ByteReader, Message> decoder) {}
+
+  private record NodeKey(int site, int node) {}
+
+  private final int site;
+  private final ClusterConfig.Node node;
+  private final Handshake handshake;
+  private final Codec codec;
+  private final @Nullable TlsContexts tls;
+  private final List<PeerMetrics> metricsBySite;
+  private final List<ShardNetwork> networks;
+  private final Map<NodeKey, Endpoint> endpoints = new ConcurrentHashMap<>();
+  private final Map<NodeKey, Endpoint> dialOverrides = new ConcurrentHashMap<>();
+  private final AtomicLong lastWarningNanos =
+      new AtomicLong(System.nanoTime() - WARNING_INTERVAL_NANOS);
+
+  public PeerTransport(
+      ClusterConfig cluster,
+      int site,
+      ClusterConfig.Node node,
+      List<ShardLoop> loops,
+      Codec codec,
+      @Nullable TlsContexts tls,
+      PrometheusRegistry registry) {
+    this.site = site;
+    this.node = node;
+    this.codec = codec;
+    this.tls = tls;
+    handshake = new Handshake(cluster);
+    metricsBySite = PeerMetrics.register(cluster, registry);
+    for (int index = 0; index < cluster.sites().size(); index++) {
+      for (ClusterConfig.Node peer : cluster.sites().get(index).nodes()) {
+        setEndpoint(index, peer.id(), peer.peerEndpoint());
+      }
+    }
+    networks =
+        IntStream.range(0, loops.size())
+            .mapToObj(
+                shard ->
+                    new ShardNetwork(this, new Address(site, node.id(), shard), loops.get(shard)))
+            .toList();
+  }
+
+  public ShardNetwork getNetwork(int shard) {
+    return networks.get(shard);
+  }
+
+  /** Makes connections to the given node go to {@code endpoint}, whatever the node advertises. */
+  public void overrideEndpoint(int peerSite, int peerNode, Endpoint endpoint) {
+    dialOverrides.put(new NodeKey(peerSite, peerNode), endpoint);
+  }
+
+  /** Serves a connection that the peer listener accepted. */
+  public void accept(Channel channel) {
+    if (tls != null) {
+      tls.secureInboundPeer(channel);
+    }
+    channel.pipeline().addLast(new InboundConnection(this, channel));
+  }
+
+  void setEndpoint(int peerSite, int peerNode, String endpoint) {
+    endpoints.put(new NodeKey(peerSite, peerNode), Endpoint.parse(endpoint));
+  }
+
+  /** Returns where to connect, or null if the node is unknown. */
+  @Nullable Endpoint getDialEndpoint(Address destination) {
+    var key = new NodeKey(destination.site(), destination.node());
+    return dialOverrides.getOrDefault(key, endpoints.get(key));
+  }
+
+  /** Adds TLS. The certificate must name the advertised host, even if a proxy was dialed. */
+  void secureOutbound(Channel channel, Address destination, Endpoint dialed) {
+    if (tls != null) {
+      tls.secureOutboundPeer(
+          channel,
+          endpoints.getOrDefault(new NodeKey(destination.site(), destination.node()), dialed));
+    }
+  }
+
+  byte[] createHello(Address source, Address destination, boolean isBulk) {
+    return handshake.createHello(
+        new Handshake.Hello(source, destination, isBulk, node.peerEndpoint()));
+  }
+
+  Handshake.Acceptance acceptHello(byte[] hello) throws Handshake.RefusedException {
+    return handshake.acceptHello(hello, site, node.id());
+  }
+
+  Handshake getHandshake() {
+    return handshake;
+  }
+
+  Codec getCodec() {
+    return codec;
+  }
+
+  PeerMetrics getMetrics(int peerSite) {
+    return metricsBySite.get(peerSite);
+  }
+
+  /** Logs why a connection closes, at a bounded rate, because dialers retry. */
+  void logConnectionError(Channel channel, Throwable cause) {
+    Throwable reason =
+        cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
+    boolean isDisconnection = reason instanceof IOException && !(reason instanceof SSLException);
+    long nowNanos = System.nanoTime();
+    long lastNanos = lastWarningNanos.get();
+    if (!isDisconnection
+        && nowNanos - lastNanos >= WARNING_INTERVAL_NANOS
+        && lastWarningNanos.compareAndSet(lastNanos, nowNanos)) {
+      LOG.warn(
+          "closing the peer connection with {}: {}", channel.remoteAddress(), reason.toString());
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.curie.server.peer;
+
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.Message;
+import io.curie.replication.runtime.Network;
+import io.curie.server.net.ShardLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** One shard's connections to all other shards. Confined to the shard's loop. */
+public final class ShardNetwork implements Network {
+  /** The period of acknowledgments and of checks for silent connections. */
+  static final Duration TICK = Duration.ofMillis(250);
+
+  private record InboundKey(Address source, boolean isBulk) {}
+
+  private final PeerTransport transport;
+  private final Address address;
+  private final ShardLoop loop;
+  private final SendBudget budget = new SendBudget();
+  private final Map<Address, OutboundLink> liveLinks = new HashMap<>();
+  private final Map<Address, OutboundLink> bulkLinks = new HashMap<>();
+  private final Map<Integer, SiblingLink> siblingLinks = new HashMap<>();
+  private final Map<InboundKey, InboundConnection> inboundConnections = new HashMap<>();
+  private BiConsumer<Address, Message> receiver = (source, message) -> {};
+
+  ShardNetwork(PeerTransport transport, Address address, ShardLoop loop) {
+    this.transport = transport;
+    this.address = address;
+    this.loop = loop;
+  }
+
+  /** Starts to deliver messages to {@code newReceiver}, whose exceptions are fatal. */
+  public void start(BiConsumer<Address, Message> newReceiver) {
+    receiver = newReceiver;
+    loop.getScheduler().repeat(TICK, this::tick);
+  }
+
+  @Override
+  public void send(Address destination, Message message) {
+    if (destination.site() != address.site() || destination.node() != address.node()) {
+      getLink(destination, message.isBulk()).send(message);
+    } else if (destination.shard() == address.shard()) {
+      loop.getScheduler().defer(() -> receiver.accept(address, message));
+    } else {
+      siblingLinks
+          .computeIfAbsent(
+              destination.shard(), shard -> new SiblingLink(this, transport.getNetwork(shard)))
+          .send(message);
+    }
+  }
+
+  @Override
+  public void setEndpoint(int site, int node, String endpoint) {
+    transport.setEndpoint(site, node, endpoint);
+  }
+
+  public Address getAddress() {
+    return address;
+  }
+
+  ShardLoop getLoop() {
+    return loop;
+  }
+
+  void deliver(Address source, List<Message> messages) {
+    loop.runGuarded(
+        () -> {
+          for (Message message : messages) {
+            receiver.accept(source, message);
+          }
+        });
+  }
+
+  /** Registers an authenticated connection, and closes the one that its dialer has abandoned. */
+  void addInbound(Handshake.Hello hello, InboundConnection connection) {
+    var key = new InboundKey(hello.source(), hello.isBulk());
+    InboundConnection previous = inboundConnections.put(key, connection);
+    if (previous != null) {
+      previous.close();
+    }
+  }
+
+  private OutboundLink getLink(Address destination, boolean isBulk) {
+    Map<Address, OutboundLink> links = isBulk ? bulkLinks : liveLinks;
+    OutboundLink link = links.get(destination);
+    if (link == null) {
+      link =
+          new OutboundLink(transport, loop, new Dialer.Route(address, destination, isBulk), budget);
+      links.put(destination, link);
+    }
+    return link;
+  }
+
+  private void tick() {
+    inboundConnections.values().removeIf(connection -> !connection.isOpen());
+    inboundConnections.values().forEach(InboundConnection::acknowledgeProgress);
+    liveLinks.values().forEach(OutboundLink::tick);
+    bulkLinks.values().forEach(OutboundLink::tick);
+  }
+}

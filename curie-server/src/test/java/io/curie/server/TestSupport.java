@@ -1,0 +1,60 @@
+package io.curie.server;
+
+import io.curie.replication.runtime.ClusterConfig;
+import io.curie.server.net.TlsContexts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+
+/** Loopback cluster layouts and polling, for the tests of all packages. */
+public final class TestSupport {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private TestSupport() {}
+
+  /** Returns sites whose nodes have distinct loopback ports that were free a moment ago. */
+  public static List<ClusterConfig.Site> createSites(int siteCount, int nodeCount)
+      throws IOException {
+    List<ServerSocket> sockets = new ArrayList<>();
+    List<ClusterConfig.Site> sites = new ArrayList<>();
+    for (int site = 0; site < siteCount; site++) {
+      List<ClusterConfig.Node> nodes = new ArrayList<>();
+      for (int id = 0; id < nodeCount; id++) {
+        nodes.add(
+            new ClusterConfig.Node(
+                id, "zone" + id, reserveEndpoint(sockets), reserveEndpoint(sockets)));
+      }
+      sites.add(new ClusterConfig.Site("site" + site, nodes));
+    }
+    for (ServerSocket socket : sockets) {
+      socket.close();
+    }
+    return sites;
+  }
+
+  private static String reserveEndpoint(List<ServerSocket> sockets) throws IOException {
+    sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    return "127.0.0.1:" + sockets.getLast().getLocalPort();
+  }
+
+  public static TlsContexts loadTls(NodeConfig config) throws IOException {
+    NodeConfig.Tls files = config.tls();
+    return files == null
+        ? null
+        : new TlsContexts(files.caCertificate(), files.certificate(), files.privateKey());
+  }
+
+  public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.call()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new AssertionError("timed out waiting until " + description);
+      }
+      Thread.sleep(20);
+    }
+  }
+}

@@ -1,0 +1,328 @@
+package io.curie.server.peer;
+
+import static io.curie.server.TestSupport.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ByteWriter;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.ClusterConfig;
+import io.curie.replication.runtime.Message;
+import io.curie.server.ClusterInitializer;
+import io.curie.server.NodeConfig;
+import io.curie.server.TestSupport;
+import io.curie.server.net.Endpoint;
+import io.curie.server.net.ShardLoop;
+import io.curie.server.net.Sockets;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class PeerTransportTest {
+  private static final Address SENDER = new Address(0, 0, 0);
+  private static final Address RECEIVER = new Address(1, 0, 1);
+
+  private record TestMessage(byte[] content, boolean isBulk) implements Message {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeBytes(content).writeBoolean(isBulk);
+    }
+  }
+
+  private record Delivery(Address source, int shard, boolean isOnShardLoop, byte[] content) {}
+
+  @TempDir private Path directory;
+  private final List<AutoCloseable> resources = new ArrayList<>();
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+
+  private final class TestNode implements AutoCloseable {
+    final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
+    final List<ShardLoop> loops =
+        List.of(new ShardLoop(0, fatalErrors::add), new ShardLoop(1, fatalErrors::add));
+    final PrometheusRegistry registry = new PrometheusRegistry();
+    final PeerTransport transport;
+
+    TestNode(NodeConfig config) throws IOException {
+      resources.add(this);
+      var codec =
+          new PeerTransport.Codec(
+              Message::encode, reader -> new TestMessage(reader.readBytes(), reader.readBoolean()));
+      transport =
+          new PeerTransport(
+              config.cluster(),
+              config.site(),
+              config.node(),
+              loops,
+              codec,
+              TestSupport.loadTls(config),
+              registry);
+      for (int shard : List.of(0, 1)) {
+        ShardLoop loop = loops.get(shard);
+        loop.execute(
+            () ->
+                transport
+                    .getNetwork(shard)
+                    .start(
+                        (source, message) ->
+                            deliveries.add(
+                                new Delivery(
+                                    source,
+                                    shard,
+                                    loop.inEventLoop(),
+                                    ((TestMessage) message).content()))));
+      }
+      Sockets.listen(
+          Endpoint.parse(config.node().peerEndpoint()),
+          loops,
+          (channel, shard) -> transport.accept(channel));
+    }
+
+    void send(Address destination, byte[] content, boolean isBulk) {
+      loops
+          .getFirst()
+          .submit(() -> transport.getNetwork(0).send(destination, new TestMessage(content, isBulk)))
+          .syncUninterruptibly();
+    }
+
+    Delivery takeDelivery() throws InterruptedException {
+      Delivery delivery = deliveries.poll(60, SECONDS);
+      assertThat(delivery).as("delivery").isNotNull();
+      return delivery;
+    }
+
+    double getCounter(String name) {
+      return registry.scrape().stream()
+          .filter(snapshot -> snapshot.getMetadata().getName().startsWith(name))
+          .flatMap(snapshot -> ((CounterSnapshot) snapshot).getDataPoints().stream())
+          .mapToDouble(CounterSnapshot.CounterDataPointSnapshot::getValue)
+          .sum();
+    }
+
+    @Override
+    public void close() {
+      loops.forEach(loop -> loop.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly());
+    }
+  }
+
+  private List<NodeConfig> createConfigs(
+      String name, List<ClusterConfig.Site> sites, boolean useTls) throws IOException {
+    return ClusterInitializer.initialize(directory.resolve(name), sites, 4, 2, useTls)
+        .nodes()
+        .stream()
+        .map(ClusterInitializer.NodeFile::config)
+        .toList();
+  }
+
+  private List<NodeConfig> createConfigs(boolean useTls) throws IOException {
+    return createConfigs("cluster", TestSupport.createSites(2, 1), useTls);
+  }
+
+  private CuttableProxy insertProxy(TestNode sender, NodeConfig receiver) throws IOException {
+    var proxy = new CuttableProxy(Endpoint.parse(receiver.node().peerEndpoint()));
+    resources.add(proxy);
+    sender.transport.overrideEndpoint(receiver.site(), 0, proxy.getEndpoint());
+    return proxy;
+  }
+
+  private static void sendUntilDelivered(TestNode sender, TestNode receiver, String text)
+      throws Exception {
+    waitUntil(
+        text + " is delivered",
+        () -> {
+          sender.send(RECEIVER, text.getBytes(UTF_8), false);
+          Delivery delivery = receiver.deliveries.poll(20, MILLISECONDS);
+          return delivery != null && new String(delivery.content(), UTF_8).equals(text);
+        });
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @ParameterizedTest(name = "useTls={0}")
+  @ValueSource(booleans = {false, true})
+  void deliversMessagesOfAnySizeOnTheDestinationLoop(boolean useTls) throws Exception {
+    List<NodeConfig> configs = createConfigs(useTls);
+    var sender = new TestNode(configs.get(0));
+    var receiver = new TestNode(configs.get(1));
+    var random = new Random(1);
+    for (int length : List.of(0, 1, 600, 600, 128 << 10, 300_000, 20 << 20, 700)) {
+      for (boolean isBulk : List.of(false, true)) {
+        byte[] content = new byte[length];
+        random.nextBytes(content);
+        sender.send(RECEIVER, content, isBulk);
+
+        Delivery delivery = receiver.takeDelivery();
+        assertThat(delivery)
+            .extracting(Delivery::source, Delivery::shard, Delivery::isOnShardLoop)
+            .containsExactly(SENDER, 1, true);
+        assertThat(Arrays.equals(delivery.content(), content)).as("length=%d", length).isTrue();
+      }
+    }
+    assertThat(sender.getCounter("curie_peer_connections")).isEqualTo(2);
+  }
+
+  @Test
+  void compressesAcrossFramesBetweenSites() throws Exception {
+    List<NodeConfig> configs = createConfigs(false);
+    var sender = new TestNode(configs.get(0));
+    var receiver = new TestNode(configs.get(1));
+    byte[] content = new byte[10_000];
+    new Random(2).nextBytes(content);
+    for (int i = 0; i < 50; i++) {
+      sender.send(RECEIVER, content, false);
+      assertThat(receiver.takeDelivery().content()).isEqualTo(content);
+    }
+    assertThat(sender.getCounter("curie_peer_sent_bytes"))
+        .isBetween(10_000.0, 20_000.0)
+        .isEqualTo(receiver.getCounter("curie_peer_received_bytes"));
+  }
+
+  @Test
+  void deliversWithinTheNodeWithoutSockets() throws Exception {
+    var node = new TestNode(createConfigs(false).getFirst());
+    for (int shard : List.of(0, 1)) {
+      node.send(new Address(0, 0, shard), new byte[1], false);
+      assertThat(node.takeDelivery())
+          .extracting(Delivery::shard, Delivery::isOnShardLoop)
+          .containsExactly(shard, true);
+    }
+    assertThat(node.getCounter("curie_peer_connections")).isZero();
+  }
+
+  @Test
+  void reconnectsAfterTheReceiverRestarts() throws Exception {
+    List<NodeConfig> configs = createConfigs(false);
+    var sender = new TestNode(configs.get(0));
+    for (String run : List.of("first", "second")) {
+      try (var receiver = new TestNode(configs.get(1))) {
+        sendUntilDelivered(sender, receiver, run);
+      }
+    }
+    assertThat(sender.getCounter("curie_peer_connections")).isEqualTo(2);
+  }
+
+  @Test
+  void replacesAConnectionThatWentSilent() throws Exception {
+    List<NodeConfig> configs = createConfigs(false);
+    var sender = new TestNode(configs.get(0));
+    var receiver = new TestNode(configs.get(1));
+    CuttableProxy proxy = insertProxy(sender, configs.get(1));
+    sendUntilDelivered(sender, receiver, "before the cut");
+
+    proxy.isForwardCut = true;
+    waitUntil(
+        "two attempts are lost",
+        () -> {
+          sender.send(RECEIVER, new byte[1], false);
+          return proxy.getConnectionCount() >= 3;
+        });
+    proxy.isForwardCut = false;
+
+    sendUntilDelivered(sender, receiver, "after the heal");
+    assertThat(sender.getCounter("curie_peer_connections")).isEqualTo(2);
+  }
+
+  @Test
+  void keepsSendingWhenOnlyTheReturnPathIsCut() throws Exception {
+    List<NodeConfig> configs = createConfigs(false);
+    var sender = new TestNode(configs.get(0));
+    var receiver = new TestNode(configs.get(1));
+    CuttableProxy proxy = insertProxy(sender, configs.get(1));
+    sender.send(RECEIVER, new byte[1], false);
+    receiver.takeDelivery();
+
+    proxy.isReturnCut = true;
+    waitUntil(
+        "the sender has tried two replacements",
+        () -> {
+          sender.send(RECEIVER, new byte[1], false);
+          receiver.takeDelivery();
+          return proxy.getConnectionCount() >= 3;
+        });
+
+    assertThat(sender.getCounter("curie_peer_connections")).isEqualTo(1);
+  }
+
+  @Test
+  void dropsMessagesWhenTheSendBufferIsFull() throws Exception {
+    List<NodeConfig> configs = createConfigs(false);
+    var sender = new TestNode(configs.get(0));
+    var message = new TestMessage(new byte[1 << 20], false);
+    sender
+        .loops
+        .getFirst()
+        .submit(
+            () -> {
+              for (int i = 0; i < 40; i++) {
+                sender.transport.getNetwork(0).send(RECEIVER, message);
+              }
+            })
+        .sync();
+
+    assertThat(sender.getCounter("curie_peer_dropped_messages")).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"secret", "authority", "partition count"})
+  void refusesAPeerWithAnother(String difference) throws Exception {
+    List<ClusterConfig.Site> sites = TestSupport.createSites(2, 1);
+    List<NodeConfig> configs = createConfigs("cluster", sites, true);
+    NodeConfig own = configs.getFirst();
+    NodeConfig foreign = createConfigs("foreign", sites, true).getFirst();
+    var sender =
+        new TestNode(
+            switch (difference) {
+              case "secret" -> foreign.withTls(own.tls());
+              case "authority" ->
+                  own.withTls(
+                      new NodeConfig.Tls(
+                          own.tls().caCertificate(),
+                          foreign.tls().certificate(),
+                          foreign.tls().privateKey()));
+              default ->
+                  new NodeConfig(
+                      0,
+                      own.node(),
+                      own.dataDirectory(),
+                      new ClusterConfig(sites, 8, 2, own.cluster().secret()),
+                      null,
+                      null,
+                      own.tls(),
+                      8,
+                      0,
+                      List.of());
+            });
+    var receiver = new TestNode(configs.get(1));
+    CuttableProxy proxy = insertProxy(sender, configs.get(1));
+
+    waitUntil(
+        "three attempts were made",
+        () -> {
+          sender.send(RECEIVER, new byte[1], false);
+          return proxy.getConnectionCount() >= 3;
+        });
+
+    assertThat(receiver.deliveries).isEmpty();
+    assertThat(sender.getCounter("curie_peer_connections")).isZero();
+  }
+}
