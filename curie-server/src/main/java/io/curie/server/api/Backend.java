@@ -1,0 +1,19 @@
+package io.curie.server.api;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.replication.request.Catalog;
+import java.util.function.Consumer;
+
+/** What a {@link Gateway} needs from its shard. Calls and callbacks run on the shard's loop. */
+public interface Backend {
+  /** Runs {@code callback} exactly once, possibly during this call. */
+  void submit(Request request, Consumer<Response> callback);
+
+  Catalog getCatalog();
+
+  /** Runs {@code callback} after an attempt to fetch the site's latest catalog. */
+  void refreshCatalog(Runnable callback);
+
+  boolean isReady();
+}

@@ -1,0 +1,193 @@
+package io.curie.server.api;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
+import io.curie.replication.request.Credential;
+import io.curie.replication.request.Role;
+import io.curie.server.audit.AuditBuffer;
+import io.curie.server.net.ShardLoop;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The only path from a client to one shard. Confined to the shard's loop. */
+public final class Gateway {
+  public static final Failure OVERLOADED =
+      new Failure(ErrorCode.OVERLOADED, "the node has too much work in progress");
+
+  private static final Failure UNAUTHENTICATED =
+      new Failure(ErrorCode.UNAUTHENTICATED, "bearer token is missing, unknown or revoked");
+  private static final Failure NOT_READY =
+      new Failure(ErrorCode.NO_QUORUM, "the node is not ready to check tokens");
+  private static final Failure STOPPING = new Failure(ErrorCode.NO_QUORUM, "the node is stopping");
+  private static final Failure RESERVED_TABLE =
+      new Failure(ErrorCode.INVALID_REQUEST, "table " + Limits.SYSTEM_TABLE + " is reserved");
+
+  private final ShardLoop loop;
+  private final Backend backend;
+  private final @Nullable Credential bootstrapCredential;
+  private final @Nullable AuditBuffer audit;
+  private final RequestMetrics metrics;
+  private final ConnectionLimits limits;
+  private int activeRequestCount;
+  private boolean isStopping;
+
+  /**
+   * Creates a gateway on {@code loop}'s thread.
+   *
+   * @param adminTokenHash identifies the bootstrap token, which needs no catalog
+   */
+  public Gateway(
+      ShardLoop loop,
+      Backend backend,
+      @Nullable String adminTokenHash,
+      @Nullable AuditBuffer audit,
+      RequestMetrics metrics,
+      ConnectionLimits limits) {
+    this.loop = loop;
+    this.backend = backend;
+    this.audit = audit;
+    this.metrics = metrics;
+    this.limits = limits;
+    bootstrapCredential =
+        adminTokenHash == null
+            ? null
+            : new Credential("_bootstrap", Role.ADMIN, List.of(), adminTokenHash);
+  }
+
+  public ShardLoop getLoop() {
+    return loop;
+  }
+
+  public ConnectionLimits getLimits() {
+    return limits;
+  }
+
+  /** Passes null to {@code callback}, possibly during this call, if the token is valid. */
+  public void authenticate(Session session, Consumer<@Nullable Failure> callback) {
+    if (findCredential(session) != null) {
+      callback.accept(null);
+      return;
+    }
+    // The credential may have been created through another node a moment ago.
+    Runnable checkAgain =
+        () ->
+            callback.accept(
+                findCredential(session) != null
+                    ? null
+                    : backend.isReady() ? UNAUTHENTICATED : NOT_READY);
+    loop.runGuarded(() -> backend.refreshCatalog(() -> loop.execute(checkAgain)));
+  }
+
+  /**
+   * Authorizes and runs {@code request}. {@code callback} runs once, possibly during this call; it
+   * must not throw or call this method.
+   */
+  public void serve(Session session, Request request, Consumer<Response> callback) {
+    Credential credential = findCredential(session);
+    if (credential == null) {
+      callback.accept(UNAUTHENTICATED);
+      return;
+    }
+    var call = new Call(session, credential, request.unwrap(), callback);
+    activeRequestCount++;
+    Failure refusal = call.findRefusal();
+    if (refusal != null) {
+      call.accept(refusal);
+    } else {
+      loop.runGuarded(() -> backend.submit(request, call));
+    }
+  }
+
+  /** Counts the errors in a response that is being sent, including those of the protocol layer. */
+  public void recordErrors(Response response) {
+    metrics.recordErrors(response);
+  }
+
+  public boolean isReady() {
+    return !isStopping && backend.isReady();
+  }
+
+  /** Refuses further requests, and returns whether all earlier ones have their response. */
+  public boolean drain() {
+    isStopping = true;
+    return activeRequestCount == 0;
+  }
+
+  private @Nullable Credential findCredential(Session session) {
+    return session.findCredential(backend.getCatalog(), bootstrapCredential);
+  }
+
+  private final class Call implements Consumer<Response> {
+    private final Session session;
+    private final Credential credential;
+    private final Request request;
+    private final Operation operation;
+    private final Consumer<Response> callback;
+    private final long startNanos = loop.getMonotonicNanos();
+
+    Call(Session session, Credential credential, Request request, Consumer<Response> callback) {
+      this.session = session;
+      this.credential = credential;
+      this.request = request;
+      this.callback = callback;
+      operation = Operation.of(request);
+    }
+
+    @Nullable Failure findRefusal() {
+      String table =
+          request instanceof Request.TableRequest tableRequest ? tableRequest.table() : null;
+      if (!operation.isAllowed(credential, table)) {
+        return new Failure(
+            ErrorCode.FORBIDDEN,
+            "%s needs role %s for %s"
+                .formatted(
+                    operation.label,
+                    operation.requiredRole.getWireName(),
+                    table == null ? "all tables" : "table " + table));
+      }
+      if (Limits.SYSTEM_TABLE.equals(table)) {
+        return RESERVED_TABLE;
+      }
+      if (isStopping) {
+        return STOPPING;
+      }
+      return audit != null && operation != Operation.DESCRIBE && audit.isFull() ? OVERLOADED : null;
+    }
+
+    @Override
+    public void accept(Response result) {
+      Response response = restrictResponse(result);
+      activeRequestCount--;
+      metrics.recordDuration(operation, loop.getMonotonicNanos() - startNanos);
+      // Requests that were shed are left out, so that a full audit queue cannot keep growing.
+      if (audit != null && operation != Operation.DESCRIBE && !response.equals(OVERLOADED)) {
+        audit.add(
+            AuditEvents.create(
+                loop.getWallMillis(),
+                credential.name(),
+                session.getClientAddress(),
+                operation,
+                request,
+                response));
+      }
+      callback.accept(response);
+    }
+
+    private Response restrictResponse(Response response) {
+      if (response instanceof Response.Tables all) {
+        return new Response.Tables(
+            all.tables().stream()
+                .filter(table -> operation.isAllowed(credential, table.name()))
+                .toList());
+      }
+      // A change feed request can wait for minutes, during which its token may be revoked.
+      return operation == Operation.CHANGES && findCredential(session) == null
+          ? UNAUTHENTICATED
+          : response;
+    }
+  }
+}

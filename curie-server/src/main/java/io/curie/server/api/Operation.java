@@ -1,0 +1,67 @@
+package io.curie.server.api;
+
+import io.curie.protocol.Request;
+import io.curie.replication.request.Credential;
+import io.curie.replication.request.Role;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The kinds of request that permissions, metrics and the audit log distinguish. */
+enum Operation {
+  GET(Role.READ),
+  MULTI_GET(Role.READ),
+  SCAN(Role.READ),
+  CONFLICTS(Role.READ),
+  CHANGES(Role.READ),
+  QUERY(Role.READ),
+  COUNT(Role.COUNT),
+  UPDATE(Role.WRITE),
+  DELETE(Role.WRITE),
+  BULK(Role.WRITE),
+  ERASE(Role.ADMIN),
+  PUT_TABLE(Role.ADMIN),
+  PUT_INDEX(Role.ADMIN),
+  DROP_INDEX(Role.ADMIN),
+  ADMIN(Role.ADMIN),
+  /** Reads definitions, topology or status. It discloses no record and is not audited. */
+  DESCRIBE(Role.COUNT);
+
+  final Role requiredRole;
+  final String label = name().toLowerCase(Locale.ROOT);
+
+  Operation(Role requiredRole) {
+    this.requiredRole = requiredRole;
+  }
+
+  static Operation of(Request request) {
+    return switch (request) {
+      case Request.Get _ -> GET;
+      case Request.UpdateRecord _ -> UPDATE;
+      case Request.Query _ -> QUERY;
+      case Request.Count _ -> COUNT;
+      case Request.DeleteRecord _ -> DELETE;
+      case Request.MultiGet _ -> MULTI_GET;
+      case Request.Bulk _ -> BULK;
+      case Request.Scan _ -> SCAN;
+      case Request.ListConflicts _ -> CONFLICTS;
+      case Request.ReadChanges _ -> CHANGES;
+      case Request.EraseRecord _ -> ERASE;
+      case Request.PutTable _ -> PUT_TABLE;
+      case Request.PutIndex _ -> PUT_INDEX;
+      case Request.DropIndex _ -> DROP_INDEX;
+      case Request.Admin admin -> admin.operation().equals("status") ? DESCRIBE : ADMIN;
+      case Request.GetTable _,
+          Request.ListTables _,
+          Request.GetIndex _,
+          Request.ListIndexes _,
+          Request.GetTopology _ ->
+          DESCRIBE;
+      case Request.After after -> of(after.request());
+    };
+  }
+
+  /** {@code table} is null for a request about the whole cluster. */
+  boolean isAllowed(Credential credential, @Nullable String table) {
+    return (this == DESCRIBE && table == null) || credential.allows(requiredRole, table);
+  }
+}

@@ -1,0 +1,48 @@
+package io.curie.server.audit;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One completed request. It holds no field value, not even those of a query's filter.
+ *
+ * @param credential the name of the caller's credential
+ * @param client the caller's IP address
+ * @param target the index, or the administrative operation, that the request names
+ * @param result {@code ok}, {@code partial} for a bulk with failures, or an error code
+ * @param keys the keys that the request named or the response disclosed
+ */
+public record AuditEvent(
+    long timeMillis,
+    String credential,
+    String client,
+    String operation,
+    @Nullable String table,
+    @Nullable String target,
+    String result,
+    List<String> keys) {
+  /** Writes one line. The caller formats the time, which consecutive events mostly share. */
+  void writeTo(JsonGenerator json, String time) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("time", time);
+    json.writeStringField("credential", credential);
+    json.writeStringField("client", client);
+    json.writeStringField("operation", operation);
+    if (table != null) {
+      json.writeStringField("table", table);
+    }
+    if (target != null) {
+      json.writeStringField("target", target);
+    }
+    json.writeStringField("result", result);
+    json.writeArrayFieldStart("keys");
+    for (String key : keys) {
+      json.writeString(key);
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+    json.writeRaw('\n');
+  }
+}

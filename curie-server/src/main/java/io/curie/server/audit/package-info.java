@@ -1,0 +1,2 @@
+/** The record of who read or changed which keys. */
+package io.curie.server.audit;

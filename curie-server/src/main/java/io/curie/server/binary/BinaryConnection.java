@@ -1,0 +1,215 @@
+package io.curie.server.binary;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Frames;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.server.api.ClientErrors;
+import io.curie.server.api.ConnectionLimits;
+import io.curie.server.api.Gateway;
+import io.curie.server.api.Session;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An authenticated connection. Its requests run concurrently, and all responses of one iteration
+ * leave in one write. It stops reading while the client does not read its responses.
+ */
+final class BinaryConnection extends ChannelInboundHandlerAdapter {
+  private static final int HEADER_BYTES = Frames.LENGTH_BYTES + Long.BYTES;
+
+  /** The liveness probe is just a type tag, and is served even if memory is exhausted. */
+  private static final int PROBE_BYTES = 1;
+
+  private static final int TARGET_WRITE_BYTES = 128 << 10;
+  private static final long MAX_UNSENT_BYTES = 32 << 20;
+  private static final Response TOO_LARGE =
+      new Response.Failure(
+          ErrorCode.TOO_LARGE,
+          "request frame is longer than " + Frames.MAX_REQUEST_BYTES + " bytes");
+
+  private final Channel channel;
+  private final Gateway gateway;
+  private final ConnectionLimits limits;
+  private final Session session;
+  private final ConnectionLimits.Deadline readDeadline;
+  private final ConnectionLimits.Deadline writeDeadline;
+  private final Runnable flushTrigger;
+  private final ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+  private ByteWriter responses = new ByteWriter();
+
+  /** The request being received, or null if it was refused and its bytes are being skipped. */
+  private byte @Nullable [] content;
+
+  private int missingBytes;
+
+  BinaryConnection(Channel channel, Gateway gateway, Session session) {
+    this.channel = channel;
+    this.gateway = gateway;
+    this.session = session;
+    limits = gateway.getLimits();
+    readDeadline = limits.createDeadline(channel);
+    writeDeadline = limits.createDeadline(channel);
+    flushTrigger = gateway.getLoop().createFlushTrigger(this::flush);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    var input = (ByteBuf) message;
+    try {
+      while (input.isReadable() && channel.isOpen()) {
+        if (header.hasRemaining()) {
+          readHeader(input);
+        }
+        if (!header.hasRemaining()) {
+          readContent(input);
+        }
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  private void readHeader(ByteBuf input) {
+    int length = Math.min(header.remaining(), input.readableBytes());
+    input.readBytes(header.array(), header.position(), length);
+    if (header.position(header.position() + length).hasRemaining()) {
+      return;
+    }
+    missingBytes = header.getInt(0) - Long.BYTES;
+    if (header.getInt(0) < Long.BYTES) {
+      missingBytes = 0;
+      channel.close();
+    } else if (header.getInt(0) > Frames.MAX_REQUEST_BYTES) {
+      respond(getRequestId(), TOO_LARGE);
+    } else if (limits.tryReserve(getReservedBytes(missingBytes))) {
+      content = new byte[missingBytes];
+    } else {
+      respond(getRequestId(), Gateway.OVERLOADED);
+    }
+    if (missingBytes > input.readableBytes()) {
+      readDeadline.startTransferTimeout();
+    }
+  }
+
+  private void readContent(ByteBuf input) {
+    byte[] frame = content;
+    int length = Math.min(missingBytes, input.readableBytes());
+    if (frame == null) {
+      input.skipBytes(length);
+    } else {
+      input.readBytes(frame, frame.length - missingBytes, length);
+    }
+    missingBytes -= length;
+    if (missingBytes == 0) {
+      content = null;
+      readDeadline.clear();
+      if (frame != null) {
+        serve(getRequestId(), frame);
+      }
+      header.clear();
+    }
+  }
+
+  private void serve(long requestId, byte[] frame) {
+    int reservedBytes = getReservedBytes(frame.length);
+    Request request = null;
+    try {
+      request = Frames.readRequest(new ByteReader(frame));
+    } catch (CurieException e) {
+      respond(requestId, Response.Failure.of(e));
+      return;
+    } finally {
+      if (request == null) {
+        limits.release(reservedBytes);
+      }
+    }
+    boolean isWrite = request.unwrap() instanceof Request.Write;
+    gateway.serve(
+        session,
+        request,
+        response -> {
+          limits.release(reservedBytes);
+          // Small requests can have huge responses, so stopping the input alone bounds nothing.
+          boolean isBacklogged = channel.bytesBeforeWritable() > MAX_UNSENT_BYTES;
+          respond(
+              requestId,
+              isBacklogged && !isWrite && isData(response) ? Gateway.OVERLOADED : response);
+        });
+  }
+
+  private static boolean isData(Response response) {
+    return !(response instanceof Response.Done
+        || response instanceof Response.Admin
+        || response instanceof Response.Failure);
+  }
+
+  private void respond(long requestId, Response response) {
+    gateway.recordErrors(response);
+    try {
+      Frames.writeResponse(requestId, response, responses);
+      if (responses.size() >= TARGET_WRITE_BYTES) {
+        writeResponses();
+      }
+      flushTrigger.run();
+    } catch (RuntimeException | OutOfMemoryError e) {
+      responses = new ByteWriter();
+      ClientErrors.closeOnError(channel, e);
+    }
+  }
+
+  private void writeResponses() {
+    ByteBuf buffer = channel.alloc().ioBuffer(responses.size());
+    channel.write(buffer.writeBytes(responses.array(), 0, responses.size()), channel.voidPromise());
+    if (responses.array().length > 2 * TARGET_WRITE_BYTES) {
+      responses = new ByteWriter();
+    } else {
+      responses.truncate(0);
+    }
+  }
+
+  private void flush() {
+    if (responses.size() > 0) {
+      writeResponses();
+    }
+    channel.flush();
+  }
+
+  private long getRequestId() {
+    return header.getLong(Frames.LENGTH_BYTES);
+  }
+
+  private static int getReservedBytes(int contentBytes) {
+    return contentBytes <= PROBE_BYTES ? 0 : contentBytes + ConnectionLimits.REQUEST_OVERHEAD_BYTES;
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    channel.config().setAutoRead(channel.isWritable());
+    if (channel.isWritable()) {
+      writeDeadline.clear();
+    } else {
+      writeDeadline.startTransferTimeout();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (content != null) {
+      limits.release(getReservedBytes(content.length));
+      content = null;
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    ClientErrors.closeOnError(channel, cause);
+  }
+}

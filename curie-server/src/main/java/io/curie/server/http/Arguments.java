@@ -1,0 +1,144 @@
+package io.curie.server.http;
+
+import io.curie.protocol.CurieException;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import io.curie.server.json.JsonRequests;
+import io.curie.server.json.JsonValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The path, query, headers and body of one request. Methods throw {@link CurieException}. */
+final class Arguments {
+  static final Value EMPTY_OBJECT = new Value.ObjectValue(Map.of());
+
+  private final Route route;
+  private final List<String> path;
+  private final Map<String, String> query;
+  private final HttpHeaders headers;
+  private final ByteBuffer body;
+  private final Map<Integer, Response.Failure> invalidBulkOperations = new TreeMap<>();
+
+  Arguments(Route route, RequestTarget target, HttpHeaders headers, ByteBuffer body) {
+    this.route = route;
+    this.headers = headers;
+    this.body = body;
+    path = target.splitPath();
+    query = target.parseQuery(route.queryParameters());
+  }
+
+  Request parseRequest() {
+    Request request = route.parser().apply(this);
+    // Ignoring a body that the route did not consume, such as a delete's context, could lose data.
+    JsonRequests.checkEmpty(parseOptionalBody());
+    List<byte[]> versions = new ArrayList<>();
+    for (String header : headers.getAll("Curie-After")) {
+      for (String version : header.split(",", -1)) {
+        versions.add(JsonValues.parseOpaque("Curie-After", version.strip()));
+      }
+    }
+    return versions.isEmpty() ? request : new Request.After(versions, request);
+  }
+
+  /** Returns the valid operations; {@link #completeResponse} reports the others. */
+  List<Request.RecordWrite> parseBulkOperations() {
+    String table = getTable();
+    List<Value> operations = JsonRequests.splitBulk(parseBody());
+    List<Request.RecordWrite> writes = new ArrayList<>();
+    for (int i = 0; i < operations.size(); i++) {
+      try {
+        writes.add(JsonRequests.parseBulkOperation(table, operations.get(i)));
+      } catch (CurieException e) {
+        invalidBulkOperations.put(i, Response.Failure.of(e));
+      }
+    }
+    return writes;
+  }
+
+  Response completeResponse(Response response) {
+    if (invalidBulkOperations.isEmpty() || !(response instanceof Response.BulkResults bulk)) {
+      return response;
+    }
+    List<Response.WriteResult> results = new ArrayList<>(bulk.results());
+    invalidBulkOperations.forEach(results::add);
+    return new Response.BulkResults(results);
+  }
+
+  Value parseBody() {
+    return JsonValues.parse(body);
+  }
+
+  Value parseOptionalBody() {
+    return body.hasRemaining() ? parseBody() : EMPTY_OBJECT;
+  }
+
+  String getPathVariable(String name) {
+    return RequestTarget.decode(name, path.get(route.segments().indexOf("{" + name + "}")));
+  }
+
+  String getTable() {
+    return getPathVariable("table");
+  }
+
+  String getKey() {
+    return getPathVariable("key");
+  }
+
+  String getIndex() {
+    return getPathVariable("index");
+  }
+
+  @Nullable String findIdempotencyKey() {
+    List<String> values = headers.getAll("Idempotency-Key");
+    if (values.size() > 1) {
+      throw CurieException.invalidRequest("Idempotency-Key is given twice");
+    }
+    return values.isEmpty() ? null : values.getFirst();
+  }
+
+  /** An empty context is an error, because a delete without one removes more. */
+  byte @Nullable [] findContext() {
+    String text = query.get("context");
+    return text == null ? null : JsonValues.parseOpaque("context", text);
+  }
+
+  byte @Nullable [] findCursor() {
+    String text = findNonEmpty("cursor");
+    return text == null ? null : JsonValues.parseOpaque("cursor", text);
+  }
+
+  @Nullable List<FieldPath> findFields() {
+    String text = findNonEmpty("fields");
+    return text == null ? null : FieldPath.parseAll(List.of(text.split(",", -1)));
+  }
+
+  int getLimit() {
+    return JsonRequests.parseLimit(findNumber("limit"));
+  }
+
+  long getWaitMillis() {
+    Value.NumberValue seconds = findNumber("wait_s");
+    return seconds == null ? 0 : Math.round(seconds.toBigDecimal().doubleValue() * 1000);
+  }
+
+  private Value.@Nullable NumberValue findNumber(String name) {
+    String text = findNonEmpty(name);
+    try {
+      return text == null ? null : new Value.NumberValue(text);
+    } catch (CurieException e) {
+      throw CurieException.invalidRequest(name + " must be a number");
+    }
+  }
+
+  private @Nullable String findNonEmpty(String name) {
+    String text = query.get(name);
+    return text == null || text.isEmpty() ? null : text;
+  }
+}

@@ -1,0 +1,127 @@
+package io.curie.server.http;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.PATCH;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+
+import io.curie.protocol.Request;
+import io.curie.server.json.JsonRequests;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The operations under {@code /v1}. A test compares them with {@code openapi.json}. */
+final class Routes {
+  private static final String TABLE = "/v1/tables/{table}";
+  private static final String RECORD = TABLE + "/records/{key}";
+  private static final String INDEX = TABLE + "/indexes/{index}";
+
+  static final List<Route> ALL =
+      List.of(
+          new Route(
+              GET,
+              RECORD,
+              in -> new Request.Get(in.getTable(), in.getKey(), in.findFields()),
+              "fields"),
+          new Route(
+              PATCH,
+              RECORD,
+              in ->
+                  new Request.UpdateRecord(
+                      in.getTable(),
+                      in.getKey(),
+                      JsonRequests.parseUpdate(in.parseBody()),
+                      in.findIdempotencyKey())),
+          new Route(
+              POST,
+              INDEX + "/query",
+              in -> JsonRequests.parseQuery(in.getTable(), in.getIndex(), in.parseOptionalBody())),
+          new Route(
+              POST,
+              INDEX + "/count",
+              in -> JsonRequests.parseCount(in.getTable(), in.getIndex(), in.parseOptionalBody())),
+          new Route(
+              DELETE,
+              RECORD,
+              in ->
+                  new Request.DeleteRecord(
+                      in.getTable(), in.getKey(), in.findContext(), in.findIdempotencyKey()),
+              "context"),
+          new Route(
+              POST,
+              RECORD + "/erase",
+              in -> new Request.EraseRecord(in.getTable(), in.getKey(), in.findIdempotencyKey())),
+          new Route(
+              POST,
+              TABLE + "/multi-get",
+              in -> JsonRequests.parseMultiGet(in.getTable(), in.parseBody())),
+          new Route(
+              POST,
+              TABLE + "/bulk",
+              in ->
+                  new Request.Bulk(
+                      in.getTable(), in.parseBulkOperations(), in.findIdempotencyKey())),
+          new Route(
+              GET,
+              TABLE + "/records",
+              in ->
+                  new Request.Scan(in.getTable(), in.getLimit(), in.findCursor(), in.findFields()),
+              "limit",
+              "cursor",
+              "fields"),
+          new Route(
+              GET,
+              TABLE + "/conflicts",
+              in -> new Request.ListConflicts(in.getTable(), in.getLimit(), in.findCursor()),
+              "limit",
+              "cursor"),
+          new Route(
+              GET,
+              TABLE + "/changes",
+              in ->
+                  new Request.ReadChanges(
+                      in.getTable(), in.getLimit(), in.findCursor(), in.getWaitMillis()),
+              "limit",
+              "cursor",
+              "wait_s"),
+          new Route(
+              PUT,
+              TABLE,
+              in -> JsonRequests.parseTableDefinition(in.getTable(), in.parseOptionalBody())),
+          new Route(GET, TABLE, in -> new Request.GetTable(in.getTable())),
+          new Route(GET, "/v1/tables", in -> new Request.ListTables()),
+          new Route(
+              PUT,
+              INDEX,
+              in ->
+                  JsonRequests.parseIndexDefinition(in.getTable(), in.getIndex(), in.parseBody())),
+          new Route(GET, INDEX, in -> new Request.GetIndex(in.getTable(), in.getIndex())),
+          new Route(DELETE, INDEX, in -> new Request.DropIndex(in.getTable(), in.getIndex())),
+          new Route(GET, TABLE + "/indexes", in -> new Request.ListIndexes(in.getTable())),
+          new Route(GET, "/v1/status", in -> new Request.Admin("status", Arguments.EMPTY_OBJECT)),
+          new Route(
+              POST,
+              "/v1/admin/{operation}",
+              in -> new Request.Admin(in.getPathVariable("operation"), in.parseOptionalBody())));
+
+  private Routes() {}
+
+  static @Nullable Route findRoute(HttpMethod method, List<String> path) {
+    HttpMethod effectiveMethod = method.equals(HttpMethod.HEAD) ? GET : method;
+    for (Route route : ALL) {
+      if (route.method().equals(effectiveMethod) && route.matchesPath(path)) {
+        return route;
+      }
+    }
+    return null;
+  }
+
+  static List<String> getAllowedMethods(List<String> path) {
+    return ALL.stream()
+        .filter(route -> route.matchesPath(path))
+        .map(route -> route.method().name())
+        .toList();
+  }
+}

@@ -1,0 +1,172 @@
+package io.curie.server.json;
+
+import io.curie.protocol.Condition;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Order;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.protocol.Where;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts request bodies. Each method throws {@link CurieException} naming the faulty member. */
+public final class JsonRequests {
+  private static final List<String> UPDATE_MEMBERS =
+      List.of("set", "unset", "add", "remove", "increment", "keep", "context", "require");
+  private static final List<String> BULK_UPDATE_MEMBERS =
+      Stream.concat(Stream.of("key", "delete"), UPDATE_MEMBERS.stream()).toList();
+  private static final List<String> BULK_DELETE_MEMBERS = List.of("key", "delete", "context");
+  private static final List<String> QUERY_MEMBERS =
+      List.of("where", "limit", "cursor", "fields", "order");
+  private static final List<String> CONDITION_MEMBERS = List.of("gt", "gte", "lt", "lte", "in");
+
+  private JsonRequests() {}
+
+  /** Checks the body of an operation that takes no members. */
+  public static void checkEmpty(Value body) {
+    new JsonObject("body", body, List.of());
+  }
+
+  public static Update parseUpdate(Value body) {
+    return parseUpdate(new JsonObject("body", body, UPDATE_MEMBERS));
+  }
+
+  private static Update parseUpdate(JsonObject object) {
+    Update.Builder update = Update.builder();
+    object.getMap("set").forEach((name, value) -> update.set(FieldPath.parse(name), value));
+    object
+        .getMap("add")
+        .forEach(
+            (name, value) ->
+                update.add(FieldPath.parse(name), JsonObject.toList("each member of add", value)));
+    object
+        .getMap("remove")
+        .forEach(
+            (name, value) ->
+                update.remove(
+                    FieldPath.parse(name), JsonObject.toList("each member of remove", value)));
+    object
+        .getMap("increment")
+        .forEach(
+            (name, value) ->
+                update.increment(name, JsonObject.toLong("each member of increment", value)));
+    List<FieldPath> unsetPaths = object.findPaths("unset");
+    if (unsetPaths != null) {
+      unsetPaths.forEach(update::unset);
+    }
+    String requirement = object.findString("require");
+    if (requirement != null) {
+      update.require(Requirement.parse(requirement));
+    }
+    return update.keep(object.getFlag("keep")).context(object.findOpaque("context")).build();
+  }
+
+  /** Returns the operations of a bulk's body, each for {@link #parseBulkOperation}. */
+  public static List<Value> splitBulk(Value body) {
+    Value member = new JsonObject("body", body, List.of("operations")).get("operations");
+    List<Value> operations = JsonObject.toList("operations", member);
+    Limits.checkItemCount("operation count", operations.size());
+    return operations;
+  }
+
+  public static Request.RecordWrite parseBulkOperation(String table, Value operation) {
+    var object = new JsonObject("operation", operation, BULK_UPDATE_MEMBERS);
+    String key = JsonObject.toString("key", object.get("key"));
+    if (!object.getFlag("delete")) {
+      return new Request.UpdateRecord(table, key, parseUpdate(object), null);
+    }
+    var deletion = new JsonObject("operation with delete", operation, BULK_DELETE_MEMBERS);
+    return new Request.DeleteRecord(table, key, deletion.findOpaque("context"), null);
+  }
+
+  public static Request.MultiGet parseMultiGet(String table, Value body) {
+    var object = new JsonObject("body", body, List.of("keys", "fields"));
+    return new Request.MultiGet(
+        table, JsonObject.toStrings("keys", object.get("keys")), object.findPaths("fields"));
+  }
+
+  public static Request.PutTable parseTableDefinition(String table, Value body) {
+    return new Request.PutTable(
+        table, new JsonObject("body", body, List.of("require_context")).getFlag("require_context"));
+  }
+
+  public static Request.PutIndex parseIndexDefinition(String table, String index, Value body) {
+    Value fields = new JsonObject("body", body, List.of("fields")).get("fields");
+    return new Request.PutIndex(
+        table, index, FieldPath.parseAll(JsonObject.toStrings("fields", fields)));
+  }
+
+  public static Request.Query parseQuery(String table, String index, Value body) {
+    var object = new JsonObject("body", body, QUERY_MEMBERS);
+    String order = object.findString("order");
+    return new Request.Query(
+        table,
+        index,
+        parseWhere(object.getMap("where")),
+        order == null ? Order.ANY : Order.parse(order),
+        parseLimit(object.find("limit")),
+        object.findOpaque("cursor"),
+        object.findPaths("fields"));
+  }
+
+  public static Request.Count parseCount(String table, String index, Value body) {
+    var object = new JsonObject("body", body, List.of("where", "group_by"));
+    String groupBy = object.findString("group_by");
+    return new Request.Count(
+        table,
+        index,
+        parseWhere(object.getMap("where")),
+        groupBy == null ? null : FieldPath.parse(groupBy));
+  }
+
+  /** Returns the page size that {@code value} asks for, or the default if it is null. */
+  public static int parseLimit(@Nullable Value value) {
+    long limit = value == null ? Limits.DEFAULT_PAGE_SIZE : JsonObject.toLong("limit", value);
+    Limits.checkPageSize(limit);
+    return (int) limit;
+  }
+
+  public static Where parseWhere(Map<String, Value> conditions) {
+    Where where = Where.ALL;
+    for (Map.Entry<String, Value> entry : conditions.entrySet()) {
+      where = where.and(FieldPath.parse(entry.getKey()), parseCondition(entry.getValue()));
+    }
+    return where;
+  }
+
+  private static Condition parseCondition(Value value) {
+    if (!(value instanceof Value.ObjectValue)) {
+      return new Condition.Equal(value);
+    }
+    var object = new JsonObject("condition of where", value, CONDITION_MEMBERS);
+    Map<String, Value> operands = value.asMap();
+    if (!operands.containsKey("in")) {
+      return new Condition.Range(
+          parseBound(operands, "gt", "gte"), parseBound(operands, "lt", "lte"));
+    }
+    if (operands.size() > 1) {
+      throw CurieException.invalidRequest("in cannot be combined with a range");
+    }
+    return new Condition.In(JsonObject.toList("in", object.get("in")));
+  }
+
+  private static Condition.@Nullable Bound parseBound(
+      Map<String, Value> operands, String exclusiveName, String inclusiveName) {
+    Value exclusive = operands.get(exclusiveName);
+    Value inclusive = operands.get(inclusiveName);
+    if (exclusive == null) {
+      return inclusive == null ? null : new Condition.Bound(inclusive, true);
+    }
+    if (inclusive != null) {
+      throw CurieException.invalidRequest(
+          "range has both " + exclusiveName + " and " + inclusiveName);
+    }
+    return new Condition.Bound(exclusive, false);
+  }
+}

@@ -1,0 +1,205 @@
+package io.curie.server.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Response;
+import io.curie.protocol.Topology;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes responses as the HTTP API's JSON. */
+public final class JsonResponses {
+  private static final int OK = 200;
+  private static final int MULTI_STATUS = 207;
+
+  private interface ItemWriter<T extends @Nullable Object> {
+    void write(T item) throws IOException;
+  }
+
+  private final JsonGenerator json;
+
+  private JsonResponses(JsonGenerator json) {
+    this.json = json;
+  }
+
+  public static int getHttpStatus(Response response) {
+    return switch (response) {
+      case Response.Failure failure -> failure.code().getHttpStatus();
+      case Response.BulkResults bulk when bulk.countFailures() > 0 -> MULTI_STATUS;
+      default -> OK;
+    };
+  }
+
+  public static void write(Response response, JsonGenerator json) throws IOException {
+    if (response instanceof Response.Admin admin) {
+      JsonValues.write(admin.result(), json);
+    } else {
+      new JsonResponses(json).writeObject(response);
+    }
+  }
+
+  private void writeObject(Response response) throws IOException {
+    json.writeStartObject();
+    writeMembers(response);
+    json.writeEndObject();
+  }
+
+  private void writeMembers(Response response) throws IOException {
+    switch (response) {
+      case Response.Done _ -> {}
+      case Response.Written written -> writeOpaque("version", written.version());
+      case Response.Failure failure -> {
+        json.writeObjectFieldStart("error");
+        json.writeStringField("code", failure.code().getWireName());
+        json.writeStringField("message", failure.message());
+        json.writeEndObject();
+      }
+      case Response.BulkResults bulk -> {
+        json.writeNumberField("failed", bulk.countFailures());
+        writeObjects(
+            "results",
+            bulk.results(),
+            result -> {
+              json.writeNumberField("status", getHttpStatus(result));
+              writeMembers(result);
+            });
+      }
+      case Response.Found found -> writeRecordMembers(found.record());
+      case Response.Records records -> writeArray("records", records.records(), this::writeRecord);
+      case Response.RecordPage page -> {
+        writeArray("records", page.records(), this::writeRecord);
+        writeOpaque("cursor", page.cursor());
+      }
+      case Response.KeyPage page -> {
+        writeArray("keys", page.keys(), json::writeString);
+        writeOpaque("cursor", page.cursor());
+      }
+      case Response.ChangePage page -> {
+        writeObjects(
+            "changes",
+            page.changes(),
+            change -> {
+              json.writeStringField("key", change.key());
+              json.writeFieldName("record");
+              writeRecord(change.record());
+            });
+        writeOpaque("cursor", page.cursor());
+      }
+      case Response.QueryPage page -> writeQueryMembers(page);
+      case Response.Counts counts -> writeCountMembers(counts);
+      case Response.TableInfo table -> {
+        json.writeStringField("name", table.name());
+        json.writeBooleanField("require_context", table.requireContext());
+      }
+      case Response.Tables tables -> writeArray("tables", tables.tables(), this::writeObject);
+      case Response.IndexInfo index -> {
+        writeArray("fields", index.fields(), path -> json.writeString(path.toString()));
+        json.writeStringField("state", index.ready() ? "ready" : "building");
+      }
+      case Response.Indexes indexes ->
+          writeObjects(
+              "indexes",
+              indexes.indexes(),
+              index -> {
+                json.writeStringField("name", index.name());
+                writeMembers(index);
+              });
+      case Response.Admin _, Topology _ ->
+          throw new IllegalArgumentException(
+              response.getClass().getSimpleName() + " has no JSON members");
+    }
+  }
+
+  private void writeQueryMembers(Response.QueryPage page) throws IOException {
+    writeArray("keys", page.keys(), json::writeString);
+    if (page.records() != null) {
+      writeArray("records", page.records(), this::writeRecord);
+    }
+    writeOpaque("cursor", page.cursor());
+    writeFreshness(page.indexing(), page.asOfMillis());
+  }
+
+  private void writeCountMembers(Response.Counts counts) throws IOException {
+    json.writeNumberField("count", counts.count());
+    writeObjects(
+        "groups",
+        counts.groups(),
+        group -> {
+          json.writeFieldName("value");
+          JsonValues.write(group.value(), json);
+          json.writeNumberField("count", group.count());
+        });
+    writeFreshness(counts.indexing(), counts.asOfMillis());
+  }
+
+  private void writeFreshness(boolean isIndexing, Map<String, Long> asOfMillis) throws IOException {
+    json.writeBooleanField("indexing", isIndexing);
+    json.writeObjectFieldStart("as_of");
+    for (Map.Entry<String, Long> site : asOfMillis.entrySet()) {
+      json.writeStringField(site.getKey(), JsonValues.formatTime(site.getValue()));
+    }
+    json.writeEndObject();
+  }
+
+  private void writeRecord(@Nullable RecordData record) throws IOException {
+    if (record == null) {
+      json.writeNull();
+      return;
+    }
+    json.writeStartObject();
+    writeRecordMembers(record);
+    json.writeEndObject();
+  }
+
+  private void writeRecordMembers(RecordData record) throws IOException {
+    RecordBody body = record.decodeBody();
+    json.writeStringField("key", record.key());
+    json.writeFieldName("fields");
+    JsonValues.write(body.fields(), json);
+    json.writeObjectFieldStart("conflicts");
+    for (Map.Entry<FieldPath, List<RecordBody.Candidate>> conflict : body.conflicts().entrySet()) {
+      writeObjects(
+          conflict.getKey().toString(),
+          conflict.getValue(),
+          candidate -> {
+            json.writeFieldName("value");
+            JsonValues.write(candidate.value(), json);
+            json.writeStringField("site", candidate.site());
+            json.writeStringField("time", JsonValues.formatTime(candidate.timeMillis()));
+          });
+    }
+    json.writeEndObject();
+    json.writeBooleanField("deleted_concurrently", body.deletedConcurrently());
+    writeOpaque("context", record.context());
+    writeOpaque("version", record.version());
+  }
+
+  private void writeOpaque(String name, byte @Nullable [] bytes) throws IOException {
+    json.writeStringField(name, bytes == null ? null : JsonValues.formatOpaque(bytes));
+  }
+
+  private <T extends @Nullable Object> void writeArray(
+      String name, List<T> items, ItemWriter<T> itemWriter) throws IOException {
+    json.writeArrayFieldStart(name);
+    for (T item : items) {
+      itemWriter.write(item);
+    }
+    json.writeEndArray();
+  }
+
+  private <T> void writeObjects(String name, List<T> items, ItemWriter<T> memberWriter)
+      throws IOException {
+    writeArray(
+        name,
+        items,
+        item -> {
+          json.writeStartObject();
+          memberWriter.write(item);
+          json.writeEndObject();
+        });
+  }
+}

@@ -1,0 +1,162 @@
+package io.curie.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Frames;
+import io.curie.protocol.Hello;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class BinaryProtocolTest {
+  private static final Request GET = new Request.Get("cases", "k", null);
+  private static final Response DONE = new Response.Done();
+
+  private record Reply(long requestId, Response response) {}
+
+  private final FakeNode node = new FakeNode(Duration.ofSeconds(60));
+  private final Socket socket = node.connect();
+  private final ByteWriter output = new ByteWriter();
+
+  BinaryProtocolTest() throws IOException {}
+
+  @AfterEach
+  void closeNode() throws IOException {
+    socket.close();
+    node.close();
+  }
+
+  private void flush() throws IOException {
+    socket.getOutputStream().write(output.array(), 0, output.size());
+    output.truncate(0);
+  }
+
+  private Reply readReply() throws IOException {
+    var input = new DataInputStream(socket.getInputStream());
+    var frame = new ByteReader(input.readNBytes(input.readInt()));
+    return new Reply(frame.readLong(), Response.readFrom(frame));
+  }
+
+  private void expectFailure(long requestId, ErrorCode code) throws IOException {
+    Reply reply = readReply();
+    assertThat(reply.requestId()).isEqualTo(requestId);
+    assertThat(((Response.Failure) reply.response()).code()).isEqualTo(code);
+  }
+
+  private void authenticate() throws IOException {
+    new Hello(FakeNode.TOKEN, 0).writeTo(output);
+    flush();
+    assertThat(readReply()).isEqualTo(new Reply(Frames.HELLO_REQUEST_ID, DONE));
+  }
+
+  @ParameterizedTest(name = "shardIndex={0}")
+  @ValueSource(ints = {0, 1, 3})
+  void servesRequestsBehindTheHelloOnTheNamedShardInAnyOrder(int shardIndex) throws Exception {
+    node.script = request -> null;
+    new Hello(FakeNode.TOKEN, shardIndex).writeTo(output);
+    Frames.writeRequest(1, GET, output);
+    Frames.writeRequest(2, GET, output);
+    flush();
+    FakeNode.Call first = node.takeCall();
+    node.takeCall().responder().accept(DONE);
+    first.responder().accept(DONE);
+
+    assertThat(first.shard()).isEqualTo(shardIndex % 2);
+    for (long requestId : new long[] {Frames.HELLO_REQUEST_ID, 2, 1}) {
+      assertThat(readReply()).isEqualTo(new Reply(requestId, DONE));
+    }
+  }
+
+  @Test
+  void reassemblesFramesFromSingleBytes() throws Exception {
+    new Hello(FakeNode.TOKEN, 1).writeTo(output);
+    Frames.writeRequest(7, GET, output);
+    for (byte next : output.toByteArray()) {
+      socket.getOutputStream().write(next);
+      Thread.sleep(1);
+    }
+
+    assertThat(node.takeCall().request()).isEqualTo(GET);
+  }
+
+  @Test
+  void closesAfterAnUnknownToken() throws Exception {
+    new Hello("wrong", 1).writeTo(output);
+    Frames.writeRequest(1, GET, output);
+    flush();
+
+    expectFailure(Frames.HELLO_REQUEST_ID, ErrorCode.UNAUTHENTICATED);
+    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    assertThat(node.calls).isEmpty();
+  }
+
+  @Test
+  void staysUsableAfterMalformedAndOversizedRequests() throws Exception {
+    authenticate();
+    output.writeInt(Long.BYTES + 2).writeLong(1).writeShort(0xFFFF);
+    output
+        .writeInt(Long.BYTES + Frames.MAX_REQUEST_BYTES)
+        .writeLong(2)
+        .writeRaw(new byte[Frames.MAX_REQUEST_BYTES]);
+    Frames.writeRequest(3, GET, output);
+    flush();
+
+    expectFailure(1, ErrorCode.INVALID_REQUEST);
+    expectFailure(2, ErrorCode.TOO_LARGE);
+    assertThat(readReply()).isEqualTo(new Reply(3, DONE));
+  }
+
+  @Test
+  void shedsRequestsButNotProbesWhileMemoryIsExhausted() throws Exception {
+    authenticate();
+    node.script = request -> request instanceof Request.GetTopology ? DONE : null;
+    var write =
+        new Request.UpdateRecord(
+            "cases", "k", Update.builder().set("notes", "x".repeat(12 << 20)).build(), null);
+    for (long requestId = 1; requestId <= 3; requestId++) {
+      Frames.writeRequest(requestId, write, output);
+    }
+    Frames.writeRequest(4, new Request.GetTopology(), output);
+    flush();
+    expectFailure(3, ErrorCode.OVERLOADED);
+    assertThat(readReply()).isEqualTo(new Reply(4, DONE));
+
+    node.takeCall().responder().accept(DONE);
+    assertThat(readReply()).isEqualTo(new Reply(1, DONE));
+    node.script = request -> DONE;
+    Frames.writeRequest(5, write, output);
+    flush();
+    assertThat(readReply()).isEqualTo(new Reply(5, DONE));
+  }
+
+  @Test
+  void boundsTheResponsesOfAClientThatDoesNotRead() throws Exception {
+    authenticate();
+    var found =
+        new Response.Found(new RecordData("k", new byte[4 << 20], new byte[1], new byte[1]));
+    node.script = request -> found;
+    int requestCount = 30;
+    for (long requestId = 1; requestId <= requestCount; requestId++) {
+      Frames.writeRequest(requestId, GET, output);
+    }
+    flush();
+
+    int foundCount = 0;
+    for (int i = 0; i < requestCount; i++) {
+      foundCount += readReply().response() instanceof Response.Found ? 1 : 0;
+    }
+    assertThat(foundCount).isBetween(8, 10);
+  }
+}

@@ -1,0 +1,132 @@
+package io.curie.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.Limits;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.replication.request.Catalog;
+import io.curie.replication.request.Credential;
+import io.curie.server.api.Backend;
+import io.curie.server.api.ConnectionLimits;
+import io.curie.server.api.Gateway;
+import io.curie.server.api.RequestMetrics;
+import io.curie.server.http.PublicPages;
+import io.curie.server.net.Endpoint;
+import io.curie.server.net.ShardLoop;
+import io.curie.server.net.Sockets;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A real client listener in front of two shards that record requests and answer from a script. */
+final class FakeNode implements AutoCloseable {
+  static final String TOKEN = "test-token";
+
+  /** A request that reached a shard. */
+  record Call(Request request, int shard, Consumer<Response> responder) {}
+
+  final Endpoint endpoint =
+      Endpoint.parse(TestSupport.createSites(1, 1).getFirst().nodes().getFirst().clientEndpoint());
+  final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
+
+  /** Returns the immediate response to a request, or null to leave it to {@link Call#responder}. */
+  volatile Function<Request, Response> script = request -> new Response.Done();
+
+  volatile boolean isReady = true;
+
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private final List<ShardLoop> loops =
+      List.of(new ShardLoop(0, fatalErrors::add), new ShardLoop(1, fatalErrors::add));
+
+  FakeNode(Duration transferTimeout) throws IOException {
+    var registry = new PrometheusRegistry();
+    var metrics = new RequestMetrics(registry);
+    List<Gateway> gateways = new ArrayList<>();
+    for (ShardLoop loop : loops) {
+      var backend = new FakeShard(gateways.size());
+      gateways.add(
+          loop.submitGuarded(
+                  () ->
+                      new Gateway(
+                          loop,
+                          backend,
+                          Credential.hashToken(TOKEN),
+                          null,
+                          metrics,
+                          new ConnectionLimits(loop, 2L * Limits.MAX_BODY_BYTES, transferTimeout)))
+              .syncUninterruptibly()
+              .getNow());
+    }
+    var listener =
+        new ClientListener(
+            gateways, new PublicPages(() -> isReady, () -> new byte[0]), null, registry);
+    Sockets.listen(endpoint, loops, listener::accept);
+  }
+
+  Socket connect() throws IOException {
+    var socket = new Socket(endpoint.host(), endpoint.port());
+    socket.setSoTimeout(60_000);
+    socket.setTcpNoDelay(true);
+    return socket;
+  }
+
+  Call takeCall() throws InterruptedException {
+    Call call = calls.poll(60, SECONDS);
+    assertThat(call).as("call").isNotNull();
+    return call;
+  }
+
+  @Override
+  public void close() {
+    loops.forEach(loop -> loop.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly());
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  private final class FakeShard implements Backend {
+    private final int shard;
+
+    FakeShard(int shard) {
+      this.shard = shard;
+    }
+
+    @Override
+    public void submit(Request request, Consumer<Response> callback) {
+      ShardLoop loop = loops.get(shard);
+      assertThat(loop.inEventLoop()).isTrue();
+      Response immediateResponse = script.apply(request);
+      calls.add(
+          new Call(
+              request,
+              shard,
+              response -> loop.getGuardedExecutor().execute(() -> callback.accept(response))));
+      if (immediateResponse != null) {
+        callback.accept(immediateResponse);
+      }
+    }
+
+    @Override
+    public Catalog getCatalog() {
+      return Catalog.EMPTY;
+    }
+
+    @Override
+    public void refreshCatalog(Runnable callback) {
+      callback.run();
+    }
+
+    @Override
+    public boolean isReady() {
+      return isReady;
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.curie.server.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.ZstdInputStream;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+public final class AuditLogTest {
+  @TempDir private Path directory;
+
+  /** Returns the lines of all files in {@code auditDirectory}, oldest first. */
+  public static List<String> readLines(Path auditDirectory) throws IOException {
+    List<String> lines = new ArrayList<>();
+    try (Stream<Path> files = Files.list(auditDirectory)) {
+      for (Path file : files.sorted().toList()) {
+        try (var input = new ZstdInputStream(Files.newInputStream(file))) {
+          lines.addAll(new String(input.readAllBytes(), UTF_8).lines().toList());
+        }
+      }
+    }
+    return lines;
+  }
+
+  private static List<AuditEvent> createBatch(String key) {
+    return List.of(
+        new AuditEvent(0, "clinic", "127.0.0.1", "get", "cases", null, "ok", List.of(key)));
+  }
+
+  @Test
+  void writesOneLinePerEventAcrossRestarts() throws IOException {
+    for (String key : List.of("a", "b\n")) {
+      try (var log = new AuditLog(directory, 1 << 20, new PrometheusRegistry())) {
+        log.append(createBatch(key), 2);
+      }
+    }
+
+    String prefix =
+        "{\"time\":\"1970-01-01T00:00:00.000Z\",\"credential\":\"clinic\",\"client\":\"127.0.0.1\",\"operation\":\"get\",\"table\":\"cases\",\"result\":\"ok\",";
+    assertThat(readLines(directory))
+        .containsExactly(prefix + "\"keys\":[\"a\"]}", prefix + "\"keys\":[\"b\\n\"]}");
+  }
+
+  @Test
+  void deletesTheOldestFilesBeyondItsBudget() throws IOException {
+    try (var log = new AuditLog(directory, 16_000, new PrometheusRegistry())) {
+      for (int i = 0; i < 500; i++) {
+        log.append(createBatch("key-" + i), 2);
+      }
+    }
+
+    List<String> lines = readLines(directory);
+    assertThat(lines).hasSizeBetween(80, 160);
+    assertThat(lines.getFirst()).contains("key-" + (500 - lines.size()));
+    assertThat(lines.getLast()).contains("key-499");
+  }
+
+  @Test
+  void countsEventsThatItCannotWrite() {
+    var registry = new PrometheusRegistry();
+    try (var log = new AuditLog(directory.resolve("missing"), 1 << 20, registry)) {
+      log.append(createBatch("a"), 2);
+    }
+
+    assertThat(((CounterSnapshot) registry.scrape().get(0)).getDataPoints().getFirst().getValue())
+        .isEqualTo(1);
+  }
+}
