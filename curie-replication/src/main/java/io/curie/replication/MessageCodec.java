@@ -1,0 +1,47 @@
+package io.curie.replication;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.MalformedDataException;
+import io.curie.replication.catchup.CatchUpMessage;
+import io.curie.replication.control.ControlMessage;
+import io.curie.replication.group.GroupMessage;
+import io.curie.replication.request.RequestMessage;
+import io.curie.replication.runtime.Message;
+import io.curie.replication.stream.StreamMessage;
+
+/** The wire format of messages between shards: a byte for the protocol, then its own encoding. */
+public final class MessageCodec {
+  private static final int GROUP = 0;
+  private static final int CONTROL = 1;
+  private static final int STREAM = 2;
+  private static final int CATCH_UP = 3;
+  private static final int REQUEST = 4;
+
+  private MessageCodec() {}
+
+  public static void encode(Message message, ByteWriter writer) {
+    writer.writeByte(
+        switch (message) {
+          case GroupMessage _ -> GROUP;
+          case ControlMessage _ -> CONTROL;
+          case StreamMessage _ -> STREAM;
+          case CatchUpMessage _ -> CATCH_UP;
+          case RequestMessage _ -> REQUEST;
+          default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
+        });
+    message.encode(writer);
+  }
+
+  /** Reads one message, which keeps no reference to the reader's array. */
+  public static Message decode(ByteReader reader) {
+    return switch (reader.readByte()) {
+      case GROUP -> GroupMessage.decode(reader);
+      case CONTROL -> ControlMessage.decode(reader);
+      case STREAM -> StreamMessage.decode(reader);
+      case CATCH_UP -> CatchUpMessage.decode(reader);
+      case REQUEST -> RequestMessage.decode(reader);
+      default -> throw new MalformedDataException("message has an unknown protocol");
+    };
+  }
+}

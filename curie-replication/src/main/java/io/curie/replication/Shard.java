@@ -1,0 +1,111 @@
+package io.curie.replication;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.replication.catchup.BackgroundQueue;
+import io.curie.replication.control.ControlMessage;
+import io.curie.replication.control.ControlPlane;
+import io.curie.replication.control.EpochService;
+import io.curie.replication.control.SiteDirectory;
+import io.curie.replication.group.Group;
+import io.curie.replication.group.GroupHost;
+import io.curie.replication.group.GroupMessage;
+import io.curie.replication.group.StateMachine;
+import io.curie.replication.partition.Replicas;
+import io.curie.replication.partition.ShardServices;
+import io.curie.replication.request.Catalog;
+import io.curie.replication.request.RequestMessage;
+import io.curie.replication.request.RequestRouter;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.Environment;
+import io.curie.replication.runtime.Message;
+import io.curie.replication.runtime.PartitionMessage;
+import io.curie.replication.runtime.Scheduler;
+import io.curie.storage.RecordStore;
+import io.curie.storage.Store;
+import io.curie.storage.wal.WriteAheadLog;
+import java.util.function.Consumer;
+
+/**
+ * All protocol logic of one shard, as a deterministic function of its inputs. The host confines it
+ * to one thread, and calls {@link Scheduler#runTasks} after each batch of calls. An exception that
+ * escapes means a broken invariant, and must stop the node.
+ */
+public final class Shard {
+  private final ControlPlane control;
+  private final Replicas replicas;
+  private final RequestRouter router;
+  private final GroupHost groups;
+
+  /** Creates a shard on its log and store; {@code recordCacheBytes} bounds its cached records. */
+  public Shard(Environment environment, WriteAheadLog log, Store store, long recordCacheBytes) {
+    var records = new RecordStore(store, recordCacheBytes);
+    control = new ControlPlane(environment, store);
+    EpochService epochs = control.getEpochService();
+    SiteDirectory directory = control.getDirectory();
+    replicas =
+        new Replicas(
+            new ShardServices(
+                environment, store, records, epochs, directory, new BackgroundQueue(environment)));
+    router =
+        new RequestRouter(
+            environment,
+            store,
+            records,
+            replicas,
+            epochs,
+            directory,
+            (request, callback) ->
+                control.handleAdmin(request.operation(), request.arguments(), callback));
+    groups = new GroupHost(environment, log, store, () -> {}, this::createStateMachine);
+  }
+
+  /** Recovers from the log and the store, and starts the timers. */
+  public void start() {
+    replicas.start();
+    groups.start();
+    control.start(groups);
+    router.start();
+  }
+
+  /** Handles a message from the authenticated shard {@code sender}. */
+  public void receive(Address sender, Message message) {
+    switch (message) {
+      case GroupMessage groupMessage -> groups.receive(sender, groupMessage);
+      case ControlMessage controlMessage -> control.receive(sender, controlMessage);
+      case RequestMessage requestMessage -> router.receive(sender, requestMessage);
+      case PartitionMessage partitionMessage -> replicas.receive(sender, partitionMessage);
+      default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
+    }
+  }
+
+  /** Serves an authorized request for any key of the site, and calls {@code callback} once. */
+  public void submit(Request request, Consumer<Response> callback) {
+    router.submit(request, callback);
+  }
+
+  /** Returns whether the shard has joined its site and can serve requests. */
+  public boolean isReady() {
+    return control.isReady();
+  }
+
+  public Catalog getCatalog() {
+    return router.getCatalog();
+  }
+
+  /** Runs {@code onRefreshed} once the catalog has been read again, or that has failed. */
+  public void refreshCatalog(Runnable onRefreshed) {
+    router.refreshCatalog(onRefreshed);
+  }
+
+  /** Gives up this shard's leaderships before a stop, and runs {@code onDone} within about 2 s. */
+  public void handOffLeaderships(Runnable onDone) {
+    control.handOffLeaderships(onDone);
+  }
+
+  private StateMachine<?> createStateMachine(Group<?> group) {
+    return group.getId() == GroupHost.CONTROL_GROUP
+        ? control.createStateMachine(group)
+        : replicas.createStateMachine(group);
+  }
+}
