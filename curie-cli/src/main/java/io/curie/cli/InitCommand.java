@@ -4,7 +4,6 @@ import io.curie.cli.api.ClusterFile;
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
 import io.curie.server.Endpoint;
-import io.curie.server.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -59,21 +58,17 @@ final class InitCommand extends BaseCommand {
     ClusterInitializer.Result result =
         ClusterInitializer.initialize(directory, sites, partitionCount, shardCount, !noTls);
 
-    List<ClusterFile.Site> siteEntries =
-        sites.stream().map(site -> new ClusterFile.Site(site.name(), new ArrayList<>())).toList();
-    for (ClusterInitializer.NodeFile nodeFile : result.nodes()) {
-      NodeConfig config = nodeFile.config();
-      siteEntries
-          .get(config.site())
-          .nodes()
-          .add(
-              new ClusterFile.Node(
-                  config.node().id(), config.getClientUrl(), null, null, null, null));
-      printResult(config.node().clientEndpoint() + "\t" + nodeFile.file().getParent());
-    }
     Path caCertificate = result.caCertificate();
-    String caFile = caCertificate == null ? null : caCertificate.toAbsolutePath().toString();
-    new ClusterFile(result.adminToken(), caFile, siteEntries).write(directory);
+    var cluster =
+        new ClusterFile(
+            result.adminToken(),
+            caCertificate == null ? null : caCertificate.toAbsolutePath().toString(),
+            sites.stream().map(site -> new ClusterFile.Site(site.name(), List.of())).toList());
+    for (ClusterInitializer.NodeFile nodeFile : result.nodes()) {
+      cluster = cluster.withNode(nodeFile.config());
+      printResult(nodeFile.config().node().clientEndpoint() + "\t" + nodeFile.file());
+    }
+    cluster.write(directory);
     printRemark(
         """
         Copy each node's directory to its machine, and run there: curie server --config DIR/curie.yaml

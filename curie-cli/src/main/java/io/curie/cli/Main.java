@@ -39,7 +39,8 @@ public final class Main {
           ListCommands.Changes.class,
           StatusCommand.class,
           VerifyCommand.class,
-          TokenCommand.class);
+          TokenCommand.class,
+          NodeCommand.class);
 
   private Main() {}
 

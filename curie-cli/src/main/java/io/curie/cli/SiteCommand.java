@@ -10,13 +10,13 @@ import picocli.CommandLine.Option;
 
 /** A command that sends requests to one site. */
 abstract class SiteCommand extends BaseCommand {
-  @Mixin private Target target;
+  @Mixin Target target;
 
   @Option(
       names = {"-s", "--site"},
       paramLabel = "SITE",
       description = "Index or name of a site in the directory (default: 0).")
-  private @Nullable String site;
+  @Nullable String site;
 
   final ApiClient connect() throws IOException {
     return target.connectToSite(site);

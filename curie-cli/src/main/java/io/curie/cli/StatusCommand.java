@@ -1,13 +1,101 @@
 package io.curie.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiRequest;
 import java.io.IOException;
+import java.util.Locale;
+import java.util.StringJoiner;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Print a site's nodes, partitions and replication state.")
 final class StatusCommand extends SiteCommand {
+  private static final String UNKNOWN = "-";
+
+  @Option(names = "--json", description = "Print the document of GET /v1/status.")
+  private boolean json;
+
   @Override
   void run() throws IOException {
-    printResult(send(ApiRequest.getStatus()).toPrettyString());
+    JsonNode status = send(ApiRequest.getStatus());
+    printResult(json ? status : formatStatus(status));
+  }
+
+  static String formatStatus(JsonNode status) {
+    JsonNode partitions = status.path("partitions");
+    var sections = new StringJoiner(System.lineSeparator().repeat(2));
+    sections.add(
+        "Site %s is %s, at epoch %s%nPartitions: %s of %s available, %s moving; backlog %s"
+            .formatted(
+                getText(status, "site"),
+                getText(status, "state"),
+                getText(status, "epoch"),
+                getText(partitions, "available_count"),
+                getText(partitions, "count"),
+                getText(partitions, "moving_count"),
+                formatBytes(partitions.path("backlog_bytes"))));
+    sections.add(tabulateNodes(status).toString());
+    if (!status.path("peers").isEmpty()) {
+      sections.add(tabulatePeers(status).toString());
+    }
+    return sections.toString();
+  }
+
+  private static TextTable tabulateNodes(JsonNode status) {
+    var table = new TextTable("NODE", "STATE", "ENDPOINT", "ZONE", "REPLICAS", "LEADERS", "ROLE");
+    for (JsonNode node : status.path("nodes")) {
+      String memberRole = node.path("control_member").asBoolean() ? "control member" : "";
+      table.addRow(
+          getText(node, "id"),
+          getText(node, "state") + (node.path("drained").asBoolean() ? " (drained)" : ""),
+          getText(node, "endpoint"),
+          getText(node, "zone"),
+          getText(node, "replica_count"),
+          getText(node, "leader_count"),
+          node.path("id").equals(status.path("coordinator")) ? "coordinator" : memberRole);
+    }
+    return table;
+  }
+
+  private static TextTable tabulatePeers(JsonNode status) {
+    var table = new TextTable("PEER", "LINK", "LAG", "BACKLOG (EPOCHS)", "CATCH-UP");
+    for (JsonNode peer : status.path("peers")) {
+      JsonNode lagMillis = peer.path("lag_ms");
+      table.addRow(
+          getText(peer, "site"),
+          getText(peer, "link"),
+          lagMillis.isNumber()
+              ? String.format(Locale.ROOT, "%.1f s", lagMillis.asDouble() / 1000)
+              : UNKNOWN,
+          getText(peer, "backlog_epochs"),
+          describeCatchUp(peer));
+    }
+    return table;
+  }
+
+  private static String describeCatchUp(JsonNode peer) {
+    var parts = new StringJoiner(", ");
+    JsonNode catchUp = peer.path("catch_up");
+    if (catchUp.isObject()) {
+      parts.add(getText(catchUp, "state"));
+    }
+    if (catchUp.hasNonNull("percent")) {
+      parts.add(getText(catchUp, "percent") + "%").add(formatBytes(catchUp.path("bytes")));
+    }
+    if (catchUp.hasNonNull("remaining_s")) {
+      parts.add(getText(catchUp, "remaining_s") + " s left");
+    }
+    if (peer.path("sending_catch_up").asBoolean()) {
+      parts.add("sending");
+    }
+    return parts.toString();
+  }
+
+  private static String getText(JsonNode object, String name) {
+    return object.hasNonNull(name) ? object.path(name).asText() : UNKNOWN;
+  }
+
+  private static String formatBytes(JsonNode byteCount) {
+    return byteCount.isNumber() ? TextTable.formatBytes(byteCount.asLong()) : UNKNOWN;
   }
 }

@@ -48,6 +48,10 @@ final class Target {
       description = "Limit for each request, retries included (default: ${DEFAULT-VALUE}).")
   private int timeoutSeconds;
 
+  @Nullable Path getDirectory() {
+    return directory;
+  }
+
   Duration getTimeout() {
     return Duration.ofSeconds(timeoutSeconds);
   }
@@ -83,7 +87,7 @@ final class Target {
   ApiClient connectToSite(@Nullable String site) throws IOException {
     ClusterFile cluster = describeCluster();
     if (getUrls().isEmpty()) {
-      return cluster.connectToSite(site == null ? 0 : cluster.findSite(site), getTimeout());
+      return cluster.connectToSite(cluster.findSite(site), getTimeout());
     }
     if (site != null) {
       throw new IllegalArgumentException("--site cannot be combined with --url");

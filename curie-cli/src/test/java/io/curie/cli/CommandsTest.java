@@ -142,6 +142,23 @@ final class CommandsTest {
     assertThat(record.at("/fields/a").asText()).isEqualTo("b");
   }
 
+  @Test
+  void replacingANodeKeepsTheData() throws IOException {
+    execute("table create moved --site 1").assertSuccess();
+    execute("update moved k --site 1 --set a=b").assertSuccess();
+    execute("dev remove-node --site 1").assertFailure(1, "add a node first");
+
+    execute("dev add-node --site 1").assertSuccess();
+    execute("dev remove-node --site 1 --node 1").assertSuccess();
+
+    assertThat(ClusterFile.read(directory).sites().get(1).nodes())
+        .extracting(ClusterFile.Node::id)
+        .containsExactly(0, 2, 3);
+    execute("update moved k --site 1 --set c=d").assertSuccess();
+    execute("verify moved --wait 60").assertSuccess();
+    assertThat(execute("get moved k").parseJson().path("fields").size()).isEqualTo(2);
+  }
+
   private static ClusterFile.Node readFirstNode() throws IOException {
     return ClusterFile.read(directory).sites().getFirst().nodes().getFirst();
   }

@@ -1,12 +1,15 @@
 package io.curie.cli.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.curie.server.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,24 @@ public record ClusterFile(String token, @Nullable String caCertificate, List<Sit
     Json.writeFile(directory.resolve(FILE_NAME), this);
   }
 
+  /** Returns a copy that also lists the node of {@code config}. */
+  public ClusterFile withNode(NodeConfig config) {
+    var node = new Node(config.node().id(), config.getClientUrl(), null, null, null, null);
+    return withEditedNodes(config.site(), nodes -> nodes.add(node));
+  }
+
+  public ClusterFile withoutNode(int siteIndex, int nodeId) {
+    return withEditedNodes(siteIndex, nodes -> nodes.removeIf(node -> node.id() == nodeId));
+  }
+
+  private ClusterFile withEditedNodes(int siteIndex, Consumer<List<Node>> edit) {
+    List<Node> nodes = new ArrayList<>(sites.get(siteIndex).nodes());
+    edit.accept(nodes);
+    List<Site> editedSites = new ArrayList<>(sites);
+    editedSites.set(siteIndex, new Site(sites.get(siteIndex).name(), nodes));
+    return new ClusterFile(token, caCertificate, editedSites);
+  }
+
   /** Returns a client for {@code urls} with this cluster's token and authority. */
   public ApiClient connect(List<String> urls, Duration timeout) throws IOException {
     return new ApiClient(
@@ -58,8 +79,11 @@ public record ClusterFile(String token, @Nullable String caCertificate, List<Sit
     return connect(sites.get(siteIndex).nodes().stream().map(Node::http).toList(), timeout);
   }
 
-  /** Returns the index of the site that has the given name or index. */
-  public int findSite(String nameOrIndex) {
+  /** Returns the index of the site that has the given name or index; null selects site 0. */
+  public int findSite(@Nullable String nameOrIndex) {
+    if (nameOrIndex == null) {
+      return 0;
+    }
     List<String> names = sites.stream().map(Site::name).toList();
     int index =
         nameOrIndex.matches("[0-9]{1,9}")

@@ -287,7 +287,7 @@ public final class DevCluster implements AutoCloseable {
           if (Files.exists(directory.getConfigFile(id))) {
             throw new IllegalArgumentException(id + " exists or was removed; ids are not reused");
           }
-          Membership.addNode(site, ports.describeNode(id));
+          new Membership(site).addNode(ports.describeNode(id));
           NodeConfig template =
               NodeConfig.read(directory.getConfigFile(previousState.nodes().getFirst()));
           ClusterInitializer.addNode(getDirectory(), template, id.site(), ports.describeNode(id));
@@ -304,7 +304,7 @@ public final class DevCluster implements AutoCloseable {
   /** Moves a node's replicas to the other nodes, removes it from its site, and deletes its data. */
   public void removeNode(NodeId id) throws IOException {
     List<DetachedProcess> processes = getProcesses(directory.readState(), List.of(id));
-    Membership.removeNode(connectToSite(id.site()), id.node());
+    new Membership(connectToSite(id.site())).removeNode(id.node());
     directory.update(
         state -> {
           DetachedProcess.stopAll(processes, GRACE_PERIOD);

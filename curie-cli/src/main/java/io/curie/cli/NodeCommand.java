@@ -1,0 +1,134 @@
+package io.curie.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.cli.api.ClusterFile;
+import io.curie.cli.api.Membership;
+import io.curie.cli.dev.DevCluster;
+import io.curie.replication.runtime.ClusterConfig;
+import io.curie.server.ClusterInitializer;
+import io.curie.server.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "node",
+    description = "Add, drain, remove and replace the nodes of a site.",
+    subcommands = {
+      NodeCommand.Add.class,
+      NodeCommand.Replace.class,
+      NodeCommand.Drain.class,
+      NodeCommand.Remove.class,
+      NodeCommand.OkToStop.class
+    })
+final class NodeCommand {
+  private NodeCommand() {}
+
+  /** Registers a node, and writes its files to the directory that {@code curie init} made. */
+  abstract static class NewNodeCommand extends SiteCommand {
+    abstract void register(Membership membership, ClusterConfig.Node node) throws IOException;
+
+    final void createNode(String nodeText) throws IOException {
+      Path directory = target.getDirectory();
+      if (directory == null || DevCluster.exists(directory)) {
+        throw new IllegalArgumentException(
+            "set --directory to the output of `curie init`, or use `curie dev add-node`");
+      }
+      ClusterFile cluster = ClusterFile.read(directory);
+      int siteIndex = cluster.findSite(site);
+      String siteName = cluster.sites().get(siteIndex).name();
+      int id = 0;
+      while (Files.exists(ClusterInitializer.getConfigFile(directory, siteName, id))) {
+        id++;
+      }
+      ClusterConfig.Node node = NodeSpecification.parse(id, nodeText);
+      NodeConfig template =
+          NodeConfig.read(ClusterInitializer.getConfigFile(directory, siteName, 0));
+
+      register(new Membership(connect()), node);
+      var nodeFile = ClusterInitializer.addNode(directory, template, siteIndex, node);
+      cluster.withNode(nodeFile.config()).write(directory);
+      printResult(nodeFile.file());
+      printRemark("Registered node " + id + ". Copy its directory to its machine and start it.");
+    }
+  }
+
+  abstract static class ExistingNodeCommand extends SiteCommand {
+    @Parameters(paramLabel = "ID", description = "The node's id in `curie status`.")
+    int id;
+  }
+
+  @Command(name = "add", description = "Register a node and write its configuration.")
+  static final class Add extends NewNodeCommand {
+    @Parameters(paramLabel = "NODE", description = NodeSpecification.SYNTAX)
+    private String nodeText;
+
+    @Override
+    void run() throws IOException {
+      createNode(nodeText);
+    }
+
+    @Override
+    void register(Membership membership, ClusterConfig.Node node) throws IOException {
+      membership.addNode(node);
+    }
+  }
+
+  @Command(name = "replace", description = "Add a node and drain another, which may be dead.")
+  static final class Replace extends NewNodeCommand {
+    @Parameters(index = "0", paramLabel = "OLD_ID")
+    private int oldId;
+
+    @Parameters(index = "1", paramLabel = "NODE", description = NodeSpecification.SYNTAX)
+    private String nodeText;
+
+    @Override
+    void run() throws IOException {
+      createNode(nodeText);
+    }
+
+    @Override
+    void register(Membership membership, ClusterConfig.Node node) throws IOException {
+      membership.replaceNode(oldId, node);
+    }
+  }
+
+  @Command(name = "drain", description = "Start to move all replicas off a node.")
+  static final class Drain extends ExistingNodeCommand {
+    @Override
+    void run() throws IOException {
+      new Membership(connect()).drainNode(id);
+    }
+  }
+
+  @Command(name = "remove", description = "Drain a node, wait until it is empty, and remove it.")
+  static final class Remove extends ExistingNodeCommand {
+    @Override
+    void run() throws IOException {
+      Path directory = target.getDirectory();
+      if (directory != null && DevCluster.exists(directory)) {
+        throw new IllegalArgumentException("for a local cluster, use `curie dev remove-node`");
+      }
+      new Membership(connect()).removeNode(id);
+      if (directory != null) {
+        ClusterFile cluster = ClusterFile.read(directory);
+        cluster.withoutNode(cluster.findSite(site), id).write(directory);
+      }
+      printRemark("Removed node " + id + ". Its process can be stopped.");
+    }
+  }
+
+  @Command(name = "ok-to-stop", description = "Succeed only if the site can spare a node now.")
+  static final class OkToStop extends ExistingNodeCommand {
+    @Override
+    void run() throws IOException {
+      JsonNode result = new Membership(connect()).checkStop(id);
+      printResult(result);
+      if (!result.path("ok").asBoolean()) {
+        throw new IOException("it is not safe to stop node " + id + " now");
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.curie.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.cli.api.Json;
+import org.junit.jupiter.api.Test;
+
+final class StatusCommandTest {
+  @Test
+  void showsCatchUpProgressAndUnknownValues() {
+    String status =
+        """
+        {"site": "east", "state": "degraded", "epoch": 7, "coordinator": 0,
+         "partitions": {"count": 12, "available_count": 11, "moving_count": 0, "backlog_bytes": 1536},
+         "nodes": [{"id": 0, "state": "up", "endpoint": "e1:7100", "zone": "a", "replica_count": 13,
+                    "leader_count": null}],
+         "peers": [{"site": "west", "link": "up", "lag_ms": 61500, "backlog_epochs": 40, "catch_up":
+                    {"state": "transferring", "percent": 25, "bytes": 3145728, "remaining_s": 9}},
+                   {"site": "north", "link": "down", "lag_ms": null, "catch_up": null}]}
+        """;
+    assertThat(StatusCommand.formatStatus(Json.parse(status)))
+        .isEqualTo(
+            """
+            Site east is degraded, at epoch 7
+            Partitions: 11 of 12 available, 0 moving; backlog 1.5 KiB
+
+            NODE  STATE  ENDPOINT  ZONE  REPLICAS  LEADERS  ROLE
+            0     up     e1:7100   a     13        -        coordinator
+
+            PEER   LINK  LAG     BACKLOG (EPOCHS)  CATCH-UP
+            west   up    61.5 s  40                transferring, 25%, 3.0 MiB, 9 s left
+            north  down  -       -\
+            """);
+  }
+}
