@@ -1,0 +1,45 @@
+package io.curie.simulator;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+
+/** Simulated time: events in order of their due time, then of their creation. */
+final class EventQueue {
+  private record Event(long dueNanos, long order, Runnable action) {}
+
+  private final Queue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::dueNanos).thenComparingLong(Event::order));
+  private long nowNanos;
+  private long eventCount;
+
+  long getNowNanos() {
+    return nowNanos;
+  }
+
+  void schedule(long delayNanos, Runnable action) {
+    events.add(new Event(nowNanos + delayNanos, eventCount++, action));
+  }
+
+  void runFor(Duration duration) {
+    runUntil(() -> false, duration);
+  }
+
+  /** Runs events until {@code condition} holds or {@code timeout} passes; returns the condition. */
+  boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = nowNanos + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (events.isEmpty() || events.element().dueNanos() > deadlineNanos) {
+        nowNanos = deadlineNanos;
+        return false;
+      }
+      Event event = events.remove();
+      nowNanos = event.dueNanos();
+      event.action().run();
+    }
+    return true;
+  }
+}

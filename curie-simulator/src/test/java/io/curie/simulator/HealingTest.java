@@ -1,0 +1,117 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.replication.runtime.Tuning;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Splits that heal by stream, relay, delta interval and full sync. */
+final class HealingTest {
+  private static final int KEY_COUNT = 200;
+
+  @Test
+  void shortSplitHealsFromTheBacklog() {
+    var sites = new ScriptedCluster(1, 3, Tuning.DEFAULT);
+    editOnBothSides(sites, 0, 2, 0);
+    sites.heal();
+    verifyMergedRecords(sites);
+  }
+
+  @Test
+  void longSplitHealsByDeltaInterval() {
+    var sites = new ScriptedCluster(2, 5, ScriptedCluster.SMALL_BOUNDS);
+    editOnBothSides(sites, 0, 4, 0, 1);
+    sites.heal();
+    verifyMergedRecords(sites);
+  }
+
+  @Test
+  void sitePastTheHorizonHealsByFullSync() {
+    var sites =
+        new ScriptedCluster(3, 3, new Tuning(32 << 10, 16 << 10, 512, 10, 64 << 10, 256, 2000));
+    editOnBothSides(sites, 0, 2, 0);
+    sites.heal();
+    verifyMergedRecords(sites);
+  }
+
+  @Test
+  void catchUpSurvivesCrashesAndLinkFlapsAtAnyMoment() {
+    for (int seed = 0; seed < 12; seed++) {
+      var sites = new ScriptedCluster(seed, 3, ScriptedCluster.SMALL_BOUNDS);
+      editOnBothSides(sites, 0, 2, 0);
+      sites.heal();
+      sites.runSeconds(0.3 + 0.1 * seed);
+      sites.cluster.getNodes(seed % 3).get(seed / 3 % 3).crash();
+      sites.runSeconds(0.2);
+      sites.isolate(0);
+      sites.runSeconds(1);
+      sites.heal();
+      sites.cluster.startNodes();
+      verifyMergedRecords(sites);
+    }
+  }
+
+  @Test
+  void wipedSiteReturnsAsNewIncarnationWithAllRecords() {
+    var sites = new ScriptedCluster(4, 3, ScriptedCluster.SMALL_BOUNDS);
+    editOnBothSides(sites, 0, 2, 0);
+    sites.heal();
+    verifyMergedRecords(sites);
+    sites.cluster.getNodes(0).forEach(SimulatedNode::wipe);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    verifyMergedRecords(sites);
+    sites.update(0, "case-1", Update.builder().increment("visits", 100));
+    assertThat(sites.awaitConvergence().get("case-1").fields().get("visits"))
+        .isEqualTo(Value.from(112));
+  }
+
+  @Test
+  void relayDeliversCauseOfUnreachableOrigin() {
+    var sites = new ScriptedCluster(5, 3, Tuning.DEFAULT);
+    sites.cluster.getNetwork().cut((from, to) -> from.site() + to.site() == 2 && from.site() != 1);
+    sites.update(0, "x", Update.builder().set("status", "open"));
+    sites.runSeconds(0.3);
+    assertThat(sites.get(1, "x")).isNotNull();
+    sites.isolate(0);
+    sites.update(1, "y", Update.builder().set("status", "open"));
+    for (int attempt = 0; attempt < 500 && sites.get(2, "y") == null; attempt++) {
+      sites.runSeconds(0.01);
+    }
+    assertThat(sites.get(2, "y")).isNotNull();
+    assertThat(sites.get(2, "x")).isNotNull();
+  }
+
+  /** Deletes every tenth record on the left side, and edits each other one on both sides. */
+  private static void editOnBothSides(
+      ScriptedCluster sites, int left, int right, Integer... leftSide) {
+    for (int index = 0; index < KEY_COUNT; index++) {
+      sites.update(
+          left, "case-" + index, Update.builder().set("status", "new").increment("visits", 1));
+    }
+    sites.awaitConvergence();
+    sites.isolate(leftSide);
+    for (int index = 0; index < KEY_COUNT; index++) {
+      String key = "case-" + index;
+      if (index % 10 == 0) {
+        sites.delete(left, key);
+      } else {
+        sites.update(left, key, Update.builder().set("status", "open").increment("visits", 1));
+        sites.update(right, key, Update.builder().add("symptoms", "fever").increment("visits", 10));
+      }
+    }
+    sites.runSeconds(5);
+  }
+
+  private static void verifyMergedRecords(ScriptedCluster sites) {
+    Map<String, RecordBody> records = sites.awaitConvergence();
+    assertThat(records).hasSize(KEY_COUNT * 9 / 10).doesNotContainKey("case-0");
+    Value expected =
+        Value.from(Map.of("status", "open", "visits", 12, "symptoms", List.of("fever")));
+    records.forEach((key, record) -> assertThat(record.fields()).as(key).isEqualTo(expected));
+  }
+}

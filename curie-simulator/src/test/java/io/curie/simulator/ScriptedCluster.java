@@ -1,0 +1,127 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Order;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.protocol.Where;
+import io.curie.replication.runtime.Tuning;
+import io.curie.simulator.SimulatedCluster.Shape;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Blocking requests to a simulated cluster that has one table and one index, for scenarios. */
+final class ScriptedCluster {
+  static final String TABLE = "cases";
+  static final String INDEX = "by_status";
+
+  /** Bounds so low that a few dozen writes overflow the backlog and span several chunks. */
+  static final Tuning SMALL_BOUNDS =
+      new Tuning(32 << 10, 16 << 10, 512, 1 << 20, 64 << 10, 256, 2000);
+
+  final SimulatedCluster cluster;
+
+  ScriptedCluster(long seed, int siteCount, Tuning tuning) {
+    cluster = new SimulatedCluster(seed, new Shape(siteCount, 3, 4, 1), tuning);
+    assertThat(cluster.startNodes()).isTrue();
+    assertThat(call(0, new Request.PutTable(TABLE, false))).isNotInstanceOf(Response.Failure.class);
+    assertThat(call(0, new Request.PutIndex(TABLE, INDEX, List.of(FieldPath.parse("status")))))
+        .isNotInstanceOf(Response.Failure.class);
+    runSeconds(3);
+  }
+
+  void runSeconds(double seconds) {
+    cluster.getEvents().runFor(Duration.ofMillis((long) (seconds * 1000)));
+  }
+
+  /** Cuts the links between the given sites and all others. */
+  void isolate(Integer... sites) {
+    List<Integer> side = List.of(sites);
+    cluster.getNetwork().cut((from, to) -> side.contains(from.site()) != side.contains(to.site()));
+  }
+
+  void heal() {
+    cluster.getNetwork().heal();
+  }
+
+  Response call(int site, Request request) {
+    List<Response> responses = new ArrayList<>();
+    SimulatedNode node =
+        cluster.getNodes(site).stream().filter(SimulatedNode::isRunning).findFirst().orElseThrow();
+    node.submit(0, request, responses::add);
+    assertThat(cluster.getEvents().runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30)))
+        .isTrue();
+    return responses.getFirst();
+  }
+
+  void update(int site, String key, Update.Builder update) {
+    assertThat(call(site, new Request.UpdateRecord(TABLE, key, update.build(), null)))
+        .isInstanceOf(Response.Written.class);
+  }
+
+  void delete(int site, String key) {
+    assertThat(call(site, new Request.DeleteRecord(TABLE, key, null, null)))
+        .isInstanceOf(Response.Written.class);
+  }
+
+  /** Returns the record, or null if it is absent. */
+  RecordBody get(int site, String key) {
+    Response response = call(site, new Request.Get(TABLE, key, null));
+    if (response instanceof Response.Failure failure && failure.code() == ErrorCode.NOT_FOUND) {
+      return null;
+    }
+    assertThat(response).isInstanceOf(Response.Found.class);
+    return ((Response.Found) response).record().decodeBody();
+  }
+
+  /** Returns all records of a site, or null if it cannot scan them now. */
+  Map<String, RecordBody> scan(int site) {
+    if (!(call(site, new Request.Scan(TABLE, 10_000, null, null))
+        instanceof Response.RecordPage page)) {
+      return null;
+    }
+    Map<String, RecordBody> records = new TreeMap<>();
+    page.records().forEach(record -> records.put(record.key(), record.decodeBody()));
+    return records;
+  }
+
+  /** Waits until all sites hold the same records, checks their indexes, and returns the records. */
+  Map<String, RecordBody> awaitConvergence() {
+    int siteCount = cluster.getConfig().sites().size();
+    for (int attempt = 0; attempt < 120; attempt++) {
+      runSeconds(0.5);
+      Map<String, RecordBody> expected = scan(0);
+      boolean isConverged = expected != null;
+      for (int site = 0; isConverged && site < siteCount; site++) {
+        isConverged = expected.equals(scan(site)) && isIndexComplete(site, expected);
+      }
+      if (isConverged) {
+        return expected;
+      }
+    }
+    throw new AssertionError(
+        "sites did not converge: " + call(0, new Request.Admin("status", Value.from(Map.of()))));
+  }
+
+  private boolean isIndexComplete(int site, Map<String, RecordBody> records) {
+    var query =
+        new Request.Query(
+            TABLE, INDEX, Where.equal("status", "open"), Order.ANY, 10_000, null, null);
+    if (!(call(site, query) instanceof Response.QueryPage page) || page.indexing()) {
+      return false;
+    }
+    List<String> expected = new ArrayList<>(records.keySet());
+    expected.removeIf(key -> !Value.from("open").equals(records.get(key).fields().get("status")));
+    assertThat(page.keys()).containsExactlyInAnyOrderElementsOf(expected);
+    return true;
+  }
+}
