@@ -3,7 +3,7 @@ package io.curie.cli;
 import io.curie.cli.api.ClusterFile;
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
-import io.curie.server.Endpoint;
+import io.curie.server.net.Endpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

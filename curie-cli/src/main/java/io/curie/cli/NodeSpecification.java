@@ -1,7 +1,7 @@
 package io.curie.cli;
 
 import io.curie.replication.runtime.ClusterConfig;
-import io.curie.server.Endpoint;
+import io.curie.server.net.Endpoint;
 
 /** Parses a node on the command line. Its peer listener has the port after its client listener. */
 final class NodeSpecification {
