@@ -107,7 +107,7 @@ final class CatalogService {
   /** Calls back with the indexes that some shard is building. Shards that fail are left out. */
   private void syncAllShards(boolean awaitsBuild, Consumer<Set<IndexDefinition>> callback) {
     gateway.broadcast(
-        new ReplicaRequest.SyncCatalog(awaitsBuild),
+        _ -> new ReplicaRequest.SyncCatalog(awaitsBuild),
         SYNC_TIMEOUT,
         replies -> {
           Set<IndexDefinition> building = new HashSet<>();

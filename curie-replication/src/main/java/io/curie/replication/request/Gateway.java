@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** What every operation needs on the shard that received its request. */
 record Gateway(Environment environment, CallClient calls, ReplicaSelector selector) {
@@ -47,14 +48,16 @@ record Gateway(Environment environment, CallClient calls, ReplicaSelector select
 
   /** Calls this shard and every other live shard of the site once, and collects the replies. */
   void broadcast(
-      ReplicaRequest request, Duration timeout, Consumer<Map<Address, ReplicaReply>> callback) {
+      Function<Address, ReplicaRequest> requestFactory,
+      Duration timeout,
+      Consumer<Map<Address, ReplicaReply>> callback) {
     Set<Address> shards = new LinkedHashSet<>(selector.listLiveShards());
     shards.add(environment.address());
     Map<Address, ReplicaReply> replies = new LinkedHashMap<>();
     for (Address shard : shards) {
       calls.call(
           shard,
-          request,
+          requestFactory.apply(shard),
           getDeadlineNanos(timeout),
           reply -> {
             replies.put(shard, reply);

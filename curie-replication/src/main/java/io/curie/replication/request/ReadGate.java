@@ -60,6 +60,8 @@ final class ReadGate {
     List<Read> reads = new ArrayList<>();
 
     void start() {
+      finishTrigger.run(); // A read of no partitions gets no barrier callback.
+
       for (int id : pending.stream().toArray()) {
         Partition replica = partitions.get(id);
         if (replica == null) {

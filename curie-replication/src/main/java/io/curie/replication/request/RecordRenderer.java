@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns stored records into what clients receive. */
 record RecordRenderer(
     List<String> siteNames, ContextAuthenticator contextAuthenticator, Tokens tokens) {
-  /** Returns {@code fields} of {@code record}, or all if null. Returns null if it is absent. */
+  /** Returns {@code fields} of {@code record}, or all if none is named; null if it is absent. */
   @Nullable RecordData render(
       Partition partition, RecordKey key, CrdtRecord record, @Nullable List<FieldPath> fields) {
     if (!record.isPresent()) {
@@ -20,7 +20,7 @@ record RecordRenderer(
     }
     return new RecordData(
         key.getKey(),
-        record.render(fields, siteNames),
+        record.render(fields == null || fields.isEmpty() ? null : fields, siteNames),
         contextAuthenticator.sign(key, record.getContext()),
         tokens.signVersion(partition.getVersion()));
   }

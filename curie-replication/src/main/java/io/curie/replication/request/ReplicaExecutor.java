@@ -7,7 +7,8 @@ record ReplicaExecutor(
     RecordExecutor records,
     QueryExecutor queries,
     ChangeExecutor changes,
-    CatalogExecutor catalog) {
+    CatalogExecutor catalog,
+    ShardVerifier verifier) {
   void execute(ReplicaRequest request, Consumer<ReplicaReply> callback) {
     switch (request) {
       case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);
@@ -19,6 +20,7 @@ record ReplicaExecutor(
       case ReplicaRequest.ReadChanges read -> changes.readChanges(read, callback);
       case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, callback);
       case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, callback);
+      case ReplicaRequest.VerifyShard verify -> verifier.verifyShard(verify, callback);
     }
   }
 }

@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link ReplicaRequest}. */
-sealed interface ReplicaReply {
+interface ReplicaReply {
   void encode(ByteWriter writer);
 
   static ReplicaReply decode(ByteReader reader) {
@@ -44,6 +44,7 @@ sealed interface ReplicaReply {
               reader.readBoolean());
       case 13 -> new Definitions(reader.readNullable(Value::readFrom));
       case 14 -> new CatalogSynced(reader.readList(IndexDefinition::readFrom));
+      case 15 -> ShardReport.decode(reader);
       default -> throw new MalformedDataException("replica reply has an unknown tag");
     };
   }

@@ -53,6 +53,7 @@ sealed interface ReplicaRequest {
               reader.readVarInt());
       case 7 -> new ReadCatalog(reader.readLong());
       case 8 -> new SyncCatalog(reader.readBoolean());
+      case 9 -> new VerifyShard(Codecs.readPartitions(reader));
       default -> throw new MalformedDataException("replica request has an unknown tag");
     };
   }
@@ -151,6 +152,14 @@ sealed interface ReplicaRequest {
     public void encode(ByteWriter writer) {
       Codecs.writePartitions(partitions, writer.writeByte(6)).writeString(table);
       Codecs.writePositions(positions, writer).writeVarInt(limit);
+    }
+  }
+
+  /** Checks the shard's replicas of {@code partitions}; {@link ShardReport}. */
+  record VerifyShard(BitSet partitions) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      Codecs.writePartitions(partitions, writer.writeByte(9));
     }
   }
 

@@ -53,7 +53,7 @@ final class ReplicaSelector {
     if (node == UNKNOWN_NODE || calls.isSuspected(getShard(node, partition))) {
       node = getPresumedLeaderNode(partition);
     }
-    for (int attempt = directory.getLayout().getReplicas(partition).size();
+    for (int attempt = countReplicas(partition);
         attempt > 0 && calls.isSuspected(getShard(node, partition));
         attempt--) {
       node = getNextReplicaNode(partition, node);
@@ -121,6 +121,16 @@ final class ReplicaSelector {
     return localPartitions.get(partition);
   }
 
+  /** Returns the partitions that the layout gives {@code shard}, which must not be modified. */
+  BitSet getPartitions(Address shard) {
+    indexLayout();
+    return partitionsByShard.getOrDefault(shard, new BitSet());
+  }
+
+  int countReplicas(int partition) {
+    return getReplicaNodes(partition).size();
+  }
+
   /** Returns every shard of the site that is not suspected to be down. */
   List<Address> listLiveShards() {
     List<Address> shards = new ArrayList<>();
@@ -138,7 +148,7 @@ final class ReplicaSelector {
     Assignment best = null;
     int bestScore = Integer.MIN_VALUE;
     int leaderNode = getPresumedLeaderNode(partition);
-    for (int node : directory.getLayout().getReplicas(partition)) {
+    for (int node : getReplicaNodes(partition)) {
       Assignment candidate = assign(getShard(node, partition), uncovered, excluded);
       // Coverage decides. Ties go to this node, then to the leader, whose barrier is shorter.
       int preference = node == environment.address().node() ? 2 : node == leaderNode ? 1 : 0;
@@ -177,13 +187,26 @@ final class ReplicaSelector {
     indexedLayout = layout;
     partitionsByShard.clear();
     for (int partition = 0; partition < leaderHints.length; partition++) {
-      for (int node : layout.getReplicas(partition)) {
+      for (int node : getReplicaNodes(partition)) {
         partitionsByShard
             .computeIfAbsent(getShard(node, partition), _ -> new BitSet())
             .set(partition);
       }
     }
-    localPartitions = partitionsByShard.getOrDefault(environment.address(), new BitSet());
+    localPartitions = getPartitions(environment.address());
+  }
+
+  /** Returns the nodes that hold the partition's data, which a joining replica may not do yet. */
+  private List<Integer> getReplicaNodes(int partition) {
+    SiteLayout layout = directory.getLayout();
+    SiteLayout.Move move = layout.findMove(partition);
+    if (move == null) {
+      return layout.getReplicas(partition);
+    }
+    List<Integer> nodes = new ArrayList<>(layout.getReplicas(partition));
+    nodes.remove(Integer.valueOf(move.joiningNodeId()));
+    nodes.addAll(move.leavingNodeIds());
+    return nodes;
   }
 
   private int getPresumedLeaderNode(int partition) {
@@ -192,7 +215,7 @@ final class ReplicaSelector {
   }
 
   private int getNextReplicaNode(int partition, int node) {
-    List<Integer> replicas = directory.getLayout().getReplicas(partition);
+    List<Integer> replicas = getReplicaNodes(partition);
     return replicas.get((replicas.indexOf(node) + 1) % replicas.size());
   }
 

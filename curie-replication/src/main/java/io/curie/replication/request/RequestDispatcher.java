@@ -45,7 +45,7 @@ final class RequestDispatcher {
 
   /** Returns whether {@link #dispatch} serves {@code request}, rather than the control plane. */
   static boolean serves(Request.Admin request) {
-    return request.operation().startsWith("credential.");
+    return request.operation().startsWith("credential.") || request.operation().equals("verify");
   }
 
   void dispatch(Request request, Consumer<Response> callback) {
@@ -70,6 +70,7 @@ final class RequestDispatcher {
       case "credential.create" -> credentials.createCredential(request.arguments(), callback);
       case "credential.list" -> credentials.listCredentials(callback);
       case "credential.revoke" -> credentials.revokeCredential(request.arguments(), callback);
+      case "verify" -> SiteVerification.start(gateway, callback);
       default -> throw CurieException.invalidRequest("unknown operation " + request.operation());
     }
   }

@@ -84,7 +84,8 @@ public final class RequestRouter {
             new RecordExecutor(partitions, gate, renderer),
             new QueryExecutor(scheduler, gate, renderer, records, catalogs),
             new ChangeExecutor(gate, renderer, environment.random()),
-            new CatalogExecutor(gate, siteNames, catalogs, indexBuilder));
+            new CatalogExecutor(gate, siteNames, catalogs, indexBuilder),
+            new ShardVerifier(scheduler, gate, store, records.getIndexes()));
     callServer = new CallServer(environment, executor::execute);
     dispatcher =
         new RequestDispatcher(gateway, epochs, directory, renderer, catalogs, executor.records());

@@ -1,0 +1,140 @@
+package io.curie.replication.request;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.ErrorCode;
+import io.curie.replication.partition.Partition;
+import io.curie.replication.request.ShardReport.IndexMismatch;
+import io.curie.replication.request.ShardReport.ReplicaDigest;
+import io.curie.replication.runtime.Scheduler;
+import io.curie.storage.IndexCheck;
+import io.curie.storage.IndexDefinition;
+import io.curie.storage.IndexStore;
+import io.curie.storage.RecordCursor;
+import io.curie.storage.Store;
+import io.curie.storage.StoreSnapshot;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes this shard's replicas and compares its indexes with a full scan, on a snapshot. */
+final class ShardVerifier {
+  private static final int STEP_BYTES = 256 << 10;
+
+  private final Scheduler scheduler;
+  private final ReadGate gate;
+  private final Store store;
+  private final IndexStore indexes;
+
+  /** Each does a bounded amount of work, and returns true when it has finished. */
+  private final Queue<BooleanSupplier> tasks = new ArrayDeque<>();
+
+  ShardVerifier(Scheduler scheduler, ReadGate gate, Store store, IndexStore indexes) {
+    this.scheduler = scheduler;
+    this.gate = gate;
+    this.store = store;
+    this.indexes = indexes;
+  }
+
+  void verifyShard(ReplicaRequest.VerifyShard request, Consumer<ReplicaReply> callback) {
+    gate.await(
+        request.partitions(),
+        callback,
+        replicas -> {
+          if (tasks.isEmpty()) {
+            start(request.partitions(), replicas, callback);
+          } else {
+            callback.accept(new ReplicaReply.Failed(ErrorCode.OVERLOADED, "a verify is running"));
+          }
+        });
+  }
+
+  private void start(
+      BitSet partitions, ReadGate.Replicas replicas, Consumer<ReplicaReply> callback) {
+    var report = new ShardReport(new ArrayList<>(), new ArrayList<>());
+    StoreSnapshot snapshot = store.openSnapshot();
+    for (int partition : partitions.stream().toArray()) {
+      Partition replica = replicas.get(partition);
+      if (!replica.isIndexing()) {
+        tasks.add(
+            new DigestTask(snapshot, partition, replica.getChangePosition(), report.digests()));
+      }
+    }
+    for (IndexDefinition index : indexes.getDefinitions()) {
+      if (indexes.isReady(index)) {
+        IndexCheck check = indexes.startCheck(index, partitions);
+        tasks.add(() -> continueCheck(index, check, report.mismatches()));
+      }
+    }
+    tasks.add(
+        () -> {
+          snapshot.close();
+          callback.accept(report);
+          return true;
+        });
+    runStep();
+  }
+
+  private void runStep() {
+    if (tasks.element().getAsBoolean()) {
+      tasks.remove();
+    }
+    if (!tasks.isEmpty()) {
+      scheduler.schedule(Duration.ZERO, this::runStep);
+    }
+  }
+
+  private static boolean continueCheck(
+      IndexDefinition index, IndexCheck check, List<IndexMismatch> mismatches) {
+    if (!check.step()) {
+      return false;
+    }
+    if (!check.isConsistent()) {
+      mismatches.add(new IndexMismatch(index, check.getMismatchedKeys()));
+    }
+    check.close();
+    return true;
+  }
+
+  private static final class DigestTask implements BooleanSupplier {
+    final StoreSnapshot snapshot;
+    final int partition;
+    final long changePosition;
+    final List<ReplicaDigest> results;
+    @Nullable RecordKey lastKey;
+    long digest;
+
+    DigestTask(
+        StoreSnapshot snapshot, int partition, long changePosition, List<ReplicaDigest> results) {
+      this.snapshot = snapshot;
+      this.partition = partition;
+      this.changePosition = changePosition;
+      this.results = results;
+    }
+
+    @Override
+    public boolean getAsBoolean() {
+      try (var cursor = new RecordCursor(snapshot, partition, null, lastKey)) {
+        int sizeBytes = 0;
+        while (cursor.next()) {
+          RecordKey key = cursor.getKey();
+          CrdtRecord record = cursor.getRecord();
+          digest += record.getDigest() * (2L * key.hashCode() + 1);
+          lastKey = key;
+          sizeBytes += record.getSizeBytes();
+          if (sizeBytes >= STEP_BYTES) {
+            return false;
+          }
+        }
+      }
+      results.add(new ReplicaDigest(partition, changePosition, digest));
+      return true;
+    }
+  }
+}
