@@ -111,6 +111,13 @@ final class TestCluster {
   }
 
   Outcome read(TestNode node, int groupId) {
+    Outcome outcome = startRead(node, groupId);
+    node.runNow(() -> {});
+    return outcome;
+  }
+
+  /** Starts a barrier without ending the node's batch of events. */
+  Outcome startRead(TestNode node, int groupId) {
     int committedCount = getHistory(groupId).commands.size();
     var outcome = new Outcome();
     var listener =
@@ -128,7 +135,7 @@ final class TestCluster {
             outcome.complete(false);
           }
         };
-    node.runNow(() -> node.getGroup(groupId).awaitReadBarrier(listener));
+    node.getGroup(groupId).awaitReadBarrier(listener);
     return outcome;
   }
 

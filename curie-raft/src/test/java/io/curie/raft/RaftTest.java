@@ -1,0 +1,246 @@
+package io.curie.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.MalformedDataException;
+import io.curie.raft.RaftMessage.Append;
+import io.curie.raft.RaftMessage.AppendReply;
+import io.curie.raft.RaftMessage.AppendStatus;
+import io.curie.raft.RaftMessage.ReadIndexReply;
+import io.curie.raft.RaftMessage.ReadIndexRequest;
+import io.curie.raft.RaftMessage.ReadProbe;
+import io.curie.raft.RaftMessage.ReadProbeReply;
+import io.curie.raft.RaftMessage.TimeoutNow;
+import io.curie.raft.RaftMessage.VoteReply;
+import io.curie.raft.RaftMessage.VoteRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Drives node 0 of the group {0, 1, 2} message by message, through interleavings that are rare. */
+final class RaftTest implements RaftHost {
+  private final List<Map.Entry<Integer, RaftMessage>> sentMessages = new ArrayList<>();
+  private final ReplicaState state = ReplicaState.createInitial(List.of(1, 0, 2), 0);
+  private final Raft raft = new Raft(0, state, this, new Random(1));
+  private long writtenPosition;
+  private long tickCount;
+
+  @Test
+  void grantsOneVotePerTermOnceItIsDurable() {
+    raft.receive(1, new VoteRequest(1, false, 0, 0));
+    raft.receive(2, new VoteRequest(1, false, 0, 0));
+    raft.flush();
+    assertThat(sentMessages).isEmpty();
+    syncAndFlush();
+    assertThat(sentMessages).containsExactly(Map.entry(1, new VoteReply(1, false, true)));
+  }
+
+  @Test
+  void doesNotAcknowledgeReplacementOfEntryThatBecameDurable() {
+    receive(2, createAppend(1, 0, 0));
+    raft.receive(2, createAppend(1, 0, 0, 1));
+    raft.flush();
+    raft.receive(1, createAppend(2, 0, 0));
+    raft.flush();
+    long positionOfTermChange = writtenPosition;
+    raft.receive(1, createAppend(2, 0, 0, 2));
+    raft.flush();
+    raft.onDurable(positionOfTermChange);
+    raft.flush();
+    assertThat(getSent(1, AppendReply.class)).extracting(AppendReply::index).containsOnly(0L);
+    syncAndFlush();
+    assertThat(getSent(1, AppendReply.class).getLast().index()).isEqualTo(1);
+  }
+
+  @Test
+  void commitsEarlierTermOnlyWithEntryOfItsOwn() {
+    receive(1, createAppend(1, 0, 0, 1));
+    Leader leader = becomeLeader();
+    acknowledge(1, 1, 0, false);
+    assertThat(raft.getCommitIndex()).isZero();
+    assertThat(leader.addLearner(3)).isFalse();
+    acknowledge(1, 2, 0, false);
+    assertThat(raft.getCommitIndex()).isEqualTo(2);
+    assertThat(leader.addLearner(3)).isTrue();
+    assertThat(leader.removeMember(2)).as("second uncommitted change").isFalse();
+  }
+
+  @Test
+  void promotesRecoveringReplicaAfterCommitWithoutIt() {
+    becomeLeader();
+    acknowledge(1, 1, 0, false);
+    acknowledge(1, 1, 7, true);
+    assertThat(raft.getLog().getLastIndex()).isEqualTo(2);
+    acknowledge(1, 2, 7, true);
+    runHeartbeat();
+    assertThat(raft.getCommitIndex()).isEqualTo(1);
+    assertThat(getSent(1, Append.class)).allMatch(sent -> sent.recoveredIncarnation() == null);
+    acknowledge(2, 2, 0, false);
+    runHeartbeat();
+    assertThat(getSent(1, Append.class).getLast().recoveredIncarnation()).isEqualTo(7);
+  }
+
+  @Test
+  void recoveringReplicaNeitherVotesNorConfirmsReads() {
+    raft.startRecovery();
+    receive(1, new VoteRequest(1, false, 9, 9));
+    receive(1, new ReadProbe(1, 1));
+    receive(1, new TimeoutNow(1));
+    assertThat(raft.requestRead().isFailed()).isTrue();
+    for (int count = 0; count < 20; count++) {
+      runHeartbeat();
+    }
+    assertThat(sentMessages).isEmpty();
+
+    int incarnation = state.hardState.incarnation();
+    receive(1, new Append(1, 0, 0, List.of(), 0, 0, incarnation + 1));
+    assertThat(raft.isRecovering()).isTrue();
+    receive(1, new Append(1, 0, 0, List.of(), 0, 0, incarnation));
+    assertThat(state.hardState).isEqualTo(new HardState(1, 1, incarnation, false));
+  }
+
+  @Test
+  void leaderConfirmsReadOnlyWithLaterProbeAndCommitInItsTerm() {
+    becomeLeader();
+    ReadRound firstRound = raft.requestRead();
+    raft.flush();
+    ReadRound secondRound = raft.requestRead();
+    ReadProbe probe = getSent(1, ReadProbe.class).getLast();
+    receive(1, new ReadProbeReply(probe.term(), probe.round()));
+    receive(2, new ReadIndexRequest(probe.term(), 5));
+    assertThat(firstRound.isConfirmed()).isFalse();
+    assertThat(getSent(2, ReadIndexReply.class)).isEmpty();
+    acknowledge(1, 1, 0, false);
+    assertThat(firstRound.getIndex()).isEqualTo(1);
+    assertThat(secondRound.isConfirmed()).isFalse();
+  }
+
+  @Test
+  void followerDiscardsReadIndexOfEarlierTerm() {
+    receive(1, createAppend(1, 0, 0));
+    ReadRound round = raft.requestRead();
+    raft.flush();
+    receive(2, new VoteRequest(2, false, 0, 0));
+    receive(1, new ReadIndexReply(1, getSent(1, ReadIndexRequest.class).getLast().round(), 0));
+    assertThat(round.isConfirmed()).isFalse();
+    assertThat(round.isFailed()).isTrue();
+  }
+
+  @Test
+  void boundsBytesInFlightToEachFollower() {
+    Leader leader = becomeLeader();
+    for (int count = 0; count < 100; count++) {
+      leader.propose(new byte[100_000]);
+    }
+    syncAndFlush();
+    long sentBytes = getSent(1, Append.class).stream().mapToLong(Append::getSizeBytes).sum();
+    assertThat(sentBytes).isBetween(1_000_000L, 1_200_000L);
+  }
+
+  @Test
+  void acknowledgesNothingUntilSnapshotIsDurable() {
+    var prefix = new LogPrefix(10, 1, state.log.getLatestMembership());
+    receive(1, createAppend(1, 10, 1));
+    assertThat(raft.acceptSnapshot(2, 1, prefix, prefix)).isFalse();
+    assertThat(raft.acceptSnapshot(1, 1, prefix, prefix)).isTrue();
+    raft.restoreSnapshot(prefix);
+    receive(1, createAppend(1, 10, 1, 1));
+    assertThat(getSent(1, AppendReply.class)).noneMatch(r -> r.status() == AppendStatus.ACCEPTED);
+    raft.onSnapshotDurable();
+    receive(1, createAppend(1, 10, 1, 1));
+    assertThat(getSent(1, AppendReply.class).getLast().index()).isEqualTo(11);
+  }
+
+  @Test
+  void encodesMessagesAndRejectsTruncatedOnes() {
+    List<RaftMessage> messages =
+        List.of(
+            new Append(1, 2, 3, List.of(Entry.createNoOp(4)), 5, 6, -7),
+            new AppendReply(1, AppendStatus.NEEDS_SNAPSHOT, 2, -3, true, false),
+            new VoteRequest(1, true, 2, 3),
+            new VoteReply(1, true, false),
+            new TimeoutNow(1),
+            new ReadProbe(1, 2),
+            new ReadProbeReply(1, 2),
+            new ReadIndexRequest(1, 2),
+            new ReadIndexReply(1, 2, 3));
+    for (RaftMessage message : messages) {
+      var writer = new ByteWriter();
+      message.encode(writer);
+      assertThat(RaftMessage.decode(new ByteReader(writer.toByteArray())))
+          .usingRecursiveComparison()
+          .isEqualTo(message);
+      for (int length = 0; length < writer.size(); length++) {
+        var reader = new ByteReader(writer.array(), 0, length);
+        assertThatThrownBy(() -> RaftMessage.decode(reader))
+            .isInstanceOf(MalformedDataException.class);
+      }
+    }
+  }
+
+  @Override
+  public void send(int node, RaftMessage message) {
+    sentMessages.add(Map.entry(node, message));
+  }
+
+  @Override
+  public long persist(LogUpdate update) {
+    return ++writtenPosition;
+  }
+
+  @Override
+  public boolean canStoreCommands() {
+    return true;
+  }
+
+  private Leader becomeLeader() {
+    receive(1, new TimeoutNow(raft.getTerm()));
+    receive(1, new VoteReply(raft.getTerm(), false, true));
+    return raft.getLeader();
+  }
+
+  private void acknowledge(int node, long index, int incarnation, boolean isRecovering) {
+    long term = raft.getTerm();
+    receive(
+        node, new AppendReply(term, AppendStatus.ACCEPTED, index, incarnation, isRecovering, true));
+  }
+
+  private void receive(int sender, RaftMessage message) {
+    raft.receive(sender, message);
+    syncAndFlush();
+  }
+
+  private void runHeartbeat() {
+    for (int count = 0; count < Timeouts.HEARTBEAT_TICKS; count++) {
+      raft.tick(++tickCount);
+      syncAndFlush();
+    }
+  }
+
+  private void syncAndFlush() {
+    raft.flush();
+    raft.onDurable(writtenPosition);
+    raft.flush();
+  }
+
+  private <T extends RaftMessage> List<T> getSent(int node, Class<T> type) {
+    return sentMessages.stream()
+        .filter(sent -> sent.getKey() == node && type.isInstance(sent.getValue()))
+        .map(sent -> type.cast(sent.getValue()))
+        .toList();
+  }
+
+  private static Append createAppend(
+      long term, long previousIndex, long previousTerm, long... entryTerms) {
+    List<Entry> entries = new ArrayList<>();
+    for (long entryTerm : entryTerms) {
+      entries.add(Entry.createNoOp(entryTerm));
+    }
+    return new Append(term, previousIndex, previousTerm, entries, 0, 0, null);
+  }
+}

@@ -1,0 +1,73 @@
+package io.curie.storage.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.fail;
+
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+final class FileDiskTest {
+  private final BlockingQueue<Runnable> completions = new LinkedBlockingQueue<>();
+
+  @TempDir Path directory;
+
+  @Test
+  void recoversLogFromFiles() throws Exception {
+    Path logDirectory = directory.resolve("shard/wal");
+    try (var disk = new FileDisk(logDirectory, 0, completions::add)) {
+      var log = new WriteAheadLog(disk, 8192, new Random(1));
+      log.recover(0, _ -> fail("a new log has no records"));
+      for (int index = 0; index < 20; index++) {
+        int value = index;
+        long position = log.append(out -> out.writeInt(value).writeBytes(new byte[value * 700]));
+        log.flush();
+        while (log.getDurablePosition() < position) {
+          completions.take().run();
+        }
+      }
+    }
+    Files.writeString(logDirectory.resolve("unrelated.txt"), "ignored");
+    try (var disk = new FileDisk(logDirectory, 0, completions::add)) {
+      List<Integer> values = new ArrayList<>();
+      boolean isIntact =
+          new WriteAheadLog(disk, 8192, new Random(2))
+              .recover(
+                  0,
+                  reader -> {
+                    values.add(reader.readInt());
+                    reader.readBytes();
+                  });
+      assertThat(isIntact).isTrue();
+      assertThat(values).isEqualTo(IntStream.range(0, 20).boxed().toList());
+    }
+  }
+
+  @Test
+  void throwsFailedWriteOnShardExecutor() throws Exception {
+    try (var disk = new FileDisk(directory, 0, completions::add)) {
+      disk.write("missing.wal", 0, new byte[1], 1, () -> fail("the write cannot be durable"));
+      assertThatThrownBy(completions.take()::run).isInstanceOf(UncheckedIOException.class);
+    }
+  }
+
+  @Test
+  void comparesFreeSpaceWithReserve() throws Exception {
+    try (var disk = new FileDisk(directory, 0, completions::add);
+        var reservedDisk = new FileDisk(directory, Long.MAX_VALUE, completions::add)) {
+      assertThat(disk.hasFreeSpace()).isTrue();
+      assertThat(reservedDisk.hasFreeSpace()).isFalse();
+    }
+  }
+}

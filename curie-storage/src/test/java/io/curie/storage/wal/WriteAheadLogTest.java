@@ -1,0 +1,167 @@
+package io.curie.storage.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class WriteAheadLogTest {
+  private static final int SEGMENT_BYTES = 4096;
+
+  private final Queue<Runnable> completions = new ArrayDeque<>();
+  private final Random random = new Random(1);
+  private final List<Integer> replayed = new ArrayList<>();
+  private MemoryDisk disk = new MemoryDisk(completions::add);
+  private WriteAheadLog log;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 30);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void keepsSyncedRecordsAcrossCrashesAndRecycling(int seed) {
+    random.setSeed(seed);
+    List<Long> endPositions = new ArrayList<>(List.of(0L));
+    int checkpointCount = 0;
+    recover(0);
+    for (int step = 0; step < 2_000; step++) {
+      int action = random.nextInt(20);
+      if (action < 8) {
+        int paddingBytes = random.nextInt(random.nextInt(30) == 0 ? 3 * SEGMENT_BYTES : 700);
+        endPositions.add(append(endPositions.size() - 1, paddingBytes));
+      } else if (action < 18) {
+        log.flush();
+        runCompletions(1);
+      } else if (action == 18 && log.getDurablePosition() > 0) {
+        // The checkpoint may be ahead of the log, even in the middle of a later frame.
+        checkpointCount = endPositions.size() - 1;
+        log.truncate(endPositions.getLast());
+      } else {
+        int syncedCount = endPositions.indexOf(log.getDurablePosition());
+        disk.crash(random);
+        assertThat(recover(endPositions.get(checkpointCount))).isTrue();
+        int recordCount = checkpointCount + replayed.size();
+        assertThat(recordCount).isGreaterThanOrEqualTo(syncedCount);
+        assertThat(replayed).isEqualTo(listRange(checkpointCount, recordCount));
+        endPositions.subList(recordCount + 1, endPositions.size()).clear();
+        assertThat(log.getEndPosition()).isEqualTo(endPositions.getLast());
+      }
+    }
+  }
+
+  @Test
+  void reportsEveryCorruptByteExceptInLastFrame() {
+    recover(0);
+    int frameBytes = Frame.HEADER_BYTES + (int) appendAndSync(0);
+    for (int value = 1; value < 4; value++) {
+      appendAndSync(value);
+    }
+    MemoryDisk original = disk;
+    String name =
+        disk.listFiles().stream().filter(file -> disk.readFile(file)[7] != 0).findAny().get();
+    for (int offset = 0; offset < SEGMENT_BYTES; offset++) {
+      disk = original.copy();
+      disk.corrupt(name, offset);
+      boolean isInFrame = offset % Frame.SECTOR_BYTES < frameBytes;
+      int intactCount = isInFrame ? Math.min(4, offset / Frame.SECTOR_BYTES) : 4;
+      assertThat(recover(0)).as("offset=%d", offset).isEqualTo(intactCount >= 3);
+      assertThat(replayed).isEqualTo(listRange(0, intactCount));
+    }
+  }
+
+  @Test
+  void replaysOnlyPrefixOfRandomlyDamagedLog() {
+    recover(0);
+    IntStream.range(0, 40).forEach(this::appendAndSync);
+    MemoryDisk original = disk;
+    for (int trial = 0; trial < 500; trial++) {
+      disk = original.copy();
+      List<String> names = disk.listFiles();
+      for (int count = random.nextInt(200); count > 0; count--) {
+        disk.corrupt(names.get(random.nextInt(names.size())), random.nextInt(SEGMENT_BYTES));
+      }
+      recover(0);
+      assertThat(replayed).isEqualTo(listRange(0, replayed.size()));
+    }
+  }
+
+  @Test
+  void reportsGapUntilCheckpointPassesIt() {
+    recover(0);
+    IntStream.range(0, 200).forEach(value -> log.truncate(appendAndSync(value)));
+    assertThat(disk.listFiles()).hasSizeLessThanOrEqualTo(3);
+    assertThat(recover(0)).as("store older than the log").isFalse();
+    long checkpointPosition = log.getEndPosition();
+    appendAndSync(200);
+    assertThat(recover(0)).isFalse();
+    assertThat(recover(checkpointPosition)).isTrue();
+    assertThat(replayed).containsExactly(200);
+  }
+
+  @Test
+  void reportsMissingLogOfCheckpointedStore() {
+    assertThat(recover(100)).isFalse();
+  }
+
+  @Test
+  void reportsFullDiskWhilePrewrittenSpaceRemains() {
+    recover(0);
+    appendAndSync(0);
+    disk.setFull(true);
+    log.checkSpace();
+    assertThat(log.hasSpace()).isFalse();
+    assertThat(appendAndSync(1)).isEqualTo(log.getDurablePosition());
+
+    IntStream.range(2, 30).forEach(this::appendAndSync);
+    assertThat(log.getDurablePosition()).isLessThan(log.getEndPosition());
+    disk.setFull(false);
+    log.checkSpace();
+    runCompletions(100);
+    assertThat(log.hasSpace()).isTrue();
+    assertThat(recover(0)).isTrue();
+    assertThat(replayed).isEqualTo(listRange(0, 30));
+  }
+
+  private boolean recover(long checkpointPosition) {
+    completions.clear();
+    replayed.clear();
+    log = new WriteAheadLog(disk, SEGMENT_BYTES, random);
+    return log.recover(
+        checkpointPosition,
+        reader -> {
+          replayed.add(reader.readInt());
+          reader.readBytes();
+        });
+  }
+
+  private long append(int value, int paddingBytes) {
+    byte[] padding = new byte[paddingBytes];
+    random.nextBytes(padding);
+    return log.append(writer -> writer.writeInt(value).writeBytes(padding));
+  }
+
+  private long appendAndSync(int value) {
+    long position = append(value, 30);
+    log.flush();
+    runCompletions(100);
+    return position;
+  }
+
+  private void runCompletions(int maxCount) {
+    for (int count = 0; count < maxCount && !completions.isEmpty(); count++) {
+      completions.remove().run();
+    }
+  }
+
+  private static List<Integer> listRange(int from, int toExclusive) {
+    return IntStream.range(from, toExclusive).boxed().toList();
+  }
+}
