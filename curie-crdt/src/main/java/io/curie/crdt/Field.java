@@ -68,7 +68,7 @@ record Field(List<Entry> entries, int pathLength) {
     markers.sort(BY_STAMP.reversed());
     for (Entry marker : markers) {
       Set<Dot> otherDots = getOtherDots(markers, marker);
-      addValue(values, Entries.filter(mapEntries, entry -> !otherDots.contains(entry.getDot())));
+      addValue(values, removeHidden(mapEntries, otherDots));
     }
     if (markers.isEmpty()) {
       addValue(values, mapEntries);
@@ -107,13 +107,21 @@ record Field(List<Entry> entries, int pathLength) {
         length < path.length;
         length = EntryKey.skipName(path, length)) {
       byte[] markerKey = EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.MARKER);
-      List<Entry> markers =
-          Entries.filter(reader.list(markerKey), marker -> !hiddenDots.contains(marker.getDot()));
+      List<Entry> markers = removeHidden(reader.list(markerKey), hiddenDots);
       if (markers.size() > 1) {
         hiddenDots.addAll(getOtherDots(markers, Collections.max(markers, BY_STAMP)));
       }
     }
     return hiddenDots;
+  }
+
+  /** A floor records a removal, which holds even if the object that came with it is hidden. */
+  static boolean isHidden(Entry entry, Set<Dot> hiddenDots) {
+    return hiddenDots.contains(entry.getDot()) && !entry.isFloor();
+  }
+
+  static List<Entry> removeHidden(List<Entry> entries, Set<Dot> hiddenDots) {
+    return Entries.filter(entries, entry -> !isHidden(entry, hiddenDots));
   }
 
   private static Set<Dot> getOtherDots(List<Entry> markers, Entry selected) {

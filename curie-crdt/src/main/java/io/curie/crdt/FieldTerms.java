@@ -21,7 +21,7 @@ final class FieldTerms {
   static List<byte[]> list(EntryReader reader, byte[] path, TermRange range, int limit) {
     Set<Dot> hiddenDots = Field.findHiddenDots(reader, path);
     Entry first =
-        reader.scan(path, entry -> entry.startsWith(path) && hiddenDots.contains(entry.getDot()));
+        reader.scan(path, entry -> entry.startsWith(path) && Field.isHidden(entry, hiddenDots));
     List<byte[]> terms = new ArrayList<>(1);
     if (first == null
         || !first.startsWith(path)
@@ -37,8 +37,7 @@ final class FieldTerms {
           entry -> entry.compareKey(endKey) < 0 && addDistinct(terms, getElement(entry), limit));
       return terms;
     }
-    List<Entry> entries =
-        Entries.filter(reader.list(prefix), entry -> !hiddenDots.contains(entry.getDot()));
+    List<Entry> entries = Field.removeHidden(reader.list(prefix), hiddenDots);
     for (byte[] term : listSortedTerms(new Field(entries, path.length).getDisplayedValue())) {
       if (range.contains(term) && !addDistinct(terms, term, limit)) {
         break;

@@ -8,7 +8,6 @@ import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 
 /** Converts entries without orphan floors to an encoded {@link io.curie.protocol.RecordBody}. */
 final class Renderer {
@@ -45,9 +44,8 @@ final class Renderer {
       Entry first = reader.findFirst(prefix);
       // An ancestor or a duplicate of this path may already have selected its entries.
       if (first != null && (selected.isEmpty() || selected.getLast().compareTo(first) < 0)) {
-        Set<Dot> hiddenDots = Field.findHiddenDots(reader, prefix);
         selected.addAll(
-            Entries.filter(reader.list(prefix), entry -> !hiddenDots.contains(entry.getDot())));
+            Field.removeHidden(reader.list(prefix), Field.findHiddenDots(reader, prefix)));
       }
     }
     return selected;

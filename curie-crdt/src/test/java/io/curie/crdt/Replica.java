@@ -1,0 +1,87 @@
+package io.curie.crdt;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/** One site's copy of one record. Everything that it exchanges passes through its codec. */
+final class Replica {
+  static final List<String> SITE_NAMES = List.of("site0", "site1", "site2", "site3", "site4");
+
+  final int actor;
+  CrdtRecord record = CrdtRecord.EMPTY;
+  VersionVector sequences = VersionVector.EMPTY;
+  long clockMillis = 1_800_000_000_000L;
+
+  Replica(int site) {
+    actor = Actor.create(site, new Random(site));
+  }
+
+  Delta update(Update.Builder update) {
+    return write(Mutation.of(update.build()), null);
+  }
+
+  Delta update(Update.Builder update, ReadContext context) {
+    return write(Mutation.of(update.build()), context);
+  }
+
+  Delta write(Mutation mutation, @Nullable ReadContext context) {
+    var writer = new ByteWriter();
+    mutation.encode(writer);
+    writer.writeNullable(context, ReadContext::encode);
+    var reader = new ByteReader(writer.toByteArray());
+    Delta delta =
+        record.evaluate(
+            Mutation.decode(reader),
+            reader.readNullable(ReadContext::decode),
+            new Dot(actor, sequences.get(actor) + 1),
+            clockMillis++);
+    record = record.apply(delta);
+    sequences = sequences.including(delta.getDot());
+    return delta;
+  }
+
+  void receive(Delta delta) {
+    record = record.apply(Delta.fromBytes(delta.toBytes()));
+    sequences = sequences.including(delta.getDot());
+  }
+
+  void join(Replica source) {
+    join(source, sequences);
+  }
+
+  /** Joins a diff that {@code source} created for an earlier vector of this replica. */
+  void join(Replica source, VersionVector reportedSequences) {
+    RecordDiff diff = RecordDiff.fromBytes(source.record.diff(reportedSequences).toBytes());
+    record = record.join(sequences, diff, source.sequences);
+    sequences = sequences.max(source.sequences);
+  }
+
+  static void converge(Replica... replicas) {
+    for (Replica target : replicas) {
+      for (Replica source : replicas) {
+        target.join(source);
+      }
+    }
+  }
+
+  Replica copy() {
+    var copy = new Replica(Actor.getSite(actor));
+    copy.record = record;
+    copy.sequences = sequences;
+    return copy;
+  }
+
+  RecordBody read() {
+    return RecordBody.fromBytes(record.render(null, SITE_NAMES));
+  }
+
+  Value readFields() {
+    return read().fields();
+  }
+}
