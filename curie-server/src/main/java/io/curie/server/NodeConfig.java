@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param adminTokenSha256 the hexadecimal hash of the bootstrap token, or null to disable it
  * @param listenHost the address to bind, or null for the hosts of the node's own endpoints
  * @param tls null for plain text, which is allowed on loopback only
- * @param cacheMebibytes memory for caches, divided among the shards
+ * @param cacheMebibytes native memory for the storage engine, shared by the shards
  * @param auditMebibytes disk space for the audit log; 0 disables it
  */
 public record NodeConfig(

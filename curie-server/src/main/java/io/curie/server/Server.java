@@ -1,11 +1,56 @@
 package io.curie.server;
 
-import java.io.IOException;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** One running node. */
-@SuppressWarnings("DoNotCallSuggester")
+import io.curie.replication.MessageCodec;
+import io.curie.server.api.Gateway;
+import io.curie.server.api.RequestMetrics;
+import io.curie.server.audit.AuditLog;
+import io.curie.server.http.PublicPages;
+import io.curie.server.monitoring.MetricsScraper;
+import io.curie.server.net.Endpoint;
+import io.curie.server.net.ShardLoop;
+import io.curie.server.net.Sockets;
+import io.curie.server.net.TlsContexts;
+import io.curie.server.peer.PeerTransport;
+import io.curie.storage.RocksStorage;
+import io.curie.storage.StoreCorruptedException;
+import io.netty.channel.Channel;
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.Future;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node: it opens the files, threads and sockets, and connects them to the shards. */
 public final class Server implements AutoCloseable {
-  private Server() {}
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int FATAL_EXIT_STATUS = 70;
+
+  private final NodeConfig config;
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final List<ShardLoop> loops = new ArrayList<>();
+  private final List<Gateway> gateways = new ArrayList<>();
+
+  /** Everything that is open, in closing order. */
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  private Server(NodeConfig config) {
+    this.config = config;
+  }
 
   /**
    * Opens the data directory and both listeners, and returns once they accept connections. {@code
@@ -15,15 +60,203 @@ public final class Server implements AutoCloseable {
    *     is locked or belongs to another node
    */
   public static Server start(NodeConfig config) throws IOException {
-    throw new UnsupportedOperationException();
+    var server = new Server(config);
+    try {
+      server.open();
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    return server;
   }
 
   /** Runs a node as the main job of this process, until SIGTERM or SIGINT stops it gracefully. */
   public static void run(NodeConfig config) throws IOException, InterruptedException {
-    throw new UnsupportedOperationException();
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    Server server = start(config);
+    Thread.setDefaultUncaughtExceptionHandler((thread, error) -> halt(error));
+    var stopped = new CountDownLatch(1);
+    Runnable stop =
+        () -> {
+          server.close();
+          LOG.info("stopped");
+          stopped.countDown();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "shutdown"));
+    stopped.await();
   }
 
-  /** Stops the node and releases its ports and its data directory. */
+  private void open() throws IOException {
+    Endpoint peerEndpoint =
+        config.getListenEndpoint("node.peer_endpoint", config.node().peerEndpoint());
+    Endpoint clientEndpoint =
+        config.getListenEndpoint("node.client_endpoint", config.node().clientEndpoint());
+    TlsContexts tls = loadTls();
+    DataDirectory directory = register(DataDirectory.open(config));
+    for (int index = 0; index < config.cluster().shardCount(); index++) {
+      int shard = index;
+      loops.add(new ShardLoop(shard, error -> haltShard(directory, shard, error)));
+    }
+    var transport =
+        new PeerTransport(
+            config.cluster(),
+            config.site(),
+            config.node(),
+            loops,
+            new PeerTransport.Codec(MessageCodec::encode, MessageCodec::decode),
+            tls,
+            registry);
+    config
+        .dialOverrides()
+        .forEach(
+            item ->
+                transport.overrideEndpoint(
+                    item.site(), item.node(), Endpoint.parse(item.endpoint())));
+    List<ShardHost> hosts = startShards(directory, transport);
+    hosts.forEach(host -> gateways.add(host.getGateway()));
+
+    var scraper =
+        new MetricsScraper(
+            registry,
+            config.dataDirectory(),
+            tls,
+            loops.getFirst().getGuardedExecutor(),
+            hosts.getFirst());
+    var pages = new PublicPages(() -> checkAllGateways(Gateway::isReady), scraper::scrape);
+    listen("node.peer_endpoint", peerEndpoint, (channel, shard) -> transport.accept(channel));
+    listen(
+        "node.client_endpoint",
+        clientEndpoint,
+        new ClientListener(gateways, pages, tls, registry)::accept);
+    resources.push(this::drainRequests);
+    resources.push(
+        () ->
+            hosts.stream()
+                .map(ShardHost::handOffLeaderships)
+                .toList()
+                .forEach(CompletableFuture::join));
+    LOG.info(
+        "node {} of {} serves {}",
+        config.node().id(),
+        config.cluster().sites().get(config.site()).name(),
+        config.getClientUrl());
+  }
+
+  private @Nullable TlsContexts loadTls() {
+    NodeConfig.Tls files = config.tls();
+    try {
+      return files == null
+          ? null
+          : new TlsContexts(files.caCertificate(), files.certificate(), files.privateKey());
+    } catch (IOException | IllegalArgumentException e) {
+      throw new ConfigurationException("tls: " + e.getMessage(), e);
+    }
+  }
+
+  private List<ShardHost> startShards(DataDirectory directory, PeerTransport transport)
+      throws IOException {
+    AuditLog auditLog =
+        config.auditMebibytes() == 0
+            ? null
+            : register(
+                new AuditLog(
+                    directory.createAuditDirectory(),
+                    (long) config.auditMebibytes() << 20,
+                    registry));
+    RocksStorage rocks = register(new RocksStorage((long) config.cacheMebibytes() << 20));
+    List<ShardStorage> storages = new ArrayList<>();
+    for (int shard = 0; shard < loops.size(); shard++) {
+      storages.add(
+          register(
+              ShardStorage.open(directory, shard, rocks, loops.get(shard).getGuardedExecutor())));
+    }
+    resources.push(this::stopLoops);
+    var metrics = new RequestMetrics(registry);
+    List<Future<ShardHost>> hosts = new ArrayList<>();
+    for (int index = 0; index < loops.size(); index++) {
+      int shard = index;
+      ShardLoop loop = loops.get(shard);
+      hosts.add(
+          loop.submitGuarded(
+              () ->
+                  new ShardHost(
+                      config,
+                      loop,
+                      storages.get(shard),
+                      transport.getNetwork(shard),
+                      auditLog,
+                      metrics)));
+    }
+    return hosts.stream().map(host -> host.syncUninterruptibly().getNow()).toList();
+  }
+
+  private void listen(String setting, Endpoint endpoint, BiConsumer<Channel, Integer> initializer) {
+    try {
+      Sockets.listen(endpoint, loops, initializer);
+    } catch (IOException e) {
+      throw new ConfigurationException(setting + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Evaluates {@code condition} on the loop of every shard, and waits for the results. */
+  private boolean checkAllGateways(Predicate<Gateway> condition) {
+    List<Future<Boolean>> results =
+        gateways.stream()
+            .map(gateway -> gateway.getLoop().submitGuarded(() -> condition.test(gateway)))
+            .toList();
+    return results.stream().allMatch(result -> result.syncUninterruptibly().getNow());
+  }
+
+  private void drainRequests() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    while (!checkAllGateways(Gateway::drain) && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(DRAIN_POLL_INTERVAL);
+    }
+  }
+
+  /** Stopping a loop closes its sockets. The log already holds every acknowledged write. */
+  private void stopLoops() {
+    loops.forEach(loop -> loop.shutdownGracefully(0, 0, SECONDS));
+    loops.forEach(loop -> loop.terminationFuture().syncUninterruptibly());
+  }
+
+  private <T extends AutoCloseable> T register(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private static void haltShard(DataDirectory directory, int shard, Throwable error) {
+    try {
+      if (error instanceof StoreCorruptedException) {
+        directory.markCorrupt(shard);
+      }
+    } catch (IOException e) {
+      error.addSuppressed(e);
+    } finally {
+      halt(error);
+    }
+  }
+
+  /** Skips shutdown hooks: after a violated invariant or a failed fsync, nothing may be written. */
+  private static void halt(Throwable error) {
+    try {
+      LOG.error("halting after a fatal error", error);
+    } finally {
+      Runtime.getRuntime().halt(FATAL_EXIT_STATUS);
+    }
+  }
+
+  /** Hands over leaderships, waits briefly for running requests, and releases all resources. */
   @Override
-  public void close() {}
+  public synchronized void close() {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      } catch (Exception e) {
+        LOG.error("stopping the node failed", e);
+      }
+    }
+  }
 }

@@ -1,0 +1,100 @@
+package io.curie.server;
+
+import io.curie.protocol.Limits;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.replication.Shard;
+import io.curie.replication.request.Catalog;
+import io.curie.replication.runtime.Environment;
+import io.curie.replication.runtime.Tuning;
+import io.curie.server.api.Backend;
+import io.curie.server.api.ConnectionLimits;
+import io.curie.server.api.Gateway;
+import io.curie.server.api.RequestMetrics;
+import io.curie.server.audit.AuditBuffer;
+import io.curie.server.audit.AuditLog;
+import io.curie.server.net.ShardLoop;
+import io.curie.server.peer.ShardNetwork;
+import io.curie.storage.wal.WriteAheadLog;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects one shard to its loop, files, peers and clients. Created on the shard's loop. */
+final class ShardHost implements Backend {
+  private static final Duration CLIENT_TRANSFER_TIMEOUT = Duration.ofSeconds(60);
+
+  /** A parsed request occupies several times its encoded size. */
+  private static final int HEAP_TO_REQUEST_BYTES_RATIO = 16;
+
+  private static final int HEAP_TO_RECORD_CACHE_RATIO = 4;
+
+  private final Shard shard;
+  private final Gateway gateway;
+
+  ShardHost(
+      NodeConfig config,
+      ShardLoop loop,
+      ShardStorage storage,
+      ShardNetwork network,
+      @Nullable AuditLog auditLog,
+      RequestMetrics metrics) {
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    var environment =
+        new Environment(
+            network.getAddress(),
+            config.cluster(),
+            Tuning.DEFAULT,
+            loop,
+            loop.getScheduler(),
+            random,
+            network);
+    var log = new WriteAheadLog(storage.logDisk(), WriteAheadLog.DEFAULT_SEGMENT_BYTES, random);
+    long heapBytes = Runtime.getRuntime().maxMemory() / config.cluster().shardCount();
+    shard = new Shard(environment, log, storage.store(), heapBytes / HEAP_TO_RECORD_CACHE_RATIO);
+    network.start(shard::receive);
+    shard.start();
+    long requestBytes =
+        Math.max(heapBytes / HEAP_TO_REQUEST_BYTES_RATIO, 2L * Limits.MAX_BODY_BYTES);
+    var limits = new ConnectionLimits(loop, requestBytes, CLIENT_TRANSFER_TIMEOUT);
+    AuditBuffer audit = auditLog == null ? null : auditLog.createBuffer(loop.getScheduler());
+    gateway = new Gateway(loop, this, config.adminTokenSha256(), audit, metrics, limits);
+  }
+
+  /** Starts to move this shard's leaderships to other nodes. Thread-safe. */
+  CompletableFuture<?> handOffLeaderships() {
+    var done = new CompletableFuture<Boolean>();
+    gateway
+        .getLoop()
+        .getGuardedExecutor()
+        .execute(() -> shard.handOffLeaderships(() -> done.complete(true)));
+    return done;
+  }
+
+  Gateway getGateway() {
+    return gateway;
+  }
+
+  @Override
+  public void submit(Request request, Consumer<Response> callback) {
+    shard.submit(request, callback);
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return shard.getCatalog();
+  }
+
+  @Override
+  public void refreshCatalog(Runnable callback) {
+    shard.refreshCatalog(callback);
+  }
+
+  @Override
+  public boolean isReady() {
+    return shard.isReady();
+  }
+}

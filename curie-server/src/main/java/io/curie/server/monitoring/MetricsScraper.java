@@ -1,0 +1,95 @@
+package io.curie.server.monitoring;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import io.curie.server.api.Backend;
+import io.curie.server.net.TlsContexts;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Renders {@code /metrics}. Thread-safe. */
+public final class MetricsScraper {
+  private static final long STATUS_TIMEOUT_MILLIS = 500;
+  private static final Request STATUS_REQUEST = new Request.Admin("status", Value.from(Map.of()));
+
+  private final PrometheusRegistry registry;
+  private final Executor shardExecutor;
+  private final Backend shard;
+
+  /** Adds the metrics of the process, the disk, the certificate and {@code shard}'s site status. */
+  public MetricsScraper(
+      PrometheusRegistry registry,
+      Path dataDirectory,
+      @Nullable TlsContexts tls,
+      Executor shardExecutor,
+      Backend shard) {
+    this.registry = registry;
+    this.shardExecutor = shardExecutor;
+    this.shard = shard;
+    ProcessMetrics.builder().register(registry);
+    JvmMemoryMetrics.builder().register(registry);
+    JvmGarbageCollectorMetrics.builder().register(registry);
+    File disk = dataDirectory.toFile();
+    addGauge(
+        "curie_disk_free_bytes",
+        "Usable space on the data disk",
+        () -> (double) disk.getUsableSpace());
+    addGauge("curie_disk_size_bytes", "Size of the data disk", () -> (double) disk.getTotalSpace());
+    if (tls != null) {
+      addGauge(
+          "curie_certificate_expiry_timestamp_seconds",
+          "End of the node certificate's validity",
+          () -> (double) tls.getCertificateExpiry().getEpochSecond());
+    }
+    registry.register(new StatusCollector(this::fetchStatus));
+  }
+
+  private void addGauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(gauge -> gauge.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  /** Blocks briefly, so it must not run on a shard's loop. */
+  public byte[] scrape() {
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, registry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toByteArray();
+  }
+
+  /** Returns JSON null if the status is unavailable, so that a scrape works without a quorum. */
+  private Value fetchStatus() {
+    var status = new CompletableFuture<Value>();
+    shardExecutor.execute(
+        () ->
+            shard.submit(
+                STATUS_REQUEST,
+                response ->
+                    status.complete(
+                        response instanceof Response.Admin admin ? admin.result() : Value.NULL)));
+    return status.completeOnTimeout(Value.NULL, STATUS_TIMEOUT_MILLIS, MILLISECONDS).join();
+  }
+}

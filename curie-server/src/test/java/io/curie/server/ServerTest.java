@@ -1,0 +1,250 @@
+package io.curie.server;
+
+import static io.curie.server.TestSupport.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.curie.replication.request.Credential;
+import io.curie.server.audit.AuditLogTest;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs two sites of three nodes with two shards each, over TLS, in this process. */
+final class ServerTest {
+  private static final int REMOTE_NODE = 3;
+  private static final List<Server> SERVERS = new ArrayList<>();
+
+  @TempDir private static Path directory;
+  private static ClusterInitializer.Result cluster;
+  private static HttpClient client;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = ClusterInitializer.initialize(directory, TestSupport.createSites(2, 3), 4, 2, true);
+    var tls =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(cluster.caCertificate().toFile())
+                .build();
+    client = HttpClient.newBuilder().sslContext(tls.context()).build();
+    for (ClusterInitializer.NodeFile node : cluster.nodes()) {
+      SERVERS.add(Server.start(node.config()));
+    }
+    for (int node = 0; node < SERVERS.size(); node++) {
+      waitForStatus(200, node, cluster.adminToken(), "GET", "/readyz", "");
+    }
+    for (String path : List.of("/v1/tables/cases", "/v1/tables/staff")) {
+      waitForStatus(200, 0, cluster.adminToken(), "PUT", path, "{}");
+    }
+    requestJson(0, "PUT", "/v1/tables/cases/indexes/by_status", "{\"fields\": [\"status\"]}");
+    waitUntil(
+        "the index is ready",
+        () ->
+            requestJson(0, "GET", "/v1/tables/cases/indexes/by_status", "")
+                .get("state")
+                .asText()
+                .equals("ready"));
+    requestJson(
+        0, "PATCH", "/v1/tables/cases/records/case-1", "{\"set\": {\"status\": \"confidential\"}}");
+    for (String role : List.of("count", "read", "write", "admin")) {
+      createCredential(role, role);
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    SERVERS.parallelStream().forEach(Server::close);
+  }
+
+  private static NodeConfig getConfig(int node) {
+    return cluster.nodes().get(node).config();
+  }
+
+  private static HttpResponse<String> send(
+      int node, String token, String method, String path, String body)
+      throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(getConfig(node).getClientUrl() + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .header("Authorization", "Bearer " + token)
+            .build();
+    return client.send(request, HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static JsonNode requestJson(int node, String method, String path, String body)
+      throws Exception {
+    HttpResponse<String> response = send(node, cluster.adminToken(), method, path, body);
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    return new ObjectMapper().readTree(response.body());
+  }
+
+  private static void waitForStatus(
+      int expectedStatus, int node, String token, String method, String path, String body)
+      throws Exception {
+    waitUntil(
+        path + " returns " + expectedStatus,
+        () -> send(node, token, method, path, body).statusCode() == expectedStatus);
+  }
+
+  /** Creates a credential for table {@code cases} whose token is its name. */
+  private static void createCredential(String name, String role) throws Exception {
+    requestJson(
+        0,
+        "POST",
+        "/v1/admin/credential.create",
+        "{\"name\": \"%s\", \"role\": \"%s\", \"tables\": [\"cases\"], \"token_hash\": \"%s\"}"
+            .formatted(name, role, Credential.hashToken(name)));
+  }
+
+  @Test
+  void replicatesAWriteToTheOtherSite() throws Exception {
+    waitForStatus(
+        200, REMOTE_NODE, cluster.adminToken(), "GET", "/v1/tables/cases/records/case-1", "");
+
+    assertThat(
+            requestJson(REMOTE_NODE + 1, "GET", "/v1/tables/cases/records/case-1", "")
+                .at("/fields/status")
+                .asText())
+        .isEqualTo("confidential");
+  }
+
+  @ParameterizedTest(name = "{0}: {1} {2}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      count | POST  | /v1/tables/cases/indexes/by_status/count | 200
+      count | POST  | /v1/tables/cases/indexes/by_status/query | 403
+      count | GET   | /v1/tables/cases/records/case-1          | 403
+      count | GET   | /v1/status                               | 200
+      read  | GET   | /v1/tables/cases/changes                 | 200
+      read  | GET   | /v1/tables/staff/records                 | 403
+      read  | PATCH | /v1/tables/cases/records/case-2          | 403
+      write | PATCH | /v1/tables/cases/records/case-2          | 200
+      write | POST  | /v1/tables/cases/records/case-3/erase    | 403
+      write | PUT   | /v1/tables/cases                         | 403
+      admin | POST  | /v1/tables/cases/records/case-3/erase    | 200
+      admin | POST  | /v1/admin/credential.list                | 403
+      other | GET   | /v1/status                               | 401
+      """)
+  void limitsATokenToItsRoleAndTables(String token, String method, String path, int expectedStatus)
+      throws Exception {
+    HttpResponse<String> response =
+        send(1, token, method, path, method.equals("PATCH") ? "{\"set\": {\"a\": 1}}" : "");
+
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void listsOnlyTheTablesOfTheToken() throws Exception {
+    assertThat(send(0, "read", "GET", "/v1/tables", "").body())
+        .contains("cases")
+        .doesNotContain("staff");
+  }
+
+  @Test
+  void revokesATokenOnOpenConnectionsOfEverySite() throws Exception {
+    createCredential("temporary", "read");
+    assertThat(send(1, "temporary", "GET", "/v1/status", "").statusCode()).isEqualTo(200);
+    waitForStatus(200, REMOTE_NODE, "temporary", "GET", "/v1/status", "");
+
+    requestJson(0, "POST", "/v1/admin/credential.revoke", "{\"name\": \"temporary\"}");
+
+    waitForStatus(401, 1, "temporary", "GET", "/v1/status", "");
+    waitForStatus(401, REMOTE_NODE, "temporary", "GET", "/v1/status", "");
+  }
+
+  @Test
+  void auditsTheKeysOfAQueryButNoValue() throws Exception {
+    send(
+        0,
+        "read",
+        "POST",
+        "/v1/tables/cases/indexes/by_status/query",
+        "{\"where\": {\"status\": \"confidential\"}}");
+    Path auditDirectory = getConfig(0).dataDirectory().resolve("audit");
+    waitUntil(
+        "the query is audited",
+        () -> AuditLogTest.readLines(auditDirectory).toString().contains("\"query\""));
+
+    assertThat(AuditLogTest.readLines(auditDirectory))
+        .anyMatch(
+            line ->
+                line.endsWith(
+                    """
+            "credential":"read","client":"127.0.0.1","operation":"query","table":"cases","target":"by_status","result":"ok","keys":["case-1"]}"""))
+        .noneMatch(line -> line.contains("confidential"));
+  }
+
+  @Test
+  void exportsEveryMetricThatTheAlertsAndTheDashboardUse() throws Exception {
+    waitUntil(
+        "the lag is known",
+        () ->
+            send(0, "", "GET", "/metrics", "")
+                .body()
+                .contains("curie_replication_lag_seconds{peer_site=\"site1\"}"));
+    String metrics = send(0, "", "GET", "/metrics", "").body();
+    String queries =
+        Files.readString(Path.of("../ops/alerts.yaml"))
+            + Files.readString(Path.of("../ops/dashboard.json"));
+
+    assertThat(
+            Pattern.compile("\\b(curie|process|jvm)_[a-z_]+")
+                .matcher(queries)
+                .results()
+                .map(MatchResult::group))
+        .isNotEmpty()
+        .allMatch(
+            name ->
+                metrics.contains("\n" + name) || name.equals("curie_replication_catch_up_ratio"));
+  }
+
+  @Test
+  void refillsAShardWhoseStoreIsCorrupt() throws Exception {
+    int node = SERVERS.size() - 1;
+    Path dataDirectory = getConfig(node).dataDirectory();
+    SERVERS.get(node).close();
+    Files.writeString(dataDirectory.resolve("shard0/store/CURRENT"), "damaged");
+
+    SERVERS.set(node, Server.start(getConfig(node)));
+
+    waitForStatus(200, node, cluster.adminToken(), "GET", "/readyz", "");
+    waitForStatus(200, node, cluster.adminToken(), "GET", "/v1/tables/cases/records/case-1", "");
+    try (Stream<Path> entries = Files.list(dataDirectory)) {
+      assertThat(entries)
+          .anyMatch(entry -> entry.getFileName().toString().startsWith("corrupt-shard0-"));
+    }
+  }
+
+  @Test
+  void namesTheSettingOfAPortInUse() {
+    NodeConfig config = getConfig(0).withNode(0, getConfig(0).node(), directory.resolve("second"));
+
+    assertThatThrownBy(() -> Server.start(config))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageStartingWith("node.peer_endpoint: cannot listen on");
+  }
+}

@@ -1,0 +1,68 @@
+# Prometheus alert rules. They expect the scrape job "curie" and a "site" label on each target.
+groups:
+  - name: curie
+    rules:
+      - alert: CurieNodeDown
+        expr: up{job="curie"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} in {{ $labels.site }} does not answer scrapes."
+      - alert: CurieSiteUnhealthy
+        expr: max by (site) (curie_site_healthy) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} is not healthy; run curie status."
+      - alert: CuriePartitionsUnavailable
+        expr: min by (site) (curie_site_partitions - curie_site_partitions_available) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions of {{ $labels.site }} have no leader and refuse requests."
+      - alert: CurieRequestsFailing
+        expr: |
+          sum by (site) (rate(curie_request_errors_total{code=~"no_quorum|outcome_unknown|overloaded|disk_full|internal"}[5m]))
+            / sum by (site) (rate(curie_request_duration_seconds_count[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests in {{ $labels.site }} fail on the server's side."
+      - alert: CurieRequestsSlow
+        expr: |
+          histogram_quantile(0.99, sum by (site, operation, le) (
+            rate(curie_request_duration_seconds_bucket{operation=~"get|update|delete|query"}[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "p99 of {{ $labels.operation }} in {{ $labels.site }} is {{ $value | humanizeDuration }}."
+      - alert: CurieLinkDown
+        expr: max by (site, peer_site) (curie_replication_link_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} cannot exchange changes with {{ $labels.peer_site }}; both keep serving."
+      - alert: CurieReplicationLagging
+        expr: |
+          min by (site, peer_site) (curie_replication_lag_seconds) > 60
+            and max by (site, peer_site) (curie_replication_link_up) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} is {{ $value | humanizeDuration }} behind {{ $labels.peer_site }} over a working link."
+      - alert: CurieDiskFilling
+        expr: curie_disk_free_bytes / curie_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its data disk left."
+      - alert: CurieAuditEventsLost
+        expr: increase(curie_audit_lost_events_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} serves requests but cannot write its audit log."
+      - alert: CurieCertificateExpiring
+        expr: curie_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
