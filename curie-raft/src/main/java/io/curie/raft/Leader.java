@@ -15,7 +15,10 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The leadership of one term. The leader is always a voter. */
+/**
+ * The leadership of one term. A leader cannot be removed, so it is a voter, unless a learner had to
+ * campaign. Such a leader only replicates its log and hands over.
+ */
 public final class Leader implements Role {
   private record ForwardedRead(int node, long requestRound, ReadRound round) {}
 
@@ -24,6 +27,7 @@ public final class Leader implements Role {
   private final Queue<ForwardedRead> forwardedReads = new ArrayDeque<>();
   private final List<Replicator> replicators = new ArrayList<>();
   private final List<Replicator> otherVoters = new ArrayList<>();
+  private final boolean isVoter;
   private final long firstIndex;
   private long[] voterValues = new long[0];
   private long readyIndex;
@@ -34,6 +38,7 @@ public final class Leader implements Role {
   Leader(LocalReplica local) {
     this.local = local;
     reads = new ReadRounds(local);
+    isVoter = local.getMembership().isVoter(local.node);
     updateReplicators();
     firstIndex = appendNoOp();
     readyIndex = firstIndex;
@@ -41,7 +46,7 @@ public final class Leader implements Role {
 
   /** Returns whether proposals are welcome once the host has applied {@code appliedIndex}. */
   public boolean isReady(long appliedIndex) {
-    return transferTarget == null && appliedIndex >= readyIndex;
+    return isVoter && transferTarget == null && appliedIndex >= readyIndex;
   }
 
   /** Appends {@code command} and returns its index. */
@@ -131,7 +136,8 @@ public final class Leader implements Role {
 
   void onReadIndexRequest(int node, ReadIndexRequest request) {
     Membership membership = local.getMembership();
-    if (hasCommittedInTerm() && membership.getQuorumSize() == 2 && membership.isVoter(node)) {
+    boolean isMajority = isVoter && membership.isVoter(node) && membership.getQuorumSize() == 2;
+    if (isMajority && hasCommittedInTerm()) {
       // The follower accepts the reply only while it is in this term. The two are a majority.
       sendReadIndex(node, request.round(), local.state.commitIndex);
     } else if (membership.isMember(node)) {
@@ -167,7 +173,8 @@ public final class Leader implements Role {
         transferTarget = null;
         readyIndex = appendNoOp();
       }
-    } else if (!local.host.canStoreCommands() && isMajority(false, Replicator::hasDiskSpace)) {
+    } else if (!isVoter
+        || (!local.host.canStoreCommands() && isMajority(false, Replicator::hasDiskSpace))) {
       otherVoters.forEach(voter -> transferLeadership(voter.node));
     }
     return !isMajority(true, voter -> voter.isResponsive() && !voter.isRecovering());
@@ -241,13 +248,13 @@ public final class Leader implements Role {
     for (int index = 0; index < otherVoters.size(); index++) {
       voterValues[index] = valueFunction.applyAsLong(otherVoters.get(index));
     }
-    voterValues[otherVoters.size()] = ownValue;
+    voterValues[otherVoters.size()] = isVoter ? ownValue : 0;
     Arrays.sort(voterValues);
     return voterValues[voterValues.length - local.getMembership().getQuorumSize()];
   }
 
   private boolean isMajority(boolean includesLeader, Predicate<Replicator> condition) {
-    int voterCount = includesLeader ? 1 : 0;
+    int voterCount = includesLeader && isVoter ? 1 : 0;
     for (Replicator voter : otherVoters) {
       voterCount += condition.test(voter) ? 1 : 0;
     }

@@ -218,7 +218,11 @@ public final class Raft {
         };
     boolean isGranted = !isContested && request.term() > getTerm() && canSupport(request);
     if (isGranted && role instanceof Candidate candidate && candidate.isPreVote()) {
-      setRole(new Follower(local, NO_NODE, Timeouts.LEADER_CONTACT_TICKS));
+      becomeFollower(NO_NODE);
+    } else if (!isContested && !canSupport(request) && isEligibleLearner()) {
+      // The sender holds an uncommitted promotion of this learner, whose log is newer. If one more
+      // voter is down, neither the sender nor any other voter can win.
+      startPreVote();
     }
     local.send(sender, new VoteReply(isGranted ? request.term() : getTerm(), true, isGranted));
   }
@@ -241,8 +245,16 @@ public final class Raft {
             : request.lastTerm() > log.getLastTerm());
   }
 
+  private boolean canLead() {
+    return !isRecovering() && local.hasDurableState();
+  }
+
   private boolean canCampaign() {
-    return !isRecovering() && local.hasDurableState() && local.getMembership().isVoter(local.node);
+    return canLead() && local.getMembership().isVoter(local.node);
+  }
+
+  private boolean isEligibleLearner() {
+    return role instanceof Follower && canLead() && !canCampaign();
   }
 
   private void startPreVote() {

@@ -132,6 +132,29 @@ final class RaftTest implements RaftHost {
   }
 
   @Test
+  void learnerWithNewestLogLeadsOnlyToHandOver() {
+    var membership = new Membership(1, List.of(1, 2, 3), List.of(0));
+    receive(3, new Append(5, 0, 0, List.of(Entry.createMembership(5, membership)), 0, 0, null));
+    for (int count = 0; count < 10; count++) {
+      runHeartbeat();
+    }
+    assertThat(getSent(1, VoteRequest.class)).isEmpty();
+
+    receive(1, new VoteRequest(6, true, 9, 4));
+    for (boolean isPreVote : List.of(true, false)) {
+      receive(1, new VoteReply(6, isPreVote, true));
+      assertThat(raft.getLeader()).as("its own vote does not count").isNull();
+      receive(2, new VoteReply(6, isPreVote, true));
+    }
+    acknowledge(1, 2, 0, false);
+    assertThat(raft.getCommitIndex()).isZero();
+    acknowledge(2, 2, 0, false);
+    assertThat(raft.getLeader().isReady(2)).isFalse();
+    runHeartbeat();
+    assertThat(getSent(1, TimeoutNow.class)).isNotEmpty();
+  }
+
+  @Test
   void boundsBytesInFlightToEachFollower() {
     Leader leader = becomeLeader();
     for (int count = 0; count < 100; count++) {

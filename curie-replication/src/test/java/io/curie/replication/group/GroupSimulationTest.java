@@ -171,8 +171,11 @@ final class GroupSimulationTest {
     assertThat(cluster.isConverged()).as(cluster::describeReplicas).isTrue();
     cluster.verifyStoredRows();
     for (int groupId : GROUP_IDS) {
-      assertThat(cluster.awaitSuccess(cluster.propose(cluster.findLeader(groupId), groupId)))
-          .isTrue();
+      TestNode leader = cluster.findLeader(groupId);
+      assertThat(cluster.awaitSuccess(cluster.propose(leader, groupId))).isTrue();
+      for (int member : leader.getGroup(groupId).getMembership().getMembers()) {
+        assertThat(cluster.awaitSuccess(cluster.read(cluster.nodes.get(member), groupId))).isTrue();
+      }
     }
   }
 
