@@ -7,6 +7,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.MalformedDataException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -35,6 +36,9 @@ public final class CrdtRecord {
   private static final int HAS_CONFLICTS = 1 << 2;
   private static final int HAS_ORPHAN_FLOORS = 1 << 3;
   private static final int IS_SEGMENTED = 1 << 4;
+
+  /** Some field has several values, which may be equal. */
+  private static final int HAS_OVERLAPS = 1 << 5;
 
   /** The whole encoding, or with a {@code segmentList} its part before the segments. */
   private final byte[] bytes;
@@ -74,7 +78,7 @@ public final class CrdtRecord {
     if (segments.isEmpty()) {
       throw new MalformedDataException("segmented record has no segment");
     }
-    Summary summary = Summary.of(SegmentCodec.decodeSegments(segments, frontier));
+    Summary summary = Summary.of(Segments.decodeSegments(segments, frontier));
     return new CrdtRecord(header, SegmentList.of(segments, summary), null, 0);
   }
 
@@ -177,7 +181,8 @@ public final class CrdtRecord {
    */
   public Delta evaluate(
       Mutation mutation, @Nullable ReadContext context, Dot dot, long timestampMillis) {
-    return new DeltaBuilder(this, context, new Stamp(dot, timestampMillis)).build(mutation);
+    var stamp = new Stamp(dot, Math.clamp(timestampMillis, 0, Segment.MAX_TIMESTAMP));
+    return new DeltaBuilder(this, context, stamp).build(mutation);
   }
 
   /**
@@ -188,17 +193,22 @@ public final class CrdtRecord {
     if (delta.isEmpty() || (isErased() && !delta.isErasure())) {
       return this;
     }
-    VersionVector frontier = getFrontier();
+    if (isEmpty() || delta.isErasure()) {
+      return rewrite(delta);
+    }
+    ByteReader reader = readFromFrontier();
+    VersionVector frontier = VersionVector.decode(reader);
     VersionVector newFrontier = frontier.including(delta.getDot());
+    if (segmentList == null) {
+      return splice(new Segment(bytes, reader.position(), frontier), delta, newFrontier);
+    }
     // Segments refer to actors by their index in the frontier, so a new actor rewrites them all.
-    if (segmentList == null || newFrontier.size() != frontier.size() || delta.isErasure()) {
-      List<Entry> before = openReader().listAll();
-      List<Entry> after = delta.applyTo(before, delta.getEntries());
-      return isUnchanged(before, after) ? this : create(newFrontier, after, delta.getFieldMask());
+    if (newFrontier.size() != frontier.size()) {
+      return rewrite(delta);
     }
     SegmentList newList = segmentList.apply(delta, frontier);
     if (newList.segments().length < 2) {
-      List<Entry> after = SegmentCodec.decodeSegments(Arrays.asList(newList.segments()), frontier);
+      List<Entry> after = Segments.decodeSegments(Arrays.asList(newList.segments()), frontier);
       return create(newFrontier, after, delta.getFieldMask());
     }
     return newList.equals(segmentList) ? this : create(newFrontier, newList, delta.getFieldMask());
@@ -256,7 +266,7 @@ public final class CrdtRecord {
     ByteReader reader = readFromFrontier();
     VersionVector frontier = VersionVector.decode(reader);
     return segmentList == null
-        ? new EntryReader(SegmentCodec.decode(bytes, reader.position(), frontier))
+        ? new EntryReader(new Segment(bytes, reader.position(), frontier))
         : new EntryReader(segmentList.segments(), frontier);
   }
 
@@ -272,19 +282,58 @@ public final class CrdtRecord {
     return before.identity.equals(predecessorIdentity) ? changedFieldMask : -1;
   }
 
+  /** Applies {@code delta} to an ordinary record, and decodes only the entries that it touches. */
+  private CrdtRecord splice(Segment segment, Delta delta, VersionVector frontier) {
+    long touched = delta.findTouchedEntries(segment);
+    List<Entry> before = new ArrayList<>(Long.bitCount(touched));
+    for (long remaining = touched; remaining != 0; remaining &= remaining - 1) {
+      before.add(segment.get(Long.numberOfTrailingZeros(remaining)));
+    }
+    List<Entry> after = delta.applyTo(before, delta.getEntries());
+    if (isUnchanged(before, after)) {
+      return this;
+    }
+    int entryCount = segment.size() - before.size() + after.size();
+    int byteCount = bytes.length - Segments.getLength(before) + Segments.estimateSize(after);
+    if (entryCount == 0 || entryCount > Segment.MAX_ENTRY_COUNT || byteCount > Segments.MAX_BYTES) {
+      return rewrite(delta);
+    }
+    var writer = new ByteWriter(byteCount + segment.size());
+    frontier.encode(writer.writeRaw(bytes, 0, FRONTIER_OFFSET));
+    int segmentOffset = writer.size();
+    SegmentWriter.splice(segment, touched, after, frontier, writer);
+    byte[] result = writer.toByteArray();
+    // Unless values compete, the flags depend on the keys alone.
+    if (hasFlag(HAS_OVERLAPS)
+        || !Entries.isPairwise(before, after, (left, right) -> left.compareKey(right) == 0)) {
+      var entries = new Segment(result, segmentOffset, frontier);
+      result[FLAGS_OFFSET] = (byte) getFlags(new EntryReader(entries), Summary.of(entries));
+    }
+    return new CrdtRecord(result, null, identity, delta.getFieldMask());
+  }
+
+  /** Applies {@code delta} by decoding and encoding all entries. */
+  private CrdtRecord rewrite(Delta delta) {
+    List<Entry> before = openReader().listAll();
+    List<Entry> after = delta.applyTo(before, delta.getEntries());
+    return isUnchanged(before, after)
+        ? this
+        : create(getFrontier().including(delta.getDot()), after, delta.getFieldMask());
+  }
+
   private CrdtRecord create(VersionVector frontier, List<Entry> entries, long fieldMask) {
     if (entries.isEmpty()) {
       return EMPTY;
     }
     Summary summary = Summary.of(entries);
-    if (!SegmentCodec.fitsInSegment(entries)) {
-      List<byte[]> segments = SegmentCodec.encodeSegments(entries, frontier);
+    if (!Segments.fitsInSegment(entries)) {
+      List<byte[]> segments = Segments.encodeSegments(entries, frontier);
       return create(frontier, SegmentList.of(segments, summary), fieldMask);
     }
     int flags = Entries.isErased(entries) ? IS_ERASED : getFlags(new EntryReader(entries), summary);
-    var writer = new ByteWriter(SegmentCodec.estimateSize(entries) + 10 * frontier.size());
+    var writer = new ByteWriter(Segments.estimateSize(entries) + 10 * frontier.size());
     frontier.encode(writer.writeByte(Formats.VERSION).writeByte(flags));
-    SegmentCodec.encode(entries, frontier, writer);
+    SegmentWriter.write(entries, frontier, writer);
     return new CrdtRecord(writer.toByteArray(), null, identity, fieldMask);
   }
 
@@ -306,18 +355,16 @@ public final class CrdtRecord {
                         Entries.removeOrphanFloors(reader.listOutline(), _ -> true))
                     .isEmpty());
     return IS_PRESENT
+        | (summary.overlapCount() > 0 ? HAS_OVERLAPS : 0)
         | (hasConflicts ? HAS_CONFLICTS : 0)
         | (summary.orphanCount() > 0 ? HAS_ORPHAN_FLOORS : 0);
   }
 
   private static boolean isUnchanged(List<Entry> before, List<Entry> after) {
-    boolean isUnchanged = before.size() == after.size();
-    for (int index = 0; isUnchanged && index < before.size(); index++) {
-      isUnchanged =
-          before.get(index).getDot().equals(after.get(index).getDot())
-              && before.get(index).ordinal() == after.get(index).ordinal();
-    }
-    return isUnchanged;
+    return Entries.isPairwise(
+        before,
+        after,
+        (left, right) -> left.ordinal() == right.ordinal() && left.getDot().equals(right.getDot()));
   }
 
   private List<Entry> removeOrphanFloors(List<Entry> entries) {

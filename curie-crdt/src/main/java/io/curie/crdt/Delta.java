@@ -49,7 +49,7 @@ public final class Delta {
   }
 
   public byte[] toBytes() {
-    var writer = new ByteWriter(SegmentCodec.estimateSize(entries) + 64).writeByte(Formats.VERSION);
+    var writer = new ByteWriter(Segments.estimateSize(entries) + 64).writeByte(Formats.VERSION);
     getDot().encode(writer);
     clearedDots.encode(writer.writeVarLong(getTimestampMillis()));
     writer.writeList(clearedPrefixes, (prefix, output) -> output.writeBytes(prefix));
@@ -99,6 +99,18 @@ public final class Delta {
       mask |= EntryKey.getFieldMask(entry.bytes(), entry.offset(), entry.keyLength());
     }
     return mask;
+  }
+
+  /** Returns a bit set of the indexes in {@code segment} whose keys the delta clears or writes. */
+  long findTouchedEntries(Segment segment) {
+    long touched = 0;
+    for (byte[] prefix : clearedPrefixes) {
+      touched |= segment.findMatches(prefix, 0, prefix.length);
+    }
+    for (Entry entry : entries) {
+      touched |= segment.findMatches(entry.bytes(), entry.offset(), entry.keyLength());
+    }
+    return touched;
   }
 
   /** Applies the delta to a key range that holds {@code existing} and receives {@code added}. */

@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /** Operations on sorted lists of entries. They never modify an argument. */
@@ -16,6 +17,16 @@ final class Entries {
       }
     }
     return kept;
+  }
+
+  /** Returns whether the lists have equal sizes and {@code relation} holds at each index. */
+  static boolean isPairwise(
+      List<Entry> left, List<Entry> right, BiPredicate<Entry, Entry> relation) {
+    boolean holds = left.size() == right.size();
+    for (int index = 0; holds && index < left.size(); index++) {
+      holds = relation.test(left.get(index), right.get(index));
+    }
+    return holds;
   }
 
   /** Removes the orphan floors for which {@code isRemoved} holds. */

@@ -39,7 +39,7 @@ final class EntryReader {
   List<Entry> getSegment(int index) {
     return segments.length == 0
         ? inlineEntries
-        : decodedSegments.computeIfAbsent(index, i -> SegmentCodec.decode(segments[i], 0, actors));
+        : decodedSegments.computeIfAbsent(index, i -> new Segment(segments[i], 0, actors));
   }
 
   /** Returns the first segment that has a key of at least {@code key}, or else the last one. */
@@ -48,7 +48,7 @@ final class EntryReader {
     int high = segments.length - 1;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
-      if (SegmentCodec.decodeFirst(segments[middle], actors).compareKey(key) < 0) {
+      if (Segment.getFirstEntry(segments[middle], actors).compareKey(key) < 0) {
         low = middle;
       } else {
         high = middle - 1;
@@ -63,7 +63,7 @@ final class EntryReader {
   List<Entry> listAll() {
     return segments.length == 0
         ? inlineEntries
-        : SegmentCodec.decodeSegments(Arrays.asList(segments), actors);
+        : Segments.decodeSegments(Arrays.asList(segments), actors);
   }
 
   /** Like {@link #listAll}, but omits most elements of large sets. */
@@ -122,6 +122,9 @@ final class EntryReader {
   }
 
   private static int findLowerBound(List<Entry> entries, byte[] key) {
+    if (entries instanceof Segment segment) {
+      return segment.findLowerBound(key, 0, key.length);
+    }
     int low = 0;
     int high = entries.size();
     while (low < high) {

@@ -32,13 +32,13 @@ public final class ReadContext {
 
   public void encode(ByteWriter writer) {
     frontier.encode(writer.writeByte(Formats.VERSION));
-    SegmentCodec.encodeList(totals, frontier, writer.writeLong(idDigest));
+    Segments.encodeList(totals, frontier, writer.writeLong(idDigest));
   }
 
   public static ReadContext decode(ByteReader reader) {
     Formats.checkVersion("context", reader);
     VersionVector frontier = VersionVector.decode(reader);
-    return new ReadContext(frontier, reader.readLong(), SegmentCodec.decodeList(reader, frontier));
+    return new ReadContext(frontier, reader.readLong(), Segments.decodeList(reader, frontier));
   }
 
   long getIdDigest() {

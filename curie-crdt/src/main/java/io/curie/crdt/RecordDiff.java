@@ -91,9 +91,9 @@ public final class RecordDiff {
   }
 
   public byte[] toBytes() {
-    var writer = new ByteWriter(SegmentCodec.estimateSize(newEntries) + 128);
+    var writer = new ByteWriter(Segments.estimateSize(newEntries) + 128);
     frontier.encode(writer.writeByte(Formats.VERSION));
-    SegmentCodec.encodeList(newEntries, frontier, writer);
+    Segments.encodeList(newEntries, frontier, writer);
     Map<Integer, List<Dot>> dotsByActor = new TreeMap<>();
     for (Dot dot : oldOrdinals.keySet()) {
       dotsByActor.computeIfAbsent(dot.actor(), _ -> new ArrayList<>()).add(dot);
@@ -115,7 +115,7 @@ public final class RecordDiff {
     var reader = new ByteReader(bytes);
     Formats.checkVersion("diff", reader);
     VersionVector frontier = VersionVector.decode(reader);
-    List<Entry> newEntries = SegmentCodec.decodeList(reader, frontier);
+    List<Entry> newEntries = Segments.decodeList(reader, frontier);
     Formats.checkSorted("diff", newEntries);
     SortedMap<Dot, BitSet> oldOrdinals = new TreeMap<>();
     for (int actorCount = reader.readCount(); actorCount > 0; actorCount--) {

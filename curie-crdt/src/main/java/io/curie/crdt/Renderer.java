@@ -15,7 +15,7 @@ final class Renderer {
 
   static byte[] render(
       List<Entry> entries, boolean hasConflicts, boolean isDeleted, List<String> siteNames) {
-    var writer = new RecordBodyWriter(SegmentCodec.estimateSize(entries));
+    var writer = new RecordBodyWriter(Segments.estimateSize(entries));
     var root = new Field(entries, 0);
     writeMembers(root, writer);
     writer.endFields();
@@ -89,7 +89,7 @@ final class Renderer {
   }
 
   private static byte[] encode(Field value) {
-    var writer = new RecordBodyWriter(SegmentCodec.estimateSize(value.entries()));
+    var writer = new RecordBodyWriter(Segments.estimateSize(value.entries()));
     writer.writeName("");
     writeValue(value, writer);
     writer.endFields();

@@ -13,7 +13,7 @@ import java.util.List;
  */
 record SegmentList(byte[][] segments, Summary summary, int byteCount) {
   /** A segment with fewer entries is merged with its successor when it is next rewritten. */
-  private static final int MIN_ENTRY_COUNT = SegmentCodec.MAX_ENTRY_COUNT / 4;
+  private static final int MIN_ENTRY_COUNT = Segment.MAX_ENTRY_COUNT / 4;
 
   static SegmentList of(List<byte[]> segments, Summary summary) {
     return new SegmentList(segments.toArray(new byte[0][]), summary, getByteCount(segments));
@@ -45,7 +45,7 @@ record SegmentList(byte[][] segments, Summary summary, int byteCount) {
             result.summary.replace(
                 summarizeWithNeighbors(before, start, end, reader, actors),
                 summarizeWithNeighbors(after, start, end, reader, actors));
-        result = result.replace(start, end, SegmentCodec.encodeSegments(after, actors), newSummary);
+        result = result.replace(start, end, Segments.encodeSegments(after, actors), newSummary);
       }
       added = added.subList(0, firstAdded);
       end = touched.previousSetBit(start - 1) + 1;
@@ -61,13 +61,13 @@ record SegmentList(byte[][] segments, Summary summary, int byteCount) {
       int start = reader.findSegment(prefix);
       int end = start + 1;
       while (end < segments.length
-          && SegmentCodec.decodeFirst(segments[end], actors).startsWith(prefix)) {
+          && Segment.getFirstEntry(segments[end], actors).startsWith(prefix)) {
         end++;
       }
       boolean shouldMerge =
           end < segments.length
               && reader.getSegment(end - 1).size() < MIN_ENTRY_COUNT
-              && segments[end - 1].length + segments[end].length <= SegmentCodec.MAX_BYTES;
+              && segments[end - 1].length + segments[end].length <= Segments.MAX_BYTES;
       touched.set(start, shouldMerge ? end + 1 : end);
     }
     return touched;
@@ -81,7 +81,7 @@ record SegmentList(byte[][] segments, Summary summary, int byteCount) {
     }
     range.addAll(entries);
     if (end < segments.length) {
-      range.add(SegmentCodec.decodeFirst(segments[end], actors));
+      range.add(Segment.getFirstEntry(segments[end], actors));
     }
     return Summary.of(range);
   }

@@ -84,17 +84,13 @@ final class EncodingSizeTest {
   static int getMetadataSize(CrdtRecord record) {
     List<Entry> entries = record.openReader().listAll();
     var excluded = new ByteWriter();
-    long previousMillis = 0;
-    for (Stamp stamp : entries.stream().map(Entry::stamp).distinct().toList()) {
-      excluded.writeSignedVarLong(stamp.timestampMillis() - previousMillis);
-      previousMillis = stamp.timestampMillis();
-    }
+    long stampCount = entries.stream().map(Entry::stamp).distinct().count();
     for (Entry entry : entries) {
       int keyLength =
           entry.getKind() == EntryKey.COUNTER ? entry.pathLength() + 2 : entry.keyLength();
       excluded.writeVarInt(2 * entry.keyLength()).writeVarInt(entry.valueLength());
       excluded.writeRaw(new byte[keyLength + entry.valueLength()]);
     }
-    return record.toBytes().length - excluded.size();
+    return record.toBytes().length - excluded.size() - (int) stampCount * Segment.TIMESTAMP_BYTES;
   }
 }

@@ -4,6 +4,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.Update;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
@@ -12,7 +13,7 @@ import java.util.stream.IntStream;
 /** Prints the single-threaded cost of record operations. It is run by hand, not as a test. */
 final class RecordBenchmark {
   private static final int RECORD_COUNT = 1024;
-  private static final int ROUND_COUNT = 9;
+  private static final int ROUND_COUNT = 41;
   private static final long TIMESTAMP = 1_800_100_000_000L;
 
   private RecordBenchmark() {}
@@ -29,6 +30,7 @@ final class RecordBenchmark {
     var records = new CrdtRecord[RECORD_COUNT];
     var edits = new Mutation[RECORD_COUNT];
     var deltas = new byte[RECORD_COUNT][];
+    var diffSizes = new IntSummaryStatistics();
     var dot = new Dot(new Replica(0).actor, 20_000_000);
     for (int index = 0; index < RECORD_COUNT; index++) {
       var cases = new CaseRecords(index);
@@ -38,7 +40,12 @@ final class RecordBenchmark {
       records[index] = cases.replicas.getFirst().record;
       edits[index] = Mutation.of(cases.createEdit().build());
       deltas[index] = records[index].evaluate(edits[index], null, dot, TIMESTAMP).toBytes();
+      Replica source = cases.replicas.getFirst();
+      VersionVector receiverSequences = source.sequences;
+      source.update(Update.builder().set("summary", cases.createText(290)));
+      diffSizes.accept(source.record.diff(receiverSequences).toBytes().length);
     }
+    System.out.printf("Diff of a 300-byte field, mean bytes: %.0f%n", diffSizes.getAverage());
     System.out.printf(
         "Case after %d edits, mean bytes: record %.0f, causal metadata %.0f, delta %.0f%n",
         editCount,
@@ -76,7 +83,7 @@ final class RecordBenchmark {
   }
 
   private static void measure(String name, IntUnaryOperator operation) {
-    int operationCount = 100 * RECORD_COUNT;
+    int operationCount = 10 * RECORD_COUNT;
     long checksum = 0;
     double[] micros = new double[ROUND_COUNT];
     for (int round = 0; round < ROUND_COUNT; round++) {
@@ -88,6 +95,7 @@ final class RecordBenchmark {
     }
     Arrays.sort(micros);
     System.out.printf(
-        "  %-24s %6.2f us (median; checksum %d)%n", name, micros[ROUND_COUNT / 2], checksum);
+        "  %-24s best %5.2f us, median %5.2f us (checksum %d)%n",
+        name, micros[0], micros[ROUND_COUNT / 2], checksum);
   }
 }

@@ -34,8 +34,9 @@ final class RecordScenarioTest {
       int client = random.nextInt(7);
       siteA.update(builder().set("f", value), contexts.get(client));
       contexts.set(client, siteA.record.getContext());
-      assertThat(listConflictValues(siteA, "f")).hasSizeLessThanOrEqualTo(7);
-      assertThat(siteA.record.getSizeBytes()).isLessThan(160);
+      int valueCount = Math.max(1, listConflictValues(siteA, "f").size());
+      assertThat(valueCount).isLessThanOrEqualTo(7);
+      assertThat(siteA.record.getSizeBytes()).isLessThanOrEqualTo(24 + 21 * valueCount);
     }
     siteA.update(builder().set("f", "last"), siteA.record.getContext());
     assertFields(siteA, Map.of("f", "last"));

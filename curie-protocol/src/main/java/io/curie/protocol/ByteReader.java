@@ -91,6 +91,9 @@ public final class ByteReader {
   }
 
   public int readVarInt() {
+    if (position < limit && buffer[position] >= 0) {
+      return buffer[position++];
+    }
     long value = readVarLong();
     if (value < 0 || value > Integer.MAX_VALUE) {
       throw new MalformedDataException("variable-width integer is outside [0, 2^31)");

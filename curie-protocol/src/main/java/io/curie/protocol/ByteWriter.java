@@ -2,6 +2,9 @@ package io.curie.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -12,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * integers are big-endian and variable-width integers are LEB128. Not thread-safe.
  */
 public final class ByteWriter {
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private byte[] buffer;
   private int size;
 
@@ -122,11 +128,17 @@ public final class ByteWriter {
     return this;
   }
 
-  private ByteWriter writeFixed(long value, int byteCount) {
+  /** Writes the low {@code byteCount} bytes of {@code value}. */
+  public ByteWriter writeFixed(long value, int byteCount) {
     reserve(byteCount);
-    for (int shift = (byteCount - 1) * Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-      buffer[size++] = (byte) (value >>> shift);
+    if (buffer.length - size >= Long.BYTES) {
+      LONG_VIEW.set(buffer, size, value << (Long.SIZE - byteCount * Byte.SIZE));
+    } else {
+      for (int index = 0; index < byteCount; index++) {
+        buffer[size + index] = (byte) (value >>> ((byteCount - 1 - index) * Byte.SIZE));
+      }
     }
+    size += byteCount;
     return this;
   }
 

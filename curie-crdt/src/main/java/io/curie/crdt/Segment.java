@@ -1,0 +1,227 @@
+package io.curie.crdt;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.MalformedDataException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view of an encoded segment: a short, sorted sequence of entries. It locates the entries in one
+ * pass over their headers, and creates an {@link Entry} only on access. Not thread-safe.
+ *
+ * <pre>
+ * segment = byte(entry count) byte(stamp count) byte(dot width) entry* stamp*
+ * entry   = varint(2 * key length + has id) varint(value length) [id] key value
+ * id      = byte(4 * stamp index + min(ordinal, 3)) [varint(ordinal - 3)]
+ * stamp   = (sequence, actor index) in dot width bytes, then the timestamp in 6 bytes
+ * </pre>
+ *
+ * An entry without an id has its predecessor's stamp and the next ordinal, so the fields of one
+ * write share a single id. Actors are indexes into a vector that the enclosing format stores.
+ */
+final class Segment extends AbstractList<Entry> implements RandomAccess {
+  static final int MAX_ENTRY_COUNT = Long.SIZE;
+  static final int HEADER_BYTES = 3;
+  static final int TIMESTAMP_BYTES = 6;
+  static final long MAX_TIMESTAMP = (1L << (Byte.SIZE * TIMESTAMP_BYTES)) - 1;
+  static final int EXTENDED_ORDINAL = 3;
+
+  /** Exceeds the entry count of any delta, and bounds a bitmap of ordinals. */
+  private static final int ORDINAL_LIMIT = 1 << 23;
+
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  // The columns of the layout table.
+  private static final int ID_OFFSET = 0;
+  private static final int KEY_OFFSET = 1;
+  private static final int KEY_LENGTH = 2;
+  private static final int END_OFFSET = 3;
+  private static final int STAMP_INDEX = 4;
+  private static final int ORDINAL = 5;
+  private static final int COLUMN_COUNT = 6;
+
+  private final byte[] bytes;
+  private final VersionVector actors;
+  private final int dotWidth;
+  private final int stampsOffset;
+  private final int[] layout;
+  private final @Nullable Entry[] entries;
+
+  /** Opens the segment from {@code offset} to the end of {@code bytes}. */
+  Segment(byte[] bytes, int offset, VersionVector actors) {
+    this(bytes, offset, actors, MAX_ENTRY_COUNT);
+  }
+
+  private Segment(byte[] bytes, int offset, VersionVector actors, int entryLimit) {
+    var header = new ByteReader(bytes, offset, bytes.length - offset);
+    int entryCount = header.readByte();
+    int stampCount = header.readByte();
+    this.bytes = bytes;
+    this.actors = actors;
+    dotWidth = header.readByte();
+    stampsOffset = bytes.length - stampCount * (dotWidth + TIMESTAMP_BYTES);
+    if (Math.clamp(entryCount, 1, MAX_ENTRY_COUNT) != entryCount
+        || Math.clamp(dotWidth, 1, Long.BYTES) != dotWidth
+        || stampsOffset < header.position()) {
+      throw new MalformedDataException("segment has an invalid header");
+    }
+    entries = new Entry[Math.min(entryCount, entryLimit)];
+    layout = new int[entries.length * COLUMN_COUNT];
+    locateEntries(header.position(), stampCount);
+  }
+
+  static Entry getFirstEntry(byte[] segment, VersionVector actors) {
+    return new Segment(segment, 0, actors, 1).getFirst();
+  }
+
+  /** Returns the width of the actor index in the low bits of a stored dot. */
+  static int getActorBits(VersionVector actors) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(actors.size());
+  }
+
+  private void locateEntries(int offset, int stampCount) {
+    var reader = new ByteReader(bytes, offset, stampsOffset - offset);
+    int stampIndex = stampCount;
+    int ordinal = 0;
+    for (int row = 0; row < layout.length; row += COLUMN_COUNT) {
+      int header = reader.readVarInt();
+      int valueLength = reader.readVarInt();
+      layout[row + ID_OFFSET] = reader.position();
+      ordinal++;
+      if ((header & 1) == 1) {
+        int id = reader.readByte();
+        stampIndex = id / 4;
+        ordinal = id % 4 == EXTENDED_ORDINAL ? EXTENDED_ORDINAL + reader.readVarInt() : id % 4;
+      }
+      if (stampIndex >= stampCount || ordinal < 0 || ordinal >= ORDINAL_LIMIT || header < 2) {
+        throw new MalformedDataException("entry of a segment has an invalid header");
+      }
+      layout[row + KEY_OFFSET] = reader.skip(header / 2 + valueLength);
+      layout[row + KEY_LENGTH] = header / 2;
+      layout[row + END_OFFSET] = reader.position();
+      layout[row + STAMP_INDEX] = stampIndex;
+      layout[row + ORDINAL] = ordinal;
+    }
+  }
+
+  @Override
+  public int size() {
+    return entries.length;
+  }
+
+  @Override
+  public Entry get(int index) {
+    Entry entry = entries[index];
+    if (entry == null) {
+      int keyOffset = getCell(index, KEY_OFFSET);
+      int keyLength = getCell(index, KEY_LENGTH);
+      int valueLength = getEndOffset(index) - keyOffset - keyLength;
+      entry =
+          Entry.wrap(bytes, keyOffset, keyLength, valueLength, getStamp(index), getOrdinal(index));
+      entries[index] = entry;
+    }
+    return entry;
+  }
+
+  /** Returns the index of the first entry whose key is at least the given one. */
+  int findLowerBound(byte[] key, int offset, int length) {
+    int low = 0;
+    int high = size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int start = getCell(middle, KEY_OFFSET);
+      int end = start + getCell(middle, KEY_LENGTH);
+      if (Arrays.compareUnsigned(bytes, start, end, key, offset, offset + length) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns a bit set of the indexes of the entries whose key has the given prefix. */
+  long findMatches(byte[] prefix, int offset, int length) {
+    long matches = 0;
+    for (int index = findLowerBound(prefix, offset, length); index < size(); index++) {
+      int start = getCell(index, KEY_OFFSET);
+      int end = start + Math.min(length, getCell(index, KEY_LENGTH));
+      if (!Arrays.equals(bytes, start, end, prefix, offset, offset + length)) {
+        break;
+      }
+      matches |= 1L << index;
+    }
+    return matches;
+  }
+
+  byte[] getBytes() {
+    return bytes;
+  }
+
+  int getEndOffset(int index) {
+    return getCell(index, END_OFFSET);
+  }
+
+  /** Returns the offset of the entry's id, or -1 if it has none. */
+  int getIdOffset(int index) {
+    return getCell(index, ID_OFFSET) < getCell(index, KEY_OFFSET) ? getCell(index, ID_OFFSET) : -1;
+  }
+
+  int getOrdinal(int index) {
+    return getCell(index, ORDINAL);
+  }
+
+  int getStampIndex(int index) {
+    return getCell(index, STAMP_INDEX);
+  }
+
+  int getActor(int stampIndex) {
+    long actorIndex = getPackedDot(stampIndex) & ((1L << getActorBits(actors)) - 1);
+    if (actorIndex >= actors.size()) {
+      throw new MalformedDataException("stamp has the unknown actorIndex=" + actorIndex);
+    }
+    return actors.getActor((int) actorIndex);
+  }
+
+  long getSequence(int stampIndex) {
+    return getPackedDot(stampIndex) >>> getActorBits(actors);
+  }
+
+  long getTimestamp(int stampIndex) {
+    return readUnsigned(getStampEnd(stampIndex), TIMESTAMP_BYTES);
+  }
+
+  private Stamp getStamp(int index) {
+    int stampIndex = getStampIndex(index);
+    Entry previous =
+        index > 0 && getStampIndex(index - 1) == stampIndex ? entries[index - 1] : null;
+    return previous != null
+        ? previous.stamp()
+        : new Stamp(
+            new Dot(getActor(stampIndex), getSequence(stampIndex)), getTimestamp(stampIndex));
+  }
+
+  private long getPackedDot(int stampIndex) {
+    return readUnsigned(getStampEnd(stampIndex) - TIMESTAMP_BYTES, dotWidth);
+  }
+
+  private int getStampEnd(int stampIndex) {
+    return stampsOffset + (stampIndex + 1) * (dotWidth + TIMESTAMP_BYTES);
+  }
+
+  /** The header and one entry precede the stamps, so a whole long ends at {@code endOffset}. */
+  private long readUnsigned(int endOffset, int width) {
+    return (long) LONG_VIEW.get(bytes, endOffset - Long.BYTES)
+        & (-1L >>> (Long.SIZE - Byte.SIZE * width));
+  }
+
+  private int getCell(int index, int column) {
+    return layout[index * COLUMN_COUNT + column];
+  }
+}
