@@ -63,7 +63,10 @@ final class SnapshotSender {
     if (isInstalled()) {
       return;
     }
-    silentTicks = 0;
+    // A receiver that restarted and accepted a duplicate offer stays behind, and must time out.
+    if (reply.nextSequence() >= acknowledgedCount) {
+      silentTicks = 0;
+    }
     isRejected |= reply.nextSequence() == SnapshotReply.REJECTED;
     while (acknowledgedCount < reply.nextSequence() && unacknowledged.poll() != null) {
       acknowledgedCount++;

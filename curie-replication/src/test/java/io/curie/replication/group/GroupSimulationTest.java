@@ -25,7 +25,9 @@ final class GroupSimulationTest {
   private Random random;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("curie.seedCount", 60));
+    // Seed 1373 stalled a snapshot transfer with a duplicate offer.
+    return LongStream.concat(
+        LongStream.of(1373), LongStream.range(0, Long.getLong("curie.seedCount", 60)));
   }
 
   @ParameterizedTest(name = "seed={0}")

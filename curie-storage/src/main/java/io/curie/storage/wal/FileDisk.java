@@ -30,7 +30,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   /** Leaves room for the store's flushes and compactions that are in progress. */
   public static final long DEFAULT_RESERVE_BYTES = 256 << 20;
 
-  // The page cache sizes its folios by the write that creates them, and a sync writes whole folios.
+  // Larger writes create large folios, each of which a small append marks as dirty in full.
   private static final int PREWRITE_BYTES = 4096;
 
   private interface IoTask {

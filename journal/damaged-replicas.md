@@ -1,0 +1,43 @@
+# Replicas that lost data
+
+## Problem
+
+Raft assumes that disks never forget. Suppose A and B commit a write, A goes down, and B returns
+empty. B then elects C, and the write is gone. Here absence also means deletion, so the loss would
+spread to other sites.
+
+## Noticing the loss
+
+| Option | Why it fails, or works |
+| --- | --- |
+| Treat an empty disk as recovering | It misses a restored image, and cannot tell a new cluster from a wiped node. |
+| Peers remember the highest log position | The rolled-back log grows past that position while the witness is away. |
+| Compare with the position at start | The same, after a second restart. |
+| Peers remember (generation, position); the disk lists where each generation ended | Chosen. A mark is either in this disk's ancestry or not, however late it arrives. The list keeps 64 generations. |
+
+Generations must not repeat after a rollback, so each is the larger of the previous one plus one and
+the wall clock, with 16 random bits. A wrong clock can cost a second recovery. After a loss, the shard
+ignores marks from before it. Otherwise each returning witness would restart the recovery.
+
+There is no separate start-up phase that waits for a majority. A peer's Raft messages are dropped
+until its mark has been checked, so whichever majority acts has been compared.
+
+## Rejoining
+
+Catching up to the leader's commit index is not enough: that leader may be deposed without knowing
+it. The leader therefore appends an entry after it sees the replica's new incarnation, and the other
+voters must commit it alone. This proves that the leader was current after the loss. The replica then
+records a vote for that leader, in case it had voted in that term before.
+
+Incarnations are random, not ordered, since a wiped disk has no counter. A delayed reply can switch
+the leader back to an old incarnation. The next reply switches it again, for the price of one entry.
+
+New learners take the same path. That also covers a node that leaves a group, forgets its votes and
+rejoins.
+
+## Known gaps
+
+- With 5 voters, a candidate could count a vote, stay paused while that voter is wiped and recovers
+  without it, and then finish its election. With 3 voters the recovery needs the candidate itself.
+- Damage is handled per shard. One bad frame makes all of the shard's replicas recovering, although
+  they keep their intact prefix and usually need no snapshot.
