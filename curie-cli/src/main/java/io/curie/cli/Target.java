@@ -45,7 +45,7 @@ final class Target {
       names = "--timeout",
       paramLabel = "SECONDS",
       defaultValue = "30",
-      description = "Limit for each request, retries included (default: ${DEFAULT-VALUE}).")
+      description = "Stop retrying a request after this time (default: ${DEFAULT-VALUE}).")
   private int timeoutSeconds;
 
   @Nullable Path getDirectory() {

@@ -276,8 +276,7 @@ final class PromisesTest {
         IntStream.range(firstNumber, endNumber)
             .mapToObj(number -> Json.parse(template.formatted(number, status)))
             .toList();
-    JsonNode result = sites.get(site).send(ApiRequest.writeBulk(table, operations));
-    assertThat(result.path("failed").asInt()).isZero();
+    sites.get(site).writeAll(table, operations);
   }
 
   /** Returns the field {@code value} of a record, or 0 if the record is absent. */

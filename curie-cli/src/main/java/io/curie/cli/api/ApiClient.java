@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class ApiClient {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
+  /** A node refuses a request after 4 s. A shorter timeout would make that an unknown outcome. */
+  private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(6);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int PAGE_SIZE = Limits.MAX_ITEM_COUNT / 10;
 
@@ -42,7 +44,7 @@ public final class ApiClient {
    * Creates a client without connecting.
    *
    * @param caCertificate the authority of the nodes' certificates, or null for the JDK's defaults
-   * @param timeout limits one request including its retries
+   * @param timeout the time after which a request is no longer retried
    */
   public ApiClient(List<String> urls, String token, @Nullable Path caCertificate, Duration timeout)
       throws IOException {
@@ -93,15 +95,17 @@ public final class ApiClient {
         }
       }
       preferredIndex.compareAndSet(urlIndex, (urlIndex + 1) % urls.size());
-      Duration remainingTime = Duration.ofNanos(deadlineNanos - System.nanoTime());
-      if (refusedCount == urls.size() || remainingTime.compareTo(RETRY_DELAY) < 0) {
+      if (refusedCount == urls.size() || System.nanoTime() - deadlineNanos >= 0) {
         throw mayHaveApplied ? describeUnknownOutcome(request, failure) : failure;
-      }
-      if (attemptTimeout.compareTo(remainingTime) > 0) {
-        attemptTimeout = remainingTime;
       }
       Polling.sleep(RETRY_DELAY);
     }
+  }
+
+  /** Applies all {@code operations} of a bulk write exactly once, or throws the first failure. */
+  public void writeAll(String table, List<? extends JsonNode> operations) throws IOException {
+    ApiRequest request = ApiRequest.writeBulk(table, operations);
+    Polling.waitUntil("all operations of a bulk write succeed", timeout, () -> tryBulk(request));
   }
 
   /** Follows the cursors of a paged request to the end, and passes each page to {@code action}. */
@@ -139,6 +143,17 @@ public final class ApiClient {
     return isSuccessful("/healthz");
   }
 
+  private boolean tryBulk(ApiRequest request) throws IOException {
+    JsonNode response = send(request);
+    for (JsonNode result : response.path("results")) {
+      int status = result.path("status").asInt();
+      if (status != 200 && !ApiException.isTransient(status)) {
+        throw ApiException.fromResponse(status, result);
+      }
+    }
+    return response.path("failed").asInt() == 0;
+  }
+
   private boolean isSuccessful(String path) throws IOException {
     var request = HttpRequest.newBuilder(URI.create(urls.getFirst() + path));
     try {
@@ -171,9 +186,7 @@ public final class ApiClient {
       throw new ApiException(status, "invalid_response", url + " did not respond with JSON");
     }
     if (status / 100 != 2) {
-      JsonNode error = result.path("error");
-      throw new ApiException(
-          status, error.path("code").asText("http_" + status), error.path("message").asText());
+      throw ApiException.fromResponse(status, result);
     }
     return result;
   }

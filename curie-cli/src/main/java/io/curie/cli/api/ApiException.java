@@ -1,5 +1,6 @@
 package io.curie.cli.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 
 /** An error response, or the lack of any response. */
@@ -18,6 +19,12 @@ public final class ApiException extends IOException {
     this.code = code;
   }
 
+  static ApiException fromResponse(int status, JsonNode response) {
+    JsonNode error = response.path("error");
+    return new ApiException(
+        status, error.path("code").asText("http_" + status), error.path("message").asText());
+  }
+
   /** Returns the HTTP status, or {@link #UNREACHABLE}. */
   public int getStatus() {
     return status;
@@ -30,6 +37,10 @@ public final class ApiException extends IOException {
 
   /** Returns whether the same request may succeed later or on another node. */
   public boolean isTransient() {
+    return isTransient(status);
+  }
+
+  static boolean isTransient(int status) {
     return status == UNREACHABLE || status == 429 || status == 503 || status == 504;
   }
 }

@@ -58,7 +58,7 @@ public record ApiRequest(
     return createWrite("POST", getPath(table, "records", key, "erase"), null);
   }
 
-  public static ApiRequest writeBulk(String table, List<? extends JsonNode> operations) {
+  static ApiRequest writeBulk(String table, List<? extends JsonNode> operations) {
     JsonNode body = Json.toTree(Map.of("operations", operations));
     return createWrite("POST", getPath(table, "bulk"), body);
   }

@@ -93,8 +93,7 @@ public final class Demo {
       operations.add(
           Json.createObject().put("key", Cases.getKey(number)).setAll(update.withObject("")));
     }
-    JsonNode result = sites.get(site).send(ApiRequest.writeBulk(TABLE, operations));
-    check("site" + site + " accepted all writes", result.path("failed").asInt() == 0);
+    sites.get(site).writeAll(TABLE, operations);
   }
 
   private void waitForConvergence() throws IOException {
