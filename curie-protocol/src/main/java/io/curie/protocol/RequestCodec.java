@@ -212,8 +212,8 @@ final class RequestCodec {
     CODEC.register(
         12,
         PutTable.class,
-        (request, out) -> out.writeString(request.table()).writeBoolean(request.requireContext()),
-        in -> new PutTable(Utf8.readString(in), in.readBoolean()));
+        (request, out) -> Codecs.writePaths(request.routedFields(), out.writeString(request.table()).writeBoolean(request.requireContext())),
+        in -> new PutTable(Utf8.readString(in), in.readBoolean(), Codecs.readPaths(in)));
     CODEC.register(
         13,
         GetTable.class,

@@ -19,21 +19,27 @@ import org.jspecify.annotations.Nullable;
  * definitions all sites choose the same one, whole:
  *
  * <pre>
- * table/NAME        [requiresContext]
+  * table/NAME        [requiresContext]
+ * routing/TABLE/ID  [field, ...]
  * index/TABLE/NAME  [field, ...]
  * credential/NAME   [role, [table, ...], tokenHash]
  * </pre>
+ *
+ * <p>A table's first declaration also writes a routing record, which is never changed. Concurrent
+ * first declarations may leave several, and a gateway may have written under any of them, so only the
+ * fields that all of them name are routed.
  */
 public final class Catalog {
-  /** A table's definition. */
-  public record Table(String name, boolean requiresContext) {}
+  /** A table's definition. See {@link TermDirectory} for {@code routedFields}. */
+public record Table(String name, boolean requiresContext, List<FieldPath> routedFields) {}
 
   public static final Catalog EMPTY = new Catalog(Value.from(Map.of()));
 
   static final String DEFINITION_FIELD = "definition";
 
   private final long digest;
-  private final Map<String, Table> tables = new LinkedHashMap<>();
+  private final Map<String, List<FieldPath>> routedFieldsByTable = new HashMap<>();
+private final Map<String, Table> tables = new LinkedHashMap<>();
   private final Map<String, Map<String, IndexDefinition>> indexesByTable = new HashMap<>();
   private final List<IndexDefinition> indexes = new ArrayList<>();
   private final Map<String, Credential> credentialsByTokenHash = new LinkedHashMap<>();
@@ -46,7 +52,15 @@ public final class Catalog {
 
   private void addDefinition(String[] key, List<Value> items) {
     switch (key[0]) {
-      case "table" -> tables.put(key[1], new Table(key[1], items.getFirst().asBoolean()));
+      case "routing" ->
+          routedFieldsByTable.merge(
+              key[1],
+              FieldPath.parseAll(toStrings(items)),
+              (first, second) -> first.stream().filter(second::contains).toList());
+      case "table" -> { // Its key sorts after those of the routing records.
+        List<FieldPath> routedFields = routedFieldsByTable.getOrDefault(key[1], List.of());
+        tables.put(key[1], new Table(key[1], items.getFirst().asBoolean(), routedFields));
+      }
       case "index" -> {
         var index = new IndexDefinition(key[1], key[2], FieldPath.parseAll(toStrings(items)));
         indexes.add(index);
@@ -102,6 +116,10 @@ public final class Catalog {
     return "table/" + name;
   }
 
+  static String getRoutingKey(String table, List<FieldPath> routedFields) {
+    return "routing/" + table + "/" + Long.toHexString(computeDigest(toDefinition(routedFields)));
+  }
+
   static String getIndexKey(String table, String name) {
     return "index/" + table + "/" + name;
   }
@@ -114,8 +132,7 @@ public final class Catalog {
     return Value.from(List.of(table.requiresContext()));
   }
 
-  static Value toDefinition(IndexDefinition index) {
-    return Value.from(index.fields().stream().map(FieldPath::toString).toList());
+  static Value toDefinition(List<FieldPath> fields) { return Value.from(fields.stream().map(FieldPath::toString).toList());
   }
 
   static Value toDefinition(Credential credential) {

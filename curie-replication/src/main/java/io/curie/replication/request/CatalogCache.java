@@ -26,7 +26,9 @@ final class CatalogCache {
   /** Bounds the load that requests for unknown names put on the system partition. */
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(5);
 
-  private static final int MAX_WAITER_COUNT = 1 << 15;
+  private static final Duration MAX_FRESH_AGE = Duration.ofSeconds(1);
+
+ private static final int MAX_WAITER_COUNT = 1 << 15;
 
   private final Gateway gateway;
   private final SiteDirectory directory;
@@ -35,6 +37,7 @@ final class CatalogCache {
   private volatile Catalog catalog;
   private List<Consumer<Boolean>> waiters = new ArrayList<>();
   private boolean isRefreshing;
+ private long freshUntilNanos;
 
   CatalogCache(Gateway gateway, SiteDirectory directory, Store store, IndexBuilder indexBuilder) {
     this.gateway = gateway;
@@ -77,12 +80,24 @@ final class CatalogCache {
     }
   }
 
+  /**
+   * Returns whether the copy has every definition that is older than a second. Frequent calls keep it
+   * so while the system table is available.
+   */
+  boolean checkFreshness() {
+    if (gateway.hasPassed(freshUntilNanos - MAX_FRESH_AGE.toNanos() / 2)) {
+      startRefresh();
+    }
+    return !gateway.hasPassed(freshUntilNanos);
+  }
+
   private void startRefresh() {
     if (isRefreshing || !directory.hasLayout()) {
       return;
     }
     isRefreshing = true;
-    List<Consumer<Boolean>> batch = waiters;
+    long expiryNanos = gateway.getDeadlineNanos(MAX_FRESH_AGE);
+List<Consumer<Boolean>> batch = waiters;
     waiters = new ArrayList<>();
     Scatter.start(
         gateway,
@@ -93,7 +108,8 @@ final class CatalogCache {
           if (reply.definitions() != null) {
             install(reply.definitions());
           }
-          finishRefresh(batch, true);
+          freshUntilNanos = expiryNanos;
+finishRefresh(batch, true);
         },
         _ -> finishRefresh(batch, false));
   }

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /** Reads and changes the definitions in the catalog. */
 final class CatalogService {
-  private static final Catalog.Table SYSTEM_TABLE = new Catalog.Table(Limits.SYSTEM_TABLE, false);
+  private static final Catalog.Table SYSTEM_TABLE = new Catalog.Table(Limits.SYSTEM_TABLE, false, List.of());
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(2);
 
   private final Gateway gateway;
@@ -50,15 +50,31 @@ final class CatalogService {
   }
 
   void putTable(Request.PutTable request, Consumer<Response> callback) {
-    var table = new Catalog.Table(request.table(), request.requireContext());
-    String key = Catalog.getTableKey(table.name());
-    putDefinition(key, Catalog.toDefinition(table), Requirement.NONE, callback);
+    withCurrentCatalog(callback, catalog -> putTable(catalog, request, callback));
+  }
+
+  private void putTable(Catalog catalog, Request.PutTable request, Consumer<Response> callback) {
+    var table = new Catalog.Table(request.table(), request.requireContext(), request.routedFields());
+    Runnable declare =
+        () ->
+            putDefinition(
+                Catalog.getTableKey(table.name()), Catalog.toDefinition(table), Requirement.NONE, callback);
+    Catalog.Table existing = catalog.findTable(table.name());
+    if (existing == null) {
+      String key = Catalog.getRoutingKey(table.name(), table.routedFields());
+      write(createPut(key, Catalog.toDefinition(table.routedFields()), Requirement.NONE), callback, declare);
+    } else if (existing.routedFields().containsAll(table.routedFields())) {
+      declare.run();
+    } else {
+      throw CurieException.invalidRequest(
+          "routed_fields cannot be added to an existing table, which routes " + existing.routedFields());
+    }
   }
 
   void putIndex(Request.PutIndex request, Consumer<Response> callback) {
     var index = new IndexDefinition(request.table(), request.index(), request.fields());
     String key = Catalog.getIndexKey(index.table(), index.name());
-    putDefinition(key, Catalog.toDefinition(index), Requirement.NONE, callback);
+    putDefinition(key, Catalog.toDefinition(index.fields()), Requirement.NONE, callback);
   }
 
   void dropIndex(IndexDefinition index, Consumer<Response> callback) {
@@ -82,24 +98,34 @@ final class CatalogService {
   /** Writes a definition, and responds once every reachable shard of the site uses it. */
   void putDefinition(
       String key, Value definition, Requirement require, Consumer<Response> callback) {
-    Update update =
-        Update.builder().set(Catalog.DEFINITION_FIELD, definition).require(require).build();
-    write(new Request.UpdateRecord(Limits.SYSTEM_TABLE, key, update, null), callback);
+    writeAndSync(createPut(key, definition, require), callback);
   }
 
   void deleteDefinition(String key, Consumer<Response> callback) {
-    write(new Request.DeleteRecord(Limits.SYSTEM_TABLE, key, null, null), callback);
+    writeAndSync(new Request.DeleteRecord(Limits.SYSTEM_TABLE, key, null, null), callback);
   }
 
-  private void write(Request.RecordWrite request, Consumer<Response> callback) {
+  private static Request.RecordWrite createPut(String key, Value definition, Requirement require) {
+    Update.Builder update = Update.builder().set(Catalog.DEFINITION_FIELD, definition);
+    return new Request.UpdateRecord(Limits.SYSTEM_TABLE, key, update.require(require).build(), null);
+  }
+
+  private void writeAndSync(Request.RecordWrite request, Consumer<Response> callback) {
+    write(
+        request,
+        callback,
+        () -> syncAllShards(/* awaitsBuild= */ true, _ -> callback.accept(new Response.Done())));
+  }
+
+  private void write(Request.RecordWrite request, Consumer<Response> onFailure, Runnable onSuccess) {
     writes.write(
         SYSTEM_TABLE,
         request,
         result -> {
           if (result instanceof Failure) {
-            callback.accept(result);
+            onFailure.accept(result);
           } else {
-            syncAllShards(/* awaitsBuild= */ true, _ -> callback.accept(new Response.Done()));
+            onSuccess.run();
           }
         });
   }

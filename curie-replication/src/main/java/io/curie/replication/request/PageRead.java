@@ -34,7 +34,10 @@ final class PageRead {
    */
   record Result(List<Row> rows, @Nullable PageCursor cursor, boolean isIndexing) {}
 
-  private final Gateway gateway;
+  /** So few partitions, as after a directory lookup, are not worth a second round. */
+private static final int MAX_SINGLE_GROUP_PARTITION_COUNT = 4;
+
+private final Gateway gateway;
   private final Parameters parameters;
   private final HitOrder order;
   private final Consumer<Result> onSuccess;
@@ -88,7 +91,7 @@ final class PageRead {
   }
 
   private BitSet selectGroup() {
-    if (order != HitOrder.UNORDERED) {
+    if (order != HitOrder.UNORDERED || unvisited.cardinality() <= MAX_SINGLE_GROUP_PARTITION_COUNT) {
       return (BitSet) unvisited.clone();
     }
     var group = new BitSet();

@@ -37,19 +37,25 @@ final class QueryService {
   private static final Failure TOO_MANY_GROUPS =
       new Failure(ErrorCode.TOO_LARGE, "group_by gives more than " + MAX_GROUP_COUNT + " groups");
 
+  private interface ResponseFactory {
+    Response create(PageRead.Result page, byte @Nullable [] cursor);
+  }
+
   private final Gateway gateway;
   private final EpochService epochs;
   private final Tokens tokens;
+private final TermDirectory termDirectory;
   private long asOfEpochNumber = -1;
   private Map<String, Long> asOfMillis = Map.of();
 
-  QueryService(Gateway gateway, EpochService epochs, Tokens tokens) {
+  QueryService(Gateway gateway, EpochService epochs, Tokens tokens, TermDirectory termDirectory) {
+this.termDirectory = termDirectory;
     this.gateway = gateway;
     this.epochs = epochs;
     this.tokens = tokens;
   }
 
-  void query(IndexDefinition index, Request.Query request, Consumer<Response> callback) {
+  void query(Catalog.Table table, IndexDefinition index, Request.Query request, Consumer<Response> callback) {
     request.where().resolve(index.fields());
     HitOrder order =
         switch (request.order()) {
@@ -60,26 +66,27 @@ final class QueryService {
     boolean includesRecords = request.fields() != null;
     var source = new PageSource.Matches(index, request.where(), order);
     Map<String, Long> asOf = getAsOfMillis();
-    readPage(
-        new PageRead.Parameters(source, request.limit(), includesRecords, request.fields()),
-        request.cursor(),
-        callback,
-        (page, cursor) ->
+    var parameters = new PageRead.Parameters(source, request.limit(), includesRecords, request.fields());
+    ResponseFactory responseFactory = (page, cursor) ->
             cursor != null && page.rows().size() < request.limit()
                 ? Gateway.RESPONSE_TOO_LARGE // A query's page may be short only at the end.
                 : new Response.QueryPage(
                     getKeys(page),
                     includesRecords ? getRecords(page) : null,
                     cursor,
-                    page.isIndexing(),
-                    asOf));
+                    page.isIndexing(), asOf);
+    Consumer<PageCursor> reader = cursor -> readPage(parameters, cursor, callback, responseFactory);
+    if (request.cursor() != null) {
+      reader.accept(verifyCursor(source, request.cursor()));
+    } else {
+      termDirectory.findPartitions(table, index, request.where(), partitions -> reader.accept(PageCursor.createInitial(partitions)), callback);
+    }
   }
 
   void scan(Request.Scan request, Consumer<Response> callback) {
     var source = new PageSource.AllRecords(request.table());
     readPage(
-        new PageRead.Parameters(source, request.limit(), true, request.fields()),
-        request.cursor(),
+        new PageRead.Parameters(source, request.limit(), true, request.fields()), verifyCursor(source, request.cursor()),
         callback,
         (page, cursor) -> new Response.RecordPage(getRecords(page), cursor));
   }
@@ -87,13 +94,12 @@ final class QueryService {
   void listConflicts(Request.ListConflicts request, Consumer<Response> callback) {
     var source = new PageSource.Conflicts(request.table());
     readPage(
-        new PageRead.Parameters(source, request.limit(), false, null),
-        request.cursor(),
+        new PageRead.Parameters(source, request.limit(), false, null), verifyCursor(source, request.cursor()),
         callback,
         (page, cursor) -> new Response.KeyPage(getKeys(page), cursor));
   }
 
-  void count(IndexDefinition index, Request.Count request, Consumer<Response> callback) {
+  void count(Catalog.Table table, IndexDefinition index, Request.Count request, Consumer<Response> callback) {
     request.where().resolve(index.fields());
     FieldPath groupBy = request.groupBy();
     int groupFieldIndex = groupBy == null ? -1 : index.fields().indexOf(groupBy);
@@ -102,13 +108,10 @@ final class QueryService {
           "group_by must be one of the index's fields " + index.fields());
     }
     Map<String, Long> asOf = getAsOfMillis();
-    Scatter.start(
-        gateway,
-        gateway.getAllPartitions(),
+    termDirectory.findPartitions(table, index, request.where(), partitions -> Scatter.start( gateway, partitions,
         ReplicaReply.Counts.class,
         subset -> new ReplicaRequest.CountMatches(subset, index, request.where(), groupFieldIndex),
-        parts -> callback.accept(sumCounts(parts, asOf)),
-        callback);
+        parts -> callback.accept(sumCounts(parts, asOf)), callback), callback);
   }
 
   private static Response sumCounts(List<Part<ReplicaReply.Counts>> parts, Map<String, Long> asOf) {
@@ -133,19 +136,20 @@ final class QueryService {
 
   private void readPage(
       PageRead.Parameters parameters,
-      byte @Nullable [] token,
+      PageCursor cursor,
       Consumer<Response> callback,
-      BiFunction<PageRead.Result, byte @Nullable [], Response> responseFactory) {
+      ResponseFactory responseFactory) {
     PageSource source = parameters.source();
-    PageCursor cursor =
-        token == null
-            ? PageCursor.createInitial(gateway.getAllPartitions())
-            : PageCursor.decode(
-                tokens.verify(
-                    getScope(source), token, "cursor is malformed or belongs to another query"));
     Consumer<PageRead.Result> onPage =
-        page -> callback.accept(responseFactory.apply(page, signCursor(source, page.cursor())));
+        page -> callback.accept(responseFactory.create(page, signCursor(source, page.cursor())));
     new PageRead(gateway, parameters, cursor, onPage, callback).startRound();
+  }
+
+  private PageCursor verifyCursor(PageSource source, byte @Nullable [] token) {
+    return token == null
+        ? PageCursor.createInitial(gateway.getAllPartitions())
+        : PageCursor.decode(
+            tokens.verify(getScope(source), token, "cursor is malformed or belongs to another query"));
   }
 
   private byte @Nullable [] signCursor(PageSource source, @Nullable PageCursor cursor) {

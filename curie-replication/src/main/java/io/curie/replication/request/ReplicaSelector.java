@@ -127,6 +127,12 @@ final class ReplicaSelector {
     return partitionsByShard.getOrDefault(shard, new BitSet());
   }
 
+  /** Returns about how many shards a read of all partitions asks. */
+  int estimateCoverSize() {
+    int nodeCount = directory.getLayout().nodes().size();
+    return Math.ceilDiv(nodeCount, countReplicas(0)) * environment.cluster().shardCount();
+  }
+
   int countReplicas(int partition) {
     return getReplicaNodes(partition).size();
   }

@@ -37,8 +37,9 @@ final class RequestDispatcher {
     this.catalogs = catalogs;
     tokens = renderer.tokens();
     gets = new GetService(gateway, localExecutor);
-    writes = new WriteService(gateway, renderer.contextAuthenticator());
-    queries = new QueryService(gateway, epochs, tokens);
+    var termDirectory = new TermDirectory(gateway, catalogs, tokens);
+writes = new WriteService(gateway, renderer.contextAuthenticator(), termDirectory);
+queries = new QueryService(gateway, epochs, tokens, termDirectory);
     catalogService = new CatalogService(gateway, catalogs, writes);
     credentials = new CredentialService(catalogService);
   }
@@ -108,9 +109,9 @@ final class RequestDispatcher {
       case Request.Get get -> gets.getRecord(get, callback);
       case Request.RecordWrite write -> writes.write(table, write, callback);
       case Request.Query query ->
-          queries.query(getIndex(catalog, table, query.index()), query, callback);
+          queries.query(table, getIndex(catalog, table, query.index()), query, callback);
       case Request.Count count ->
-          queries.count(getIndex(catalog, table, count.index()), count, callback);
+          queries.count(table, getIndex(catalog, table, count.index()), count, callback);
       case Request.Bulk bulk -> writes.writeBulk(table, bulk, callback);
       case Request.MultiGet get -> new MultiGet(gateway, epochs, get, callback).startAttempt();
       case Request.Scan scan -> queries.scan(scan, callback);
@@ -146,7 +147,7 @@ final class RequestDispatcher {
   }
 
   private static Response.TableInfo describeTable(Catalog.Table table) {
-    return new Response.TableInfo(table.name(), table.requiresContext());
+    return new Response.TableInfo(table.name(), table.requiresContext(), table.routedFields());
   }
 
   private static Response describeTables(Catalog catalog) {

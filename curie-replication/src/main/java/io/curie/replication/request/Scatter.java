@@ -53,7 +53,7 @@ final class Scatter<R extends ReplicaReply> {
   }
 
   /**
-   * Starts a read of the non-empty set {@code partitions}. One of the callbacks runs, once.
+   * Starts a read of {@code partitions}. One of the callbacks runs, once.
    *
    * @param requestFactory returns the request for one shard's subset of {@code partitions}
    */
@@ -64,8 +64,11 @@ final class Scatter<R extends ReplicaReply> {
       Function<BitSet, ReplicaRequest> requestFactory,
       Consumer<List<Part<R>>> onSuccess,
       Consumer<? super Failure> onFailure) {
-    new Scatter<>(gateway, partitions, replyType, requestFactory, onSuccess, onFailure)
-        .dispatch(partitions);
+    if (partitions.isEmpty()) {
+      onSuccess.accept(List.of());
+    } else {
+      new Scatter<>(gateway, partitions, replyType, requestFactory, onSuccess, onFailure).dispatch(partitions);
+    }
   }
 
   /** Starts a read of one partition. */

@@ -88,7 +88,8 @@ final class Tokens {
     return VersionVector.decode(payload);
   }
 
-  private byte[] computeMac(byte[] scope, byte[] bytes, int length) {
+  /** Returns the MAC of the first {@code length} of {@code bytes}. */
+ byte[] computeMac(byte[] scope, byte[] bytes, int length) {
     mac.update(new ByteWriter(Integer.BYTES).writeInt(scope.length).array());
     mac.update(scope);
     mac.update(bytes, 0, length);

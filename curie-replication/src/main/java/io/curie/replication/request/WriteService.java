@@ -12,7 +12,10 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.replication.partition.WriteCommand;
+import io.curie.replication.request.ReplicaRequest.PartitionKey;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +35,12 @@ final class WriteService {
 
   private final Gateway gateway;
   private final ContextAuthenticator contextAuthenticator;
-  private final long internalKeyPrefix;
+  private final TermDirectory termDirectory;
+private final long internalKeyPrefix;
   private long internalKeyCount;
 
-  WriteService(Gateway gateway, ContextAuthenticator contextAuthenticator) {
+  WriteService(Gateway gateway, ContextAuthenticator contextAuthenticator, TermDirectory termDirectory) {
+this.termDirectory = termDirectory;
     this.gateway = gateway;
     this.contextAuthenticator = contextAuthenticator;
     internalKeyPrefix = gateway.environment().random().nextLong();
@@ -64,8 +69,9 @@ final class WriteService {
       Consumer<? super Response.WriteResult> callback) {
     var key = RecordKey.of(table.name(), operation.key());
     ReadContext context;
-    try {
-      context = authenticateContext(table, key, operation);
+List<PartitionKey> entries;
+try { context = authenticateContext(table, key, operation);
+entries = !table.routedFields().isEmpty() && operation instanceof Request.UpdateRecord update ? termDirectory.listEntries(table, update.update()) : List.of();
     } catch (CurieException e) {
       callback.accept(Response.Failure.of(e));
       return;
@@ -78,8 +84,40 @@ final class WriteService {
             clientKey == null ? createInternalKey() : deriveKey(clientKey, key, operationIndex),
             clientKey == null ? 0 : clientKey.bodyDigest());
     int partition = gateway.getPartition(table.name(), operation.key());
-    new LeaderWrite(gateway, new ReplicaRequest.WriteRecord(partition, command), callback)
-        .startAttempt();
+    var request = new ReplicaRequest.WriteRecord(partition, command);
+    if (entries.isEmpty()) {
+      new LeaderWrite(gateway, request, callback).startAttempt();
+    } else {
+      registerAndWrite(entries, request, callback);
+    }
+  }
+
+  /** Starts {@code request} only after its partition is in all of {@code entries}. */
+  private void registerAndWrite(
+      List<PartitionKey> entries,
+      ReplicaRequest.WriteRecord request,
+      Consumer<? super Response.WriteResult> callback) {
+    List<Response.WriteResult> results = new ArrayList<>();
+    Consumer<Response.WriteResult> onRegistered =
+        result -> {
+          results.add(result);
+          if (results.size() < entries.size()) {
+            return;
+          }
+          for (Response.WriteResult each : results) {
+            if (each instanceof Response.Failure(ErrorCode code, _)) {
+              ErrorCode certainCode = code.isOutcomeUnknown() ? ErrorCode.NO_QUORUM : code;
+              callback.accept(new Response.Failure(certainCode, "cannot register the value of a routed field"));
+              return;
+            }
+          }
+          new LeaderWrite(gateway, request, callback).startAttempt();
+        };
+    Mutation registration = TermDirectory.createRegistration(request.partition());
+    for (PartitionKey entry : entries) {
+      var command = new WriteCommand(entry.key(), registration, null, createInternalKey(), 0);
+      new LeaderWrite(gateway, new ReplicaRequest.WriteRecord(entry.partition(), command), onRegistered).startAttempt();
+    }
   }
 
   private @Nullable ReadContext authenticateContext(

@@ -92,8 +92,9 @@ public final class JsonRequests {
   }
 
   public static Request.PutTable parseTableDefinition(String table, Value body) {
-    return new Request.PutTable(
-        table, new JsonObject("body", body, List.of("require_context")).getFlag("require_context"));
+    var object = new JsonObject("body", body, List.of("require_context", "routed_fields"));
+    List<FieldPath> routedFields = object.findPaths("routed_fields");
+    return new Request.PutTable(table, object.getFlag("require_context"), routedFields == null ? List.of() : routedFields);
   }
 
   public static Request.PutIndex parseIndexDefinition(String table, String index, Value body) {
