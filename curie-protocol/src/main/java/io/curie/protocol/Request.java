@@ -227,15 +227,17 @@ public sealed interface Request {
   /**
    * Declares a table for all sites, idempotently; returns {@link Response.Done}.
    *
-   * @param routedFields fields whose values are tracked in a directory, so that a lookup by one asks
-   *     only the partitions that may hold it. The table's first declaration fixes them.
+   * @param routedFields fields whose values are tracked in a directory, so that a lookup by one
+   *     asks only the partitions that may hold it. The table's first declaration fixes them.
    */
-  record PutTable(String table, boolean requireContext, List<FieldPath> routedFields) implements TableRequest {
+  record PutTable(String table, boolean requireContext, List<FieldPath> routedFields)
+      implements TableRequest {
     public PutTable {
       Limits.checkName("table", table);
       routedFields = routedFields.stream().distinct().sorted().toList();
       if (routedFields.size() > Limits.MAX_INDEX_FIELD_COUNT) {
-        throw CurieException.invalidRequest("routed_fields has more than " + Limits.MAX_INDEX_FIELD_COUNT + " fields");
+        throw CurieException.invalidRequest(
+            "routed_fields has more than " + Limits.MAX_INDEX_FIELD_COUNT + " fields");
       }
     }
 

@@ -212,7 +212,10 @@ final class RequestCodec {
     CODEC.register(
         12,
         PutTable.class,
-        (request, out) -> Codecs.writePaths(request.routedFields(), out.writeString(request.table()).writeBoolean(request.requireContext())),
+        (request, out) ->
+            Codecs.writePaths(
+                request.routedFields(),
+                out.writeString(request.table()).writeBoolean(request.requireContext())),
         in -> new PutTable(Utf8.readString(in), in.readBoolean(), Codecs.readPaths(in)));
     CODEC.register(
         13,

@@ -182,7 +182,7 @@ final class ResponseCodec {
 
   private static void writeTable(TableInfo table, ByteWriter writer) {
     writer.writeString(table.name()).writeBoolean(table.requireContext());
-Codecs.writePaths(table.routedFields(), writer);
+    Codecs.writePaths(table.routedFields(), writer);
   }
 
   private static TableInfo readTable(ByteReader reader) {

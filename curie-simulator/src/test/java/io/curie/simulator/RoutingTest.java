@@ -24,7 +24,8 @@ final class RoutingTest {
   private static final String TABLE = "cases";
   private static final List<FieldPath> PATIENT = List.of(FieldPath.of("patient"));
 
-  private final SimulatedCluster cluster = new SimulatedCluster(1, new Shape(2, 7, 28, 2), Tuning.DEFAULT);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(1, new Shape(2, 7, 28, 2), Tuning.DEFAULT);
   private final Random random = new Random(1);
 
   @BeforeEach
@@ -43,7 +44,8 @@ final class RoutingTest {
     byte[] cursor = null;
     do {
       cluster.getNodes(0).get(random.nextInt(7)).crash();
-      IntStream.range(0, 10).forEach(id -> write(0, "other" + id, Update.builder().increment("n", 1)));
+      IntStream.range(0, 10)
+          .forEach(id -> write(0, "other" + id, Update.builder().increment("n", 1)));
       var page = call(0, createLookup(TABLE, 1, 20, cursor), Response.QueryPage.class);
       keys.addAll(page.keys());
       cursor = page.cursor();
@@ -67,7 +69,9 @@ final class RoutingTest {
 
     for (int round = 0; round < 200; round++) {
       var steps =
-          call(round % 2, new Request.MultiGet(TABLE, keys, null), Response.Records.class).records().stream()
+          call(round % 2, new Request.MultiGet(TABLE, keys, null), Response.Records.class)
+              .records()
+              .stream()
               .mapToLong(record -> record.decodeBody().fields().get("step").asLong())
               .summaryStatistics();
       assertThat(steps.getMax() - steps.getMin()).isEqualTo(keys.size() - 1);
@@ -76,7 +80,8 @@ final class RoutingTest {
 
   @Test
   void versionCarriesAWriteAndItsDirectoryEntryToAnotherSite() {
-    byte[] feedCursor = call(1, new Request.ReadChanges(TABLE, 10, null, 0), Response.ChangePage.class).cursor();
+    byte[] feedCursor =
+        call(1, new Request.ReadChanges(TABLE, 10, null, 0), Response.ChangePage.class).cursor();
     cluster.getNetwork().cut((from, to) -> from.site() != to.site());
     byte[] version = write(0, "case", Update.builder().set("patient", 7)).version();
     var lookup = new Request.After(List.of(version), createLookup(TABLE, 7, 10, null));
@@ -86,8 +91,11 @@ final class RoutingTest {
 
     assertThat(call(1, lookup, Response.QueryPage.class).keys()).containsExactly("case");
     var changes = new Request.ReadChanges(TABLE, 10, feedCursor, 0);
-    assertThat(call(1, changes, Response.ChangePage.class).changes()).extracting(Response.Change::key).containsExactly("case");
-    assertThat(call(0, changes, Response.Failure.class).code()).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(call(1, changes, Response.ChangePage.class).changes())
+        .extracting(Response.Change::key)
+        .containsExactly("case");
+    assertThat(call(0, changes, Response.Failure.class).code())
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
   }
 
   @Test
@@ -102,8 +110,10 @@ final class RoutingTest {
     cluster.getNetwork().heal();
     runSeconds(5);
 
-    assertThat(call(0, new Request.GetTable("visits"), Response.TableInfo.class).routedFields()).isEmpty();
-    assertThat(call(0, createLookup("visits", 7, 10, null), Response.QueryPage.class).keys()).containsExactly("visit");
+    assertThat(call(0, new Request.GetTable("visits"), Response.TableInfo.class).routedFields())
+        .isEmpty();
+    assertThat(call(0, createLookup("visits", 7, 10, null), Response.QueryPage.class).keys())
+        .containsExactly("visit");
   }
 
   private void startWriteChain(List<String> keys, int step) {
@@ -112,19 +122,25 @@ final class RoutingTest {
     cluster
         .getNodes(0)
         .getFirst()
-        .submit(0, request, _ -> cluster.getEvents().schedule(1, () -> startWriteChain(keys, step + 1)));
+        .submit(
+            0,
+            request,
+            _ -> cluster.getEvents().schedule(1, () -> startWriteChain(keys, step + 1)));
   }
 
   private static Request createLookup(String table, int patient, int limit, byte[] cursor) {
-    return new Request.Query(table, "by_patient", Where.equal("patient", patient), Order.ANY, limit, cursor, null);
+    return new Request.Query(
+        table, "by_patient", Where.equal("patient", patient), Order.ANY, limit, cursor, null);
   }
 
   private Response.Written write(int site, String key, Update.Builder update) {
-    return call(site, new Request.UpdateRecord(TABLE, key, update.build(), null), Response.Written.class);
+    return call(
+        site, new Request.UpdateRecord(TABLE, key, update.build(), null), Response.Written.class);
   }
 
   private <R extends Response> R call(int site, Request request, Class<R> responseType) {
-    List<SimulatedNode> nodes = cluster.getNodes(site).stream().filter(SimulatedNode::isRunning).toList();
+    List<SimulatedNode> nodes =
+        cluster.getNodes(site).stream().filter(SimulatedNode::isRunning).toList();
     List<Response> responses = new ArrayList<>();
     nodes.get(random.nextInt(nodes.size())).submit(random.nextInt(2), request, responses::add);
     cluster.getEvents().runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));

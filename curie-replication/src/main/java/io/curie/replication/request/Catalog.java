@@ -19,19 +19,19 @@ import org.jspecify.annotations.Nullable;
  * definitions all sites choose the same one, whole:
  *
  * <pre>
-  * table/NAME        [requiresContext]
+ * table/NAME        [requiresContext]
  * routing/TABLE/ID  [field, ...]
  * index/TABLE/NAME  [field, ...]
  * credential/NAME   [role, [table, ...], tokenHash]
  * </pre>
  *
  * <p>A table's first declaration also writes a routing record, which is never changed. Concurrent
- * first declarations may leave several, and a gateway may have written under any of them, so only the
- * fields that all of them name are routed.
+ * first declarations may leave several, and a gateway may have written under any of them, so only
+ * the fields that all of them name are routed.
  */
 public final class Catalog {
   /** A table's definition. See {@link TermDirectory} for {@code routedFields}. */
-public record Table(String name, boolean requiresContext, List<FieldPath> routedFields) {}
+  public record Table(String name, boolean requiresContext, List<FieldPath> routedFields) {}
 
   public static final Catalog EMPTY = new Catalog(Value.from(Map.of()));
 
@@ -39,7 +39,7 @@ public record Table(String name, boolean requiresContext, List<FieldPath> routed
 
   private final long digest;
   private final Map<String, List<FieldPath>> routedFieldsByTable = new HashMap<>();
-private final Map<String, Table> tables = new LinkedHashMap<>();
+  private final Map<String, Table> tables = new LinkedHashMap<>();
   private final Map<String, Map<String, IndexDefinition>> indexesByTable = new HashMap<>();
   private final List<IndexDefinition> indexes = new ArrayList<>();
   private final Map<String, Credential> credentialsByTokenHash = new LinkedHashMap<>();
@@ -132,7 +132,8 @@ private final Map<String, Table> tables = new LinkedHashMap<>();
     return Value.from(List.of(table.requiresContext()));
   }
 
-  static Value toDefinition(List<FieldPath> fields) { return Value.from(fields.stream().map(FieldPath::toString).toList());
+  static Value toDefinition(List<FieldPath> fields) {
+    return Value.from(fields.stream().map(FieldPath::toString).toList());
   }
 
   static Value toDefinition(Credential credential) {

@@ -28,7 +28,7 @@ final class CatalogCache {
 
   private static final Duration MAX_FRESH_AGE = Duration.ofSeconds(1);
 
- private static final int MAX_WAITER_COUNT = 1 << 15;
+  private static final int MAX_WAITER_COUNT = 1 << 15;
 
   private final Gateway gateway;
   private final SiteDirectory directory;
@@ -37,7 +37,7 @@ final class CatalogCache {
   private volatile Catalog catalog;
   private List<Consumer<Boolean>> waiters = new ArrayList<>();
   private boolean isRefreshing;
- private long freshUntilNanos;
+  private long freshUntilNanos;
 
   CatalogCache(Gateway gateway, SiteDirectory directory, Store store, IndexBuilder indexBuilder) {
     this.gateway = gateway;
@@ -81,8 +81,8 @@ final class CatalogCache {
   }
 
   /**
-   * Returns whether the copy has every definition that is older than a second. Frequent calls keep it
-   * so while the system table is available.
+   * Returns whether the copy has every definition that is older than a second. Frequent calls keep
+   * it so while the system table is available.
    */
   boolean checkFreshness() {
     if (gateway.hasPassed(freshUntilNanos - MAX_FRESH_AGE.toNanos() / 2)) {
@@ -97,7 +97,7 @@ final class CatalogCache {
     }
     isRefreshing = true;
     long expiryNanos = gateway.getDeadlineNanos(MAX_FRESH_AGE);
-List<Consumer<Boolean>> batch = waiters;
+    List<Consumer<Boolean>> batch = waiters;
     waiters = new ArrayList<>();
     Scatter.start(
         gateway,
@@ -109,7 +109,7 @@ List<Consumer<Boolean>> batch = waiters;
             install(reply.definitions());
           }
           freshUntilNanos = expiryNanos;
-finishRefresh(batch, true);
+          finishRefresh(batch, true);
         },
         _ -> finishRefresh(batch, false));
   }

@@ -17,7 +17,8 @@ import java.util.function.Consumer;
 
 /** Reads and changes the definitions in the catalog. */
 final class CatalogService {
-  private static final Catalog.Table SYSTEM_TABLE = new Catalog.Table(Limits.SYSTEM_TABLE, false, List.of());
+  private static final Catalog.Table SYSTEM_TABLE =
+      new Catalog.Table(Limits.SYSTEM_TABLE, false, List.of());
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(2);
 
   private final Gateway gateway;
@@ -54,20 +55,28 @@ final class CatalogService {
   }
 
   private void putTable(Catalog catalog, Request.PutTable request, Consumer<Response> callback) {
-    var table = new Catalog.Table(request.table(), request.requireContext(), request.routedFields());
+    var table =
+        new Catalog.Table(request.table(), request.requireContext(), request.routedFields());
     Runnable declare =
         () ->
             putDefinition(
-                Catalog.getTableKey(table.name()), Catalog.toDefinition(table), Requirement.NONE, callback);
+                Catalog.getTableKey(table.name()),
+                Catalog.toDefinition(table),
+                Requirement.NONE,
+                callback);
     Catalog.Table existing = catalog.findTable(table.name());
     if (existing == null) {
       String key = Catalog.getRoutingKey(table.name(), table.routedFields());
-      write(createPut(key, Catalog.toDefinition(table.routedFields()), Requirement.NONE), callback, declare);
+      write(
+          createPut(key, Catalog.toDefinition(table.routedFields()), Requirement.NONE),
+          callback,
+          declare);
     } else if (existing.routedFields().containsAll(table.routedFields())) {
       declare.run();
     } else {
       throw CurieException.invalidRequest(
-          "routed_fields cannot be added to an existing table, which routes " + existing.routedFields());
+          "routed_fields cannot be added to an existing table, which routes "
+              + existing.routedFields());
     }
   }
 
@@ -107,7 +116,8 @@ final class CatalogService {
 
   private static Request.RecordWrite createPut(String key, Value definition, Requirement require) {
     Update.Builder update = Update.builder().set(Catalog.DEFINITION_FIELD, definition);
-    return new Request.UpdateRecord(Limits.SYSTEM_TABLE, key, update.require(require).build(), null);
+    return new Request.UpdateRecord(
+        Limits.SYSTEM_TABLE, key, update.require(require).build(), null);
   }
 
   private void writeAndSync(Request.RecordWrite request, Consumer<Response> callback) {
@@ -117,7 +127,8 @@ final class CatalogService {
         () -> syncAllShards(/* awaitsBuild= */ true, _ -> callback.accept(new Response.Done())));
   }
 
-  private void write(Request.RecordWrite request, Consumer<Response> onFailure, Runnable onSuccess) {
+  private void write(
+      Request.RecordWrite request, Consumer<Response> onFailure, Runnable onSuccess) {
     writes.write(
         SYSTEM_TABLE,
         request,

@@ -21,7 +21,9 @@ record Gateway(Environment environment, CallClient calls, ReplicaSelector select
   /** How long an operation retries. It spans several elections. */
   static final Duration RETRY_TIMEOUT = Duration.ofSeconds(4);
 
-  static final Duration RETRY_DELAY = Duration.ofMillis(25);
+  static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+  private static final int MAX_RETRY_DELAY_FACTOR = 5;
 
   /** Bounds the records of one response. */
   static final int MAX_RESPONSE_BYTES = 64 << 20;
@@ -66,6 +68,11 @@ record Gateway(Environment environment, CallClient calls, ReplicaSelector select
             }
           });
     }
+  }
+
+  /** Schedules {@code retry} after a delay that grows with {@code failureCount}. */
+  void scheduleRetry(int failureCount, Runnable retry) {
+    schedule(RETRY_DELAY.multipliedBy(Math.min(failureCount, MAX_RETRY_DELAY_FACTOR)), retry);
   }
 
   int getPartition(String table, String key) {

@@ -53,7 +53,7 @@ final class LeaderWrite {
         } else if (attemptCount == 1) {
           startAttempt();
         } else {
-          gateway.schedule(Gateway.RETRY_DELAY, this::startAttempt);
+          gateway.scheduleRetry(attemptCount - 1, this::startAttempt);
         }
       }
     }

@@ -35,9 +35,9 @@ final class PageRead {
   record Result(List<Row> rows, @Nullable PageCursor cursor, boolean isIndexing) {}
 
   /** So few partitions, as after a directory lookup, are not worth a second round. */
-private static final int MAX_SINGLE_GROUP_PARTITION_COUNT = 4;
+  private static final int MAX_SINGLE_GROUP_PARTITION_COUNT = 4;
 
-private final Gateway gateway;
+  private final Gateway gateway;
   private final Parameters parameters;
   private final HitOrder order;
   private final Consumer<Result> onSuccess;
@@ -91,7 +91,8 @@ private final Gateway gateway;
   }
 
   private BitSet selectGroup() {
-    if (order != HitOrder.UNORDERED || unvisited.cardinality() <= MAX_SINGLE_GROUP_PARTITION_COUNT) {
+    if (order != HitOrder.UNORDERED
+        || unvisited.cardinality() <= MAX_SINGLE_GROUP_PARTITION_COUNT) {
       return (BitSet) unvisited.clone();
     }
     var group = new BitSet();

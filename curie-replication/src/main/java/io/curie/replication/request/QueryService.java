@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,18 +43,22 @@ final class QueryService {
   private final Gateway gateway;
   private final EpochService epochs;
   private final Tokens tokens;
-private final TermDirectory termDirectory;
+  private final TermDirectory termDirectory;
   private long asOfEpochNumber = -1;
   private Map<String, Long> asOfMillis = Map.of();
 
   QueryService(Gateway gateway, EpochService epochs, Tokens tokens, TermDirectory termDirectory) {
-this.termDirectory = termDirectory;
+    this.termDirectory = termDirectory;
     this.gateway = gateway;
     this.epochs = epochs;
     this.tokens = tokens;
   }
 
-  void query(Catalog.Table table, IndexDefinition index, Request.Query request, Consumer<Response> callback) {
+  void query(
+      Catalog.Table table,
+      IndexDefinition index,
+      Request.Query request,
+      Consumer<Response> callback) {
     request.where().resolve(index.fields());
     HitOrder order =
         switch (request.order()) {
@@ -66,27 +69,36 @@ this.termDirectory = termDirectory;
     boolean includesRecords = request.fields() != null;
     var source = new PageSource.Matches(index, request.where(), order);
     Map<String, Long> asOf = getAsOfMillis();
-    var parameters = new PageRead.Parameters(source, request.limit(), includesRecords, request.fields());
-    ResponseFactory responseFactory = (page, cursor) ->
+    var parameters =
+        new PageRead.Parameters(source, request.limit(), includesRecords, request.fields());
+    ResponseFactory responseFactory =
+        (page, cursor) ->
             cursor != null && page.rows().size() < request.limit()
                 ? Gateway.RESPONSE_TOO_LARGE // A query's page may be short only at the end.
                 : new Response.QueryPage(
                     getKeys(page),
                     includesRecords ? getRecords(page) : null,
                     cursor,
-                    page.isIndexing(), asOf);
+                    page.isIndexing(),
+                    asOf);
     Consumer<PageCursor> reader = cursor -> readPage(parameters, cursor, callback, responseFactory);
     if (request.cursor() != null) {
       reader.accept(verifyCursor(source, request.cursor()));
     } else {
-      termDirectory.findPartitions(table, index, request.where(), partitions -> reader.accept(PageCursor.createInitial(partitions)), callback);
+      termDirectory.findPartitions(
+          table,
+          index,
+          request.where(),
+          partitions -> reader.accept(PageCursor.createInitial(partitions)),
+          callback);
     }
   }
 
   void scan(Request.Scan request, Consumer<Response> callback) {
     var source = new PageSource.AllRecords(request.table());
     readPage(
-        new PageRead.Parameters(source, request.limit(), true, request.fields()), verifyCursor(source, request.cursor()),
+        new PageRead.Parameters(source, request.limit(), true, request.fields()),
+        verifyCursor(source, request.cursor()),
         callback,
         (page, cursor) -> new Response.RecordPage(getRecords(page), cursor));
   }
@@ -94,12 +106,17 @@ this.termDirectory = termDirectory;
   void listConflicts(Request.ListConflicts request, Consumer<Response> callback) {
     var source = new PageSource.Conflicts(request.table());
     readPage(
-        new PageRead.Parameters(source, request.limit(), false, null), verifyCursor(source, request.cursor()),
+        new PageRead.Parameters(source, request.limit(), false, null),
+        verifyCursor(source, request.cursor()),
         callback,
         (page, cursor) -> new Response.KeyPage(getKeys(page), cursor));
   }
 
-  void count(Catalog.Table table, IndexDefinition index, Request.Count request, Consumer<Response> callback) {
+  void count(
+      Catalog.Table table,
+      IndexDefinition index,
+      Request.Count request,
+      Consumer<Response> callback) {
     request.where().resolve(index.fields());
     FieldPath groupBy = request.groupBy();
     int groupFieldIndex = groupBy == null ? -1 : index.fields().indexOf(groupBy);
@@ -108,10 +125,21 @@ this.termDirectory = termDirectory;
           "group_by must be one of the index's fields " + index.fields());
     }
     Map<String, Long> asOf = getAsOfMillis();
-    termDirectory.findPartitions(table, index, request.where(), partitions -> Scatter.start( gateway, partitions,
-        ReplicaReply.Counts.class,
-        subset -> new ReplicaRequest.CountMatches(subset, index, request.where(), groupFieldIndex),
-        parts -> callback.accept(sumCounts(parts, asOf)), callback), callback);
+    termDirectory.findPartitions(
+        table,
+        index,
+        request.where(),
+        partitions ->
+            Scatter.start(
+                gateway,
+                partitions,
+                ReplicaReply.Counts.class,
+                subset ->
+                    new ReplicaRequest.CountMatches(
+                        subset, index, request.where(), groupFieldIndex),
+                parts -> callback.accept(sumCounts(parts, asOf)),
+                callback),
+        callback);
   }
 
   private static Response sumCounts(List<Part<ReplicaReply.Counts>> parts, Map<String, Long> asOf) {
@@ -149,7 +177,8 @@ this.termDirectory = termDirectory;
     return token == null
         ? PageCursor.createInitial(gateway.getAllPartitions())
         : PageCursor.decode(
-            tokens.verify(getScope(source), token, "cursor is malformed or belongs to another query"));
+            tokens.verify(
+                getScope(source), token, "cursor is malformed or belongs to another query"));
   }
 
   private byte @Nullable [] signCursor(PageSource source, @Nullable PageCursor cursor) {

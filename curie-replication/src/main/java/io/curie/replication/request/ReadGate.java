@@ -1,7 +1,6 @@
 package io.curie.replication.request;
 
 import io.curie.replication.partition.Partition;
-import io.curie.replication.partition.Partitions;
 import io.curie.replication.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -62,13 +61,9 @@ final class ReadGate {
     void start() {
       finishTrigger.run(); // A read of no partitions gets no barrier callback.
 
-      for (int id : pending.stream().toArray()) {
-        Partition replica = partitions.get(id);
-        if (replica == null) {
-          onBarrier(id, null);
-        } else {
-          replica.awaitReadable(null, isReadable -> onBarrier(id, isReadable ? replica : null));
-        }
+      for (int id = pending.nextSetBit(0); id >= 0; id = pending.nextSetBit(id + 1)) {
+        int partition = id;
+        monitor.awaitReplica(partition, null, replica -> onBarrier(partition, replica));
       }
     }
 
@@ -97,13 +92,13 @@ final class ReadGate {
   }
 
   private final Scheduler scheduler;
-  private final Partitions partitions;
+  private final ReplicaMonitor monitor;
   private final int partitionCount;
   private @Nullable Round nextRound;
 
-  ReadGate(Scheduler scheduler, Partitions partitions, int partitionCount) {
+  ReadGate(Scheduler scheduler, ReplicaMonitor monitor, int partitionCount) {
     this.scheduler = scheduler;
-    this.partitions = partitions;
+    this.monitor = monitor;
     this.partitionCount = partitionCount;
   }
 

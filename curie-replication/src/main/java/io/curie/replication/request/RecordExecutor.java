@@ -23,10 +23,13 @@ final class RecordExecutor {
   static final Failure NOT_FOUND = new Failure(ErrorCode.NOT_FOUND, "the record does not exist");
 
   private final Partitions partitions;
+  private final ReplicaMonitor monitor;
   private final ReadGate gate;
   private final RecordRenderer renderer;
 
-  RecordExecutor(Partitions partitions, ReadGate gate, RecordRenderer renderer) {
+  RecordExecutor(
+      Partitions partitions, ReplicaMonitor monitor, ReadGate gate, RecordRenderer renderer) {
+    this.monitor = monitor;
     this.partitions = partitions;
     this.gate = gate;
     this.renderer = renderer;
@@ -53,16 +56,12 @@ final class RecordExecutor {
   }
 
   void getRecord(ReplicaRequest.GetRecord request, Consumer<ReplicaReply> callback) {
-    Partition replica = partitions.get(request.key().partition());
-    if (replica == null) {
-      callback.accept(createUnreadable(request.key()));
-      return;
-    }
     RecordKey key = request.key().key();
-    replica.awaitReadable(
+    monitor.awaitReplica(
+        request.key().partition(),
         key,
-        isReadable -> {
-          if (!isReadable) {
+        replica -> {
+          if (replica == null) {
             callback.accept(createUnreadable(request.key()));
             return;
           }

@@ -38,8 +38,8 @@ final class RequestDispatcher {
     tokens = renderer.tokens();
     gets = new GetService(gateway, localExecutor);
     var termDirectory = new TermDirectory(gateway, catalogs, tokens);
-writes = new WriteService(gateway, renderer.contextAuthenticator(), termDirectory);
-queries = new QueryService(gateway, epochs, tokens, termDirectory);
+    writes = new WriteService(gateway, renderer.contextAuthenticator(), termDirectory);
+    queries = new QueryService(gateway, epochs, tokens, termDirectory);
     catalogService = new CatalogService(gateway, catalogs, writes);
     credentials = new CredentialService(catalogService);
   }

@@ -78,10 +78,11 @@ public final class RequestRouter {
     List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
     var renderer =
         new RecordRenderer(siteNames, new ContextAuthenticator(cluster.secret()), tokens);
-    var gate = new ReadGate(scheduler, partitions, cluster.partitionCount());
+    var monitor = new ReplicaMonitor(scheduler, partitions);
+    var gate = new ReadGate(scheduler, monitor, cluster.partitionCount());
     executor =
         new ReplicaExecutor(
-            new RecordExecutor(partitions, gate, renderer),
+            new RecordExecutor(partitions, monitor, gate, renderer),
             new QueryExecutor(scheduler, gate, renderer, records, catalogs),
             new ChangeExecutor(gate, renderer, environment.random()),
             new CatalogExecutor(gate, siteNames, catalogs, indexBuilder),

@@ -34,6 +34,7 @@ final class Scatter<R extends ReplicaReply> {
   private final List<Part<R>> parts = new ArrayList<>();
   private final Map<Address, BitSet> excluded = new HashMap<>();
   private final BitSet building = new BitSet();
+  private int retryCount;
   private boolean hasFailed;
 
   private Scatter(
@@ -67,7 +68,8 @@ final class Scatter<R extends ReplicaReply> {
     if (partitions.isEmpty()) {
       onSuccess.accept(List.of());
     } else {
-      new Scatter<>(gateway, partitions, replyType, requestFactory, onSuccess, onFailure).dispatch(partitions);
+      new Scatter<>(gateway, partitions, replyType, requestFactory, onSuccess, onFailure)
+          .dispatch(partitions);
     }
   }
 
@@ -120,7 +122,7 @@ final class Scatter<R extends ReplicaReply> {
       fail(new Failure(ErrorCode.INDEX_BUILDING, "the index is still being built"));
     } else {
       excluded.values().forEach(refused -> refused.andNot(partitions));
-      gateway.schedule(Gateway.RETRY_DELAY, () -> dispatch(partitions));
+      gateway.scheduleRetry(++retryCount, () -> dispatch(partitions));
     }
   }
 

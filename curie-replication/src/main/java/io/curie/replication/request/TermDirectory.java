@@ -26,9 +26,9 @@ import java.util.function.Consumer;
  * Maps each value of a table's routed fields to the partitions that may hold it, so that a lookup
  * need not ask every shard.
  *
- * <p>An entry is an ordinary record of a hidden table, with a grow-only set of partitions. A gateway
- * registers a value before it writes it, so the registration is a cause of the write, and every site
- * that shows the write also shows the entry.
+ * <p>An entry is an ordinary record of a hidden table, with a grow-only set of partitions. A
+ * gateway registers a value before it writes it, so the registration is a cause of the write, and
+ * every site that shows the write also shows the entry.
  *
  * <p>No field is routed by default: routing makes a lookup's cost independent of the site's size,
  * but adds a write, and its latency, to each write of the field. It pays for selective fields that
@@ -129,7 +129,8 @@ final class TermDirectory {
     return switch (edit) {
       case FieldEdit.SetValue(FieldPath path, Value value) when field.startsWith(path) -> {
         Value nested = value;
-        for (String segment : field.segments().subList(path.segments().size(), field.segments().size())) {
+        for (String segment :
+            field.segments().subList(path.segments().size(), field.segments().size())) {
           nested = nested instanceof Value.ObjectValue object ? object.get(segment) : null;
         }
         yield switch (nested) {

@@ -89,7 +89,7 @@ final class Tokens {
   }
 
   /** Returns the MAC of the first {@code length} of {@code bytes}. */
- byte[] computeMac(byte[] scope, byte[] bytes, int length) {
+  byte[] computeMac(byte[] scope, byte[] bytes, int length) {
     mac.update(new ByteWriter(Integer.BYTES).writeInt(scope.length).array());
     mac.update(scope);
     mac.update(bytes, 0, length);

@@ -36,11 +36,12 @@ final class WriteService {
   private final Gateway gateway;
   private final ContextAuthenticator contextAuthenticator;
   private final TermDirectory termDirectory;
-private final long internalKeyPrefix;
+  private final long internalKeyPrefix;
   private long internalKeyCount;
 
-  WriteService(Gateway gateway, ContextAuthenticator contextAuthenticator, TermDirectory termDirectory) {
-this.termDirectory = termDirectory;
+  WriteService(
+      Gateway gateway, ContextAuthenticator contextAuthenticator, TermDirectory termDirectory) {
+    this.termDirectory = termDirectory;
     this.gateway = gateway;
     this.contextAuthenticator = contextAuthenticator;
     internalKeyPrefix = gateway.environment().random().nextLong();
@@ -69,9 +70,13 @@ this.termDirectory = termDirectory;
       Consumer<? super Response.WriteResult> callback) {
     var key = RecordKey.of(table.name(), operation.key());
     ReadContext context;
-List<PartitionKey> entries;
-try { context = authenticateContext(table, key, operation);
-entries = !table.routedFields().isEmpty() && operation instanceof Request.UpdateRecord update ? termDirectory.listEntries(table, update.update()) : List.of();
+    List<PartitionKey> entries;
+    try {
+      context = authenticateContext(table, key, operation);
+      entries =
+          !table.routedFields().isEmpty() && operation instanceof Request.UpdateRecord update
+              ? termDirectory.listEntries(table, update.update())
+              : List.of();
     } catch (CurieException e) {
       callback.accept(Response.Failure.of(e));
       return;
@@ -107,7 +112,8 @@ entries = !table.routedFields().isEmpty() && operation instanceof Request.Update
           for (Response.WriteResult each : results) {
             if (each instanceof Response.Failure(ErrorCode code, _)) {
               ErrorCode certainCode = code.isOutcomeUnknown() ? ErrorCode.NO_QUORUM : code;
-              callback.accept(new Response.Failure(certainCode, "cannot register the value of a routed field"));
+              callback.accept(
+                  new Response.Failure(certainCode, "cannot register the value of a routed field"));
               return;
             }
           }
@@ -116,7 +122,9 @@ entries = !table.routedFields().isEmpty() && operation instanceof Request.Update
     Mutation registration = TermDirectory.createRegistration(request.partition());
     for (PartitionKey entry : entries) {
       var command = new WriteCommand(entry.key(), registration, null, createInternalKey(), 0);
-      new LeaderWrite(gateway, new ReplicaRequest.WriteRecord(entry.partition(), command), onRegistered).startAttempt();
+      new LeaderWrite(
+              gateway, new ReplicaRequest.WriteRecord(entry.partition(), command), onRegistered)
+          .startAttempt();
     }
   }
 

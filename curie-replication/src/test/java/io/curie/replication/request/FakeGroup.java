@@ -114,7 +114,7 @@ final class FakeGroup {
 
     @Override
     public void awaitReadable(RecordKey key, Consumer<Boolean> callback) {
-      if (getLeaderNode() < 0) {
+      if (getLeaderNode() < 0 || !isIntact()) {
         site.scheduler.schedule(Duration.ofSeconds(1), () -> callback.accept(false));
       } else {
         site.runAfterLatency(() -> callback.accept(isIntact()));

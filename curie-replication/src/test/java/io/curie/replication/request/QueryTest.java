@@ -14,6 +14,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -145,6 +146,24 @@ final class QueryTest {
     var count = new Request.Count(TABLE, "by_status", OPEN, null);
     assertThat(site.execute(count, Response.Counts.class).count()).isEqualTo(400);
     IntStream.range(0, 50).forEach(id -> site.get(getKey(id)));
+  }
+
+  @Test
+  void onlyTheFirstReadWaitsForALaggingReplica() {
+    FakeSite site = createSite(3, 1, 8);
+    var count = new Request.Count(TABLE, "by_status", OPEN, null);
+    site.damagedReplicas.add(List.of(0, 5));
+    site.execute(0, count);
+
+    long startMillis = site.getWallMillis();
+    assertThat(((Response.Counts) site.execute(0, count)).count()).isEqualTo(400);
+    assertThat(site.getWallMillis() - startMillis).as("simulated milliseconds").isLessThan(100);
+
+    site.damagedReplicas.clear();
+    site.runFor(Duration.ofSeconds(2));
+    site.callCount = 0;
+    site.execute(0, count);
+    assertThat(site.callCount).isZero();
   }
 
   @Test

@@ -38,7 +38,9 @@ final class TermDirectoryTest {
   }
 
   private List<String> findKeys(Object value) {
-    var query = new Request.Query(TABLE, "index", Where.equal(FIELD, value), Order.ASCENDING, 99, null, null);
+    var query =
+        new Request.Query(
+            TABLE, "index", Where.equal(FIELD, value), Order.ASCENDING, 99, null, null);
     return site.execute(query, Response.QueryPage.class).keys();
   }
 
@@ -72,16 +74,21 @@ final class TermDirectoryTest {
   void writeIsNotAppliedUnlessItsValueIsRegistered() {
     site.leadershipLossProbability = 1;
 
-    assertThat(site.executeFailing(createUpdate("a", Update.builder().set(FIELD, 7)))).isEqualTo(ErrorCode.NO_QUORUM);
-    assertThat(site.executeFailing(new Request.Get(TABLE, "a", null))).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(site.executeFailing(createUpdate("a", Update.builder().set(FIELD, 7))))
+        .isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(site.executeFailing(new Request.Get(TABLE, "a", null)))
+        .isEqualTo(ErrorCode.NOT_FOUND);
   }
 
   @Test
   void routedFieldsAreFixedAndAreNoCounters() {
     site.execute(new Request.PutTable(TABLE, false), Response.Done.class);
 
-    assertThat(site.execute(new Request.GetTable(TABLE), Response.TableInfo.class).routedFields()).isEqualTo(FIELDS);
-    assertThat(site.executeFailing(new Request.PutTable(FakeSite.TABLE, false, FIELDS))).isEqualTo(ErrorCode.INVALID_REQUEST);
-    assertThat(site.executeFailing(createUpdate("a", Update.builder().increment(FIELD, 1)))).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(site.execute(new Request.GetTable(TABLE), Response.TableInfo.class).routedFields())
+        .isEqualTo(FIELDS);
+    assertThat(site.executeFailing(new Request.PutTable(FakeSite.TABLE, false, FIELDS)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(site.executeFailing(createUpdate("a", Update.builder().increment(FIELD, 1))))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
   }
 }
