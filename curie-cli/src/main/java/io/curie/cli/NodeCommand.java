@@ -10,7 +10,9 @@ import io.curie.server.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -21,7 +23,8 @@ import picocli.CommandLine.Parameters;
       NodeCommand.Replace.class,
       NodeCommand.Drain.class,
       NodeCommand.Remove.class,
-      NodeCommand.OkToStop.class
+      NodeCommand.OkToStop.class,
+      NodeCommand.RenewCertificate.class
     })
 final class NodeCommand {
   private NodeCommand() {}
@@ -117,6 +120,30 @@ final class NodeCommand {
         cluster.withoutNode(cluster.findSite(site), id).write(directory);
       }
       printRemark("Removed node " + id + ". Its process can be stopped.");
+    }
+  }
+
+  @Command(name = "renew-certificate", description = "Write a new key and certificate for a node.")
+  static final class RenewCertificate extends ExistingNodeCommand {
+    @Option(
+        names = "--host",
+        paramLabel = "HOST",
+        description = "A further name or address, such as a load balancer's. Repeatable.")
+    private List<String> extraHosts = List.of();
+
+    @Override
+    void run() throws IOException {
+      Path directory = target.getDirectory();
+      if (directory == null) {
+        throw new IllegalArgumentException("set --directory to the output of `curie init`");
+      }
+      ClusterFile cluster = ClusterFile.read(directory);
+      String siteName = cluster.sites().get(cluster.findSite(site)).name();
+      NodeConfig.Tls files =
+          ClusterInitializer.renewCertificate(directory, siteName, id, extraHosts);
+      printResult(files.certificate());
+      printResult(files.privateKey());
+      printRemark("Copy both files to the node's machine and restart the node.");
     }
   }
 

@@ -84,14 +84,22 @@ public final class ClusterInitializer {
   }
 
   /**
-   * Writes the files of a further node, or renews those of an existing one. Its other settings are
-   * those of {@code template}, which is any node of the cluster in {@code directory}.
+   * Writes the files of a further node. Its other settings are those of {@code template}, which is
+   * any node of the cluster in {@code directory}.
    */
   public static NodeFile addNode(
       Path directory, NodeConfig template, int site, ClusterConfig.Node node) throws IOException {
     CertificateAuthority authority =
         template.tls() == null ? null : CertificateAuthority.load(directory);
     return writeNode(directory, template, site, node, authority);
+  }
+
+  /** Replaces a node's key and certificate, which then also names {@code extraHosts}. */
+  public static NodeConfig.Tls renewCertificate(
+      Path directory, String siteName, int nodeId, List<String> extraHosts) throws IOException {
+    Path file = getConfigFile(directory, siteName, nodeId);
+    return issueCertificate(
+        CertificateAuthority.load(directory), NodeConfig.read(file), file, extraHosts);
   }
 
   /** Returns a new random bearer token. */
@@ -119,17 +127,23 @@ public final class ClusterInitializer {
     Path file = getConfigFile(directory, siteName, node.id());
     NodeConfig config = template.withNode(site, node, file.resolveSibling("data"));
     if (authority != null) {
-      var hosts = new TreeSet<>(List.of("localhost", "127.0.0.1"));
-      hosts.add(Endpoint.parse(node.peerEndpoint()).host());
-      hosts.add(Endpoint.parse(node.clientEndpoint()).host());
-      config =
-          config.withTls(
-              authority.issueCertificate(
-                  siteName + " node " + node.id(), hosts, PrivateFiles.getDirectory(file)));
+      config = config.withTls(issueCertificate(authority, config, file, List.of()));
     }
     config.write(file);
     // Reading the file back validates the caller's names, endpoints and counts.
     return new NodeFile(file, NodeConfig.read(file));
+  }
+
+  private static NodeConfig.Tls issueCertificate(
+      CertificateAuthority authority, NodeConfig config, Path configFile, List<String> extraHosts)
+      throws IOException {
+    var hosts = new TreeSet<>(List.of("localhost", "127.0.0.1"));
+    hosts.add(Endpoint.parse(config.node().peerEndpoint()).host());
+    hosts.add(Endpoint.parse(config.node().clientEndpoint()).host());
+    hosts.addAll(extraHosts);
+    String nodeName =
+        config.cluster().sites().get(config.site()).name() + " node " + config.node().id();
+    return authority.issueCertificate(nodeName, hosts, PrivateFiles.getDirectory(configFile));
   }
 
   private static byte[] generateSecret() {

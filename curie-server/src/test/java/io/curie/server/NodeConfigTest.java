@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.replication.request.Credential;
 import io.curie.replication.runtime.ClusterConfig;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -113,5 +116,26 @@ final class NodeConfigTest {
     assertThat(added.tls().caCertificate()).hasSameTextualContentAs(result.caCertificate());
     assertThatThrownBy(() -> ClusterInitializer.initialize(directory, sites, 4, 1, true))
         .isInstanceOf(FileAlreadyExistsException.class);
+  }
+
+  @Test
+  void renewsACertificateWithFurtherHosts() throws Exception {
+    ClusterInitializer.Result result =
+        ClusterInitializer.initialize(directory, TestSupport.createSites(1, 1), 4, 1, true);
+
+    NodeConfig.Tls files =
+        ClusterInitializer.renewCertificate(directory, "site0", 0, List.of("registry.invalid"));
+
+    X509Certificate certificate = readCertificate(files.certificate());
+    certificate.verify(readCertificate(result.caCertificate()).getPublicKey());
+    assertThat(certificate.getSubjectAlternativeNames().toString())
+        .contains("registry.invalid", "127.0.0.1");
+    assertThat(files).isEqualTo(result.nodes().getFirst().config().tls());
+  }
+
+  private static X509Certificate readCertificate(Path file) throws Exception {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(Files.readAllBytes(file)));
   }
 }
