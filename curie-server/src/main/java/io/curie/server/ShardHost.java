@@ -1,5 +1,7 @@
 package io.curie.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects one shard to its loop, files, peers and clients. Created on the shard's loop. */
 final class ShardHost implements Backend {
+  private static final Duration HAND_OFF_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration CLIENT_TRANSFER_TIMEOUT = Duration.ofSeconds(60);
 
   /** A parsed request occupies several times its encoded size. */
@@ -71,7 +74,7 @@ final class ShardHost implements Backend {
         .getLoop()
         .getGuardedExecutor()
         .execute(() -> shard.handOffLeaderships(() -> done.complete(true)));
-    return done;
+    return done.completeOnTimeout(false, HAND_OFF_TIMEOUT.toMillis(), MILLISECONDS);
   }
 
   Gateway getGateway() {

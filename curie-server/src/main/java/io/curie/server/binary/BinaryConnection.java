@@ -153,21 +153,22 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
 
   private void respond(long requestId, Response response) {
     gateway.recordErrors(response);
-    try {
-      Frames.writeResponse(requestId, response, responses);
-      if (responses.size() >= TARGET_WRITE_BYTES) {
-        writeResponses();
-      }
-      flushTrigger.run();
-    } catch (RuntimeException | OutOfMemoryError e) {
-      responses = new ByteWriter();
-      ClientErrors.closeOnError(channel, e);
+    Frames.writeResponse(requestId, response, responses);
+    if (responses.size() >= TARGET_WRITE_BYTES) {
+      writeResponses();
     }
+    flushTrigger.run();
   }
 
   private void writeResponses() {
-    ByteBuf buffer = channel.alloc().ioBuffer(responses.size());
-    channel.write(buffer.writeBytes(responses.array(), 0, responses.size()), channel.voidPromise());
+    try {
+      ByteBuf buffer = channel.alloc().ioBuffer(responses.size());
+      channel.write(
+          buffer.writeBytes(responses.array(), 0, responses.size()), channel.voidPromise());
+    } catch (OutOfMemoryError e) {
+      // Socket buffers have their own memory limit, whose exhaustion leaves the shard intact.
+      ClientErrors.closeOnError(channel, e);
+    }
     if (responses.array().length > 2 * TARGET_WRITE_BYTES) {
       responses = new ByteWriter();
     } else {

@@ -54,7 +54,7 @@ final class Dialer {
       return;
     }
     lastAttemptNanos = nowNanos;
-    if (attempts.size() == MAX_ATTEMPT_COUNT) {
+    if (attempts.size() >= MAX_ATTEMPT_COUNT) {
       attempts.getLast().close();
     }
     Endpoint endpoint = transport.getDialEndpoint(route.destination());

@@ -96,7 +96,12 @@ public final class PeerTransport {
   }
 
   void setEndpoint(int peerSite, int peerNode, String endpoint) {
-    endpoints.put(new NodeKey(peerSite, peerNode), Endpoint.parse(endpoint));
+    try {
+      endpoints.put(new NodeKey(peerSite, peerNode), Endpoint.parse(endpoint));
+    } catch (IllegalArgumentException e) {
+      // The endpoint comes from an operator through a replicated log, so it must not stop nodes.
+      LOG.warn("the peer endpoint of node {} of site {} {}", peerNode, peerSite, e.getMessage());
+    }
   }
 
   /** Returns where to connect, or null if the node is unknown. */

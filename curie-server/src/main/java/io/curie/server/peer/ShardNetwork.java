@@ -12,8 +12,10 @@ import java.util.function.BiConsumer;
 
 /** One shard's connections to all other shards. Confined to the shard's loop. */
 public final class ShardNetwork implements Network {
-  /** The period of acknowledgments and of checks for silent connections. */
-  static final Duration TICK = Duration.ofMillis(250);
+  private static final Duration TICK = Duration.ofMillis(250);
+
+  /** Each acknowledgment wakes the dialer, which is a large part of an idle node's work. */
+  private static final Duration ACKNOWLEDGMENT_PERIOD = Duration.ofMillis(500);
 
   private record InboundKey(Address source, boolean isBulk) {}
 
@@ -36,7 +38,8 @@ public final class ShardNetwork implements Network {
   /** Starts to deliver messages to {@code newReceiver}, whose exceptions are fatal. */
   public void start(BiConsumer<Address, Message> newReceiver) {
     receiver = newReceiver;
-    loop.getScheduler().repeat(TICK, this::tick);
+    loop.getScheduler().repeat(TICK, this::tickLinks);
+    loop.getScheduler().repeat(ACKNOWLEDGMENT_PERIOD, this::acknowledgeProgress);
   }
 
   @Override
@@ -95,9 +98,12 @@ public final class ShardNetwork implements Network {
     return link;
   }
 
-  private void tick() {
+  private void acknowledgeProgress() {
     inboundConnections.values().removeIf(connection -> !connection.isOpen());
     inboundConnections.values().forEach(InboundConnection::acknowledgeProgress);
+  }
+
+  private void tickLinks() {
     liveLinks.values().forEach(OutboundLink::tick);
     bulkLinks.values().forEach(OutboundLink::tick);
   }
