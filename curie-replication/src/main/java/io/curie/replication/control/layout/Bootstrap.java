@@ -79,7 +79,8 @@ public final class Bootstrap {
     }
     environment.scheduler().schedule(POLL_INTERVAL, this::pollLayout);
     sendRequest(0);
-    sendRequest(1 + pollCount++ % (nodes.size() - 1));
+    // Once the proposer is wiped, any one shard may be the only one with the layout.
+    sendRequest(1 + pollCount++ % (getConfiguredShardCount() - 1));
   }
 
   public void receive(Address source, LayoutMessage message) {
@@ -95,10 +96,11 @@ public final class Bootstrap {
     }
   }
 
-  private void sendRequest(int nodeIndex) {
+  /** Sends to configured shard number {@code index}, of which 0 is the proposer. */
+private void sendRequest(int index) {
     if (!isPersisting && !isFinished) {
       int preparedActor = acceptedActors.isEmpty() ? -1 : acceptedActors.getLast();
-      var destination = new Address(environment.address().site(), nodes.get(nodeIndex).id(), 0);
+      int node = nodes.get(index % nodes.size()).id(); var destination = new Address(environment.address().site(), node, index / nodes.size());
       environment.network().send(destination, new LayoutRequest(nonce, preparedActor));
     }
   }
@@ -115,7 +117,7 @@ public final class Bootstrap {
     } else if (current != null && proposedNonce != null && proposedNonce == request.nonce()) {
       environment.network().send(source, new FoundingProposal(proposedNonce, current.actor()));
     } else if ((current == null || proposedNonce != null)
-        && requestNonces.size() == nodes.size() * environment.cluster().shardCount()) {
+        && requestNonces.size() == getConfiguredShardCount()) {
       int actor = Actor.create(environment.address().site(), environment.random());
       attempt = new Attempt(actor, new LinkedHashMap<>(requestNonces));
       requestNonces.forEach(
@@ -149,7 +151,9 @@ public final class Bootstrap {
     listener.onLayoutObtained(layout, acceptedActors.contains(layout.actor()));
   }
 
-  private boolean isProposer() {
+  private int getConfiguredShardCount() { return nodes.size() * environment.cluster().shardCount(); }
+
+private boolean isProposer() {
     Address address = environment.address();
     return address.shard() == 0 && address.node() == nodes.getFirst().id();
   }

@@ -46,16 +46,14 @@ public final class Placement {
                 List.of(),
                 new RegisterConfig(1, controlMembers)));
     // Zones of unequal size leave the ring unbalanced.
-    boolean isBalanced = false;
-    while (!isBalanced) {
-      isBalanced = true;
-      new Rebalancer(editor, Set.of(), Set.of()).planMoves(true);
-      for (int partition = 0; partition < cluster.partitionCount(); partition++) {
-        isBalanced &= !editor.isMoving(partition);
-        editor.finishMove(partition);
-      }
-    }
+    List<List<Integer>> previous = List.of();
     SiteLayout built = editor.build();
+    while (!built.replicas().equals(previous)) {
+      previous = built.replicas();
+      new Rebalancer(editor, Set.of(), Set.of()).planMoves(true);
+      built = editor.build();
+      built.moves().forEach(move -> editor.finishMove(move.group()));
+    }
     return new SiteLayout(
         actor,
         1,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.curie.replication.group.GroupHost;
 import io.curie.replication.runtime.ClusterConfig.Node;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,6 +12,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 
 /**
@@ -66,7 +69,10 @@ public final class Rebalancer {
     }
     if (isStable) {
       for (int targetId : listByLoad()) {
-        fillNode(targetId);
+        boolean hasMoved = true;
+        while (hasMoved && hasCapacity(targetId)) {
+          hasMoved = fillNode(targetId);
+        }
       }
       balanceLeaders();
     }
@@ -111,51 +117,80 @@ public final class Rebalancer {
     }
   }
 
-  /** Moves replicas to {@code targetId}, preferring those that give it the fewest new peers. */
-  private void fillNode(int targetId) {
+  /**
+   * Moves one replica from the fullest possible node to {@code targetId}, preferring a partition
+   * that gives it the fewest new peers. Returns whether it did.
+   */
+  private boolean fillNode(int targetId) {
+    Set<Integer> peerIds = new HashSet<>();
+    getPartitions(targetId).forEach(partition -> peerIds.addAll(editor.getReplicas(partition)));
     for (int sourceId : listByLoad().reversed()) {
-      while (getPartitions(sourceId).size() > getPartitions(targetId).size() + 1
-          && hasCapacity(targetId)) {
-        Set<Integer> peerIds = new HashSet<>();
-        getPartitions(targetId).forEach(partition -> peerIds.addAll(editor.getReplicas(partition)));
-        peerIds.add(sourceId);
-        List<Integer> candidates =
-            getPartitions(sourceId).stream()
-                .filter(partition -> !editor.isMoving(partition))
-                .filter(partition -> canMove(partition, sourceId, targetId))
-                .toList();
-        if (candidates.isEmpty()) {
-          break;
-        }
-        Comparator<Integer> byKnownPeers =
-            Comparator.comparingLong(
-                partition ->
-                    editor.getReplicas(partition).stream().filter(peerIds::contains).count());
-        moveReplica(Collections.max(candidates, byKnownPeers), sourceId, targetId);
+      if (getPartitions(sourceId).size() <= getPartitions(targetId).size() + 1) {
+        return false;
+      }
+      Optional<Integer> chosen =
+          getPartitions(sourceId).stream()
+              .filter(partition -> !editor.isMoving(partition))
+              .filter(partition -> canMove(partition, sourceId, targetId))
+              .max(Comparator.comparingLong(partition ->
+                  editor.getReplicas(partition).stream().filter(id -> id == sourceId || peerIds.contains(id)).count()));
+      if (chosen.isPresent()) {
+        moveReplica(chosen.get(), sourceId, targetId);
+        return true;
       }
     }
+    return false;
   }
 
+  /** Passes one leadership from each overloaded node along a chain of shared partitions. */
   private void balanceLeaders() {
     Map<Integer, Integer> leaderCounts = new HashMap<>();
     for (int partition = 0; partition < editor.getPartitionCount(); partition++) {
       leaderCounts.merge(editor.getReplicas(partition).getFirst(), 1, Integer::sum);
     }
-    for (int partition = 0; partition < editor.getPartitionCount(); partition++) {
-      List<Integer> replicas = new ArrayList<>(editor.getReplicas(partition));
-      int leaderId = replicas.getFirst();
-      int candidateId =
-          Collections.min(
-              replicas, Comparator.comparingInt(id -> leaderCounts.getOrDefault(id, 0)));
-      if (eligibleNodeIds.containsAll(replicas)
-          && leaderCounts.getOrDefault(leaderId, 0)
-              > leaderCounts.getOrDefault(candidateId, 0) + 1) {
-        Collections.swap(replicas, 0, replicas.indexOf(candidateId));
-        editor.setReplicas(partition, replicas);
-        leaderCounts.merge(leaderId, -1, Integer::sum);
-        leaderCounts.merge(candidateId, 1, Integer::sum);
+    int minimumCount = eligibleNodes.stream().mapToInt(node -> leaderCounts.getOrDefault(node.id(), 0)).min().orElse(0);
+    for (Node node : eligibleNodes) {
+      if (leaderCounts.getOrDefault(node.id(), 0) > minimumCount + 1) {
+        passLeadership(node.id(), leaderCounts);
       }
     }
+  }
+
+  /** Searches breadth first for a node that leads at least two partitions fewer than the source. */
+  private void passLeadership(int sourceId, Map<Integer, Integer> leaderCounts) {
+    Map<Integer, Integer> gainedPartitions = new HashMap<>();
+    Queue<Integer> queue = new ArrayDeque<>(List.of(sourceId));
+    while (!queue.isEmpty()) {
+      int nodeId = queue.remove();
+      if (leaderCounts.getOrDefault(nodeId, 0) + 1 < leaderCounts.getOrDefault(sourceId, 0)) {
+        leaderCounts.merge(sourceId, -1, Integer::sum);
+        leaderCounts.merge(nodeId, 1, Integer::sum);
+        while (nodeId != sourceId) {
+          nodeId = replaceLeader(requireNonNull(gainedPartitions.get(nodeId)), nodeId);
+        }
+        return;
+      }
+      for (int partition : getPartitions(nodeId)) {
+        List<Integer> replicas = editor.getReplicas(partition);
+        for (int followerId : replicas) {
+          if (replicas.getFirst() == nodeId
+              && followerId != sourceId
+              && eligibleNodeIds.contains(followerId)
+              && gainedPartitions.putIfAbsent(followerId, partition) == null) {
+            queue.add(followerId);
+          }
+        }
+      }
+    }
+  }
+
+  /** Makes {@code nodeId} the preferred leader of {@code partition}; returns the previous one. */
+  private int replaceLeader(int partition, int nodeId) {
+    List<Integer> replicas = new ArrayList<>(editor.getReplicas(partition));
+    int previousId = replicas.getFirst();
+    Collections.swap(replicas, 0, replicas.indexOf(nodeId));
+    editor.setReplicas(partition, replicas);
+    return previousId;
   }
 
   private void moveReplica(int partition, int sourceId, int targetId) {
