@@ -40,9 +40,12 @@ public final class TestNetwork implements Clock {
   }
 
   /** Returns one site whose node {@code id} is in zone {@code id % zoneCount}. */
-  public static ClusterConfig createCluster(int nodeCount, int zoneCount, int partitionCount, int shardCount) {
-    List<Node> nodes = IntStream.range(0, nodeCount).mapToObj(id -> createNode(id, zoneCount)).toList();
-    return new ClusterConfig(List.of(new ClusterConfig.Site("site0", nodes)), partitionCount, shardCount, new byte[0]);
+  public static ClusterConfig createCluster(
+      int nodeCount, int zoneCount, int partitionCount, int shardCount) {
+    List<Node> nodes =
+        IntStream.range(0, nodeCount).mapToObj(id -> createNode(id, zoneCount)).toList();
+    return new ClusterConfig(
+        List.of(new ClusterConfig.Site("site0", nodes)), partitionCount, shardCount, new byte[0]);
   }
 
   public static Node createNode(int id, int zoneCount) {
@@ -72,7 +75,8 @@ public final class TestNetwork implements Clock {
           @Override
           public void setEndpoint(int site, int node, String endpoint) {}
         };
-    return new Environment(address, cluster, Tuning.DEFAULT, this, scheduler, random.split(), network);
+    return new Environment(
+        address, cluster, Tuning.DEFAULT, this, scheduler, random.split(), network);
   }
 
   public void stopProcess(Address address) {

@@ -97,10 +97,11 @@ public final class Bootstrap {
   }
 
   /** Sends to configured shard number {@code index}, of which 0 is the proposer. */
-private void sendRequest(int index) {
+  private void sendRequest(int index) {
     if (!isPersisting && !isFinished) {
       int preparedActor = acceptedActors.isEmpty() ? -1 : acceptedActors.getLast();
-      int node = nodes.get(index % nodes.size()).id(); var destination = new Address(environment.address().site(), node, index / nodes.size());
+      int node = nodes.get(index % nodes.size()).id();
+      var destination = new Address(environment.address().site(), node, index / nodes.size());
       environment.network().send(destination, new LayoutRequest(nonce, preparedActor));
     }
   }
@@ -151,9 +152,11 @@ private void sendRequest(int index) {
     listener.onLayoutObtained(layout, acceptedActors.contains(layout.actor()));
   }
 
-  private int getConfiguredShardCount() { return nodes.size() * environment.cluster().shardCount(); }
+  private int getConfiguredShardCount() {
+    return nodes.size() * environment.cluster().shardCount();
+  }
 
-private boolean isProposer() {
+  private boolean isProposer() {
     Address address = environment.address();
     return address.shard() == 0 && address.node() == nodes.getFirst().id();
   }

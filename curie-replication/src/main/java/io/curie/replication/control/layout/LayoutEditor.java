@@ -120,7 +120,7 @@ public final class LayoutEditor {
     return moves.values().stream().filter(move -> move.joiningNodeId() == nodeId).count();
   }
 
-  private SiteLayout buildVersion(long version) {
+  SiteLayout buildVersion(long version) {
     return new SiteLayout(
         base.actor(),
         version,

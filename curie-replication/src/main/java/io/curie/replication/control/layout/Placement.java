@@ -13,10 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
- * The placement rules and a site's first layout. Nodes form a ring in which zones alternate, and a
- * partition takes three neighbors, so a node replicates with about four others at any site size.
+ * The placement rules and a site's first layout. The replica slots form three rows with one column
+ * per partition, and the nodes, ordered by zone, each take one contiguous range of slots. A range
+ * of at most one row's length never meets a column twice, which separates nodes and zones, and it
+ * overlaps few ranges of the other rows, so a node has about four peers at any site size.
  */
 public final class Placement {
   public static final int REPLICA_COUNT = 3;
@@ -34,35 +37,22 @@ public final class Placement {
     }
     List<Integer> controlMembers =
         addControlMembers(List.of(), nodes, getControlGroupSize(nodes.size()));
-    var editor =
-        new LayoutEditor(
-            new SiteLayout(
-                actor,
-                0,
-                cluster.sites().stream().map(Site::nodes).toList(),
-                List.of(),
-                controlMembers,
-                placeOnRing(cluster, createRing(nodes)),
-                List.of(),
-                new RegisterConfig(1, controlMembers)));
-    // Zones of unequal size leave the ring unbalanced.
-    List<List<Integer>> previous = List.of();
-    SiteLayout built = editor.build();
-    while (!built.replicas().equals(previous)) {
-      previous = built.replicas();
-      new Rebalancer(editor, Set.of(), Set.of()).planMoves(true);
-      built = editor.build();
-      built.moves().forEach(move -> editor.finishMove(move.group()));
+    var rotated =
+        new SiteLayout(
+            actor,
+            0,
+            cluster.sites().stream().map(Site::nodes).toList(),
+            List.of(),
+            controlMembers,
+            assignSlots(cluster, nodes),
+            List.of(),
+            new RegisterConfig(1, controlMembers));
+    var editor = new LayoutEditor(rotated);
+    boolean hasChanged = true;
+    while (hasChanged) {
+      hasChanged = new Rebalancer(editor, Set.of(), Set.of()).balanceLeaders();
     }
-    return new SiteLayout(
-        actor,
-        1,
-        built.siteNodes(),
-        List.of(),
-        controlMembers,
-        built.replicas(),
-        List.of(),
-        built.register());
+    return editor.buildVersion(1);
   }
 
   static int getControlGroupSize(int nodeCount) {
@@ -92,44 +82,41 @@ public final class Placement {
     return nodes.stream().filter(other -> other.zone().equals(node.zone())).count();
   }
 
-  /** Orders {@code nodes} so that each zone's nodes are evenly spaced. */
-  private static List<Node> createRing(List<Node> nodes) {
-    Map<Node, Double> positions = new HashMap<>();
-    for (int index = 0; index < nodes.size(); index++) {
-      Node node = nodes.get(index);
-      positions.put(
-          node, (countInZone(nodes.subList(0, index), node) + 0.5) / countInZone(nodes, node));
+  /** Returns each partition's nodes, rotated so that the rows take turns in leading each shard. */
+  private static List<List<Integer>> assignSlots(ClusterConfig cluster, List<Node> nodes) {
+    int partitionCount = cluster.partitionCount();
+    int[] slotCounts = countSlots(nodes, partitionCount);
+    List<Integer> slots = new ArrayList<>();
+    IntStream.range(0, nodes.size())
+        .boxed()
+        .sorted(Comparator.comparing(index -> nodes.get(index).zone()))
+        .forEach(
+            index -> slots.addAll(Collections.nCopies(slotCounts[index], nodes.get(index).id())));
+    List<List<Integer>> replicas = new ArrayList<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      List<Integer> column = new ArrayList<>();
+      for (int row = 0; row < REPLICA_COUNT; row++) {
+        column.add(slots.get(row * partitionCount + partition));
+      }
+      Collections.rotate(
+          column, -(partition / cluster.shardCount() + cluster.getShardIndex(partition)));
+      replicas.add(List.copyOf(column));
     }
-    List<Node> ring = new ArrayList<>(nodes);
-    ring.sort(
-        Comparator.<Node>comparingDouble(node -> positions.getOrDefault(node, 0.0))
-            .thenComparing(Node::zone));
-    return ring;
+    return replicas;
   }
 
-  /** Walks the ring three nodes at a time, one shard's partitions after another's. */
-  private static List<List<Integer>> placeOnRing(ClusterConfig cluster, List<Node> ring) {
-    List<List<Integer>> replicas =
-        new ArrayList<>(Collections.nCopies(cluster.partitionCount(), List.of()));
-    int zoneLimit = getZoneLimit(ring);
-    int position = 0;
-    for (int shard = 0; shard < cluster.shardCount(); shard++) {
-      for (int partition = shard; partition < replicas.size(); partition += cluster.shardCount()) {
-        List<Node> chosen = new ArrayList<>();
-        for (int index = position; chosen.size() < REPLICA_COUNT; index++) {
-          Node node = ring.get(index % ring.size());
-          if (!chosen.contains(node) && countInZone(chosen, node) < zoneLimit) {
-            chosen.add(node);
-          }
-        }
-        if (ring.size() % REPLICA_COUNT == 0) {
-          // Every lap repeats the same triples, so the laps take turns in leading.
-          Collections.rotate(chosen, -(position / ring.size()));
-        }
-        replicas.set(partition, chosen.stream().map(Node::id).toList());
-        position += REPLICA_COUNT;
+  /** Deals the slots to the nodes in turn, skipping the nodes of zones that are full. */
+  private static int[] countSlots(List<Node> nodes, int partitionCount) {
+    int zoneCapacity = getZoneLimit(nodes) * partitionCount;
+    int[] slotCounts = new int[nodes.size()];
+    Map<String, Integer> zoneSlotCounts = new HashMap<>();
+    int remainingCount = REPLICA_COUNT * partitionCount;
+    for (int index = 0; remainingCount > 0; index = (index + 1) % nodes.size()) {
+      if (zoneSlotCounts.merge(nodes.get(index).zone(), 1, Integer::sum) <= zoneCapacity) {
+        slotCounts[index]++;
+        remainingCount--;
       }
     }
-    return List.copyOf(replicas);
+    return slotCounts;
   }
 }

@@ -132,8 +132,12 @@ public final class Rebalancer {
           getPartitions(sourceId).stream()
               .filter(partition -> !editor.isMoving(partition))
               .filter(partition -> canMove(partition, sourceId, targetId))
-              .max(Comparator.comparingLong(partition ->
-                  editor.getReplicas(partition).stream().filter(id -> id == sourceId || peerIds.contains(id)).count()));
+              .max(
+                  Comparator.comparingLong(
+                      partition ->
+                          editor.getReplicas(partition).stream()
+                              .filter(id -> id == sourceId || peerIds.contains(id))
+                              .count()));
       if (chosen.isPresent()) {
         moveReplica(chosen.get(), sourceId, targetId);
         return true;
@@ -142,22 +146,28 @@ public final class Rebalancer {
     return false;
   }
 
-  /** Passes one leadership from each overloaded node along a chain of shared partitions. */
-  private void balanceLeaders() {
+  /** Passes one leadership from each overloaded node, if it can; returns whether any moved. */
+  boolean balanceLeaders() {
     Map<Integer, Integer> leaderCounts = new HashMap<>();
     for (int partition = 0; partition < editor.getPartitionCount(); partition++) {
       leaderCounts.merge(editor.getReplicas(partition).getFirst(), 1, Integer::sum);
     }
-    int minimumCount = eligibleNodes.stream().mapToInt(node -> leaderCounts.getOrDefault(node.id(), 0)).min().orElse(0);
+    int minimumCount =
+        eligibleNodes.stream()
+            .mapToInt(node -> leaderCounts.getOrDefault(node.id(), 0))
+            .min()
+            .orElse(0);
+    boolean hasChanged = false;
     for (Node node : eligibleNodes) {
       if (leaderCounts.getOrDefault(node.id(), 0) > minimumCount + 1) {
-        passLeadership(node.id(), leaderCounts);
+        hasChanged |= passLeadership(node.id(), leaderCounts);
       }
     }
+    return hasChanged;
   }
 
   /** Searches breadth first for a node that leads at least two partitions fewer than the source. */
-  private void passLeadership(int sourceId, Map<Integer, Integer> leaderCounts) {
+  private boolean passLeadership(int sourceId, Map<Integer, Integer> leaderCounts) {
     Map<Integer, Integer> gainedPartitions = new HashMap<>();
     Queue<Integer> queue = new ArrayDeque<>(List.of(sourceId));
     while (!queue.isEmpty()) {
@@ -168,7 +178,7 @@ public final class Rebalancer {
         while (nodeId != sourceId) {
           nodeId = replaceLeader(requireNonNull(gainedPartitions.get(nodeId)), nodeId);
         }
-        return;
+        return true;
       }
       for (int partition : getPartitions(nodeId)) {
         List<Integer> replicas = editor.getReplicas(partition);
@@ -182,6 +192,7 @@ public final class Rebalancer {
         }
       }
     }
+    return false;
   }
 
   /** Makes {@code nodeId} the preferred leader of {@code partition}; returns the previous one. */

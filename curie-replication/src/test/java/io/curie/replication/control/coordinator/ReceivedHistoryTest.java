@@ -57,7 +57,8 @@ final class ReceivedHistoryTest {
       List<VersionVector> own = vectors.get(origin);
       List<VersionVector> other = vectors.get(random.nextInt(ORIGIN_COUNT));
       if (own.size() <= EPOCH_COUNT) {
-        own.add(own.getLast().max(other.get(random.nextInt(other.size()))).with(origin, own.size()));
+        own.add(
+            own.getLast().max(other.get(random.nextInt(other.size()))).with(origin, own.size()));
       }
     }
   }
@@ -71,18 +72,26 @@ final class ReceivedHistoryTest {
     return new HistorySegment(origin, firstEpoch, summaries);
   }
 
-  /** Returns the maximum of all closed vectors that agree with {@code candidate} below {@code origin}. */
+  /**
+   * Returns the maximum of all closed vectors that agree with {@code candidate} below {@code
+   * origin}.
+   */
   private VersionVector searchClosedVectors(
       VersionVector admitted, VersionVector staged, int origin, VersionVector candidate) {
     if (origin == ORIGIN_COUNT) {
       boolean isClosed =
           IntStream.range(0, ORIGIN_COUNT)
-              .allMatch(actor -> candidate.covers(vectors.get(actor).get((int) candidate.get(actor))));
+              .allMatch(
+                  actor -> candidate.covers(vectors.get(actor).get((int) candidate.get(actor))));
       return isClosed ? candidate : admitted;
     }
     VersionVector maximum = searchClosedVectors(admitted, staged, origin + 1, candidate);
-    for (int epoch = (int) admitted.get(origin) + 1; epoch <= staged.get(origin) && isReceived[origin][epoch]; epoch++) {
-      maximum = maximum.max(searchClosedVectors(admitted, staged, origin + 1, candidate.with(origin, epoch)));
+    for (int epoch = (int) admitted.get(origin) + 1;
+        epoch <= staged.get(origin) && isReceived[origin][epoch];
+        epoch++) {
+      maximum =
+          maximum.max(
+              searchClosedVectors(admitted, staged, origin + 1, candidate.with(origin, epoch)));
     }
     return maximum;
   }

@@ -64,7 +64,9 @@ final class BootstrapTest {
     }
 
     void persistLayout(SiteLayout obtained, boolean hasFounded) {
-      assertThat(hasFounded && lostActors.contains(obtained.actor())).as("founds after a wipe").isFalse();
+      assertThat(hasFounded && lostActors.contains(obtained.actor()))
+          .as("founds after a wipe")
+          .isFalse();
       runAfterDiskDelay(
           () -> {
             layout = obtained;
@@ -73,7 +75,9 @@ final class BootstrapTest {
     }
 
     void runAfterDiskDelay(Runnable task) {
-      environment.scheduler().schedule(Duration.ofMillis(environment.random().nextInt(1, 20)), task);
+      environment
+          .scheduler()
+          .schedule(Duration.ofMillis(environment.random().nextInt(1, 20)), task);
     }
 
     void receive(Address source, ControlMessage message) {
@@ -142,7 +146,8 @@ final class BootstrapTest {
   }
 
   private void createShards(SplittableRandom random) {
-    network = new TestNetwork(TestNetwork.createCluster(NODE_COUNT, 3, 4, SHARD_COUNT), random.split());
+    network =
+        new TestNetwork(TestNetwork.createCluster(NODE_COUNT, 3, 4, SHARD_COUNT), random.split());
     for (int index = 0; index < NODE_COUNT * SHARD_COUNT; index++) {
       shards.add(new TestShard(new Address(0, index / SHARD_COUNT, index % SHARD_COUNT)));
     }
@@ -153,6 +158,11 @@ final class BootstrapTest {
   }
 
   private List<Integer> listActors() {
-    return shards.stream().map(shard -> shard.layout).filter(Objects::nonNull).map(SiteLayout::actor).distinct().toList();
+    return shards.stream()
+        .map(shard -> shard.layout)
+        .filter(Objects::nonNull)
+        .map(SiteLayout::actor)
+        .distinct()
+        .toList();
   }
 }

@@ -35,18 +35,25 @@ final class PlacementTest {
           7, 2, 64, 1, 6
           39, 3, 1024, 1, 2
           40, 4, 1024, 1, 4
-          40, 3, 1024, 7, 16
+          40, 3, 1024, 6, 6
           100, 5, 1024, 1, 4
           100, 1, 16, 1, 2
           """)
-  void balancesReplicasOverFewPeers(int nodeCount, int zoneCount, int partitionCount, int maxDifference, int maxPeerCount) {
+  void balancesReplicasOverFewPeers(
+      int nodeCount, int zoneCount, int partitionCount, int maxDifference, int maxPeerCount) {
     SiteLayout layout = createLayout(nodeCount, zoneCount, partitionCount);
     checkZones(layout);
     assertThat(getDifference(layout, List::contains)).isLessThanOrEqualTo(maxDifference);
-    assertThat(getDifference(layout, (replicas, id) -> replicas.getFirst().equals(id))).isLessThanOrEqualTo(2);
+    assertThat(getDifference(layout, (replicas, id) -> replicas.getFirst().equals(id)))
+        .isLessThanOrEqualTo(1);
     for (Node node : layout.nodes()) {
       long peerCount =
-          layout.replicas().stream().filter(replicas -> replicas.contains(node.id())).flatMap(List::stream).distinct().count() - 1;
+          layout.replicas().stream()
+                  .filter(replicas -> replicas.contains(node.id()))
+                  .flatMap(List::stream)
+                  .distinct()
+                  .count()
+              - 1;
       assertThat(peerCount).isLessThanOrEqualTo(maxPeerCount);
     }
     assertThat(layout.controlMembers()).doesNotHaveDuplicates().hasSize(nodeCount < 5 ? 3 : 5);
@@ -57,7 +64,10 @@ final class PlacementTest {
   @Test
   void movesOnlyTheShareOfANewNode() {
     SiteLayout layout =
-        rebalance(createLayout(7, 1, 64), editor -> editor.putNode(TestNetwork.createNode(7, 1)), Set.of());
+        rebalance(
+            createLayout(7, 1, 64),
+            editor -> editor.putNode(TestNetwork.createNode(7, 1)),
+            Set.of());
     assertThat(getDifference(layout, List::contains)).isZero();
     assertThat(moveCount).isEqualTo(64 * 3 / 8);
   }
@@ -87,7 +97,11 @@ final class PlacementTest {
       Node added = TestNetwork.createNode(layout.nodes().size(), zoneCount);
       int drainedId = active.get(random.nextInt(active.size())).id();
       boolean isDrain = active.size() > 3 && random.nextBoolean();
-      layout = rebalance(layout, isDrain ? editor -> editor.drainNode(drainedId) : editor -> editor.putNode(added), Set.of());
+      layout =
+          rebalance(
+              layout,
+              isDrain ? editor -> editor.drainNode(drainedId) : editor -> editor.putNode(added),
+              Set.of());
       checkZones(layout);
       for (int id : layout.drainedNodeIds()) {
         assertThat(layout.replicas()).noneMatch(replicas -> replicas.contains(id));
@@ -100,11 +114,13 @@ final class PlacementTest {
   }
 
   private static SiteLayout createLayout(int nodeCount, int zoneCount, int partitionCount) {
-    return Placement.createLayout(TestNetwork.createCluster(nodeCount, zoneCount, partitionCount, 4), 1);
+    return Placement.createLayout(
+        TestNetwork.createCluster(nodeCount, zoneCount, partitionCount, 4), 1);
   }
 
   /** Applies {@code edit}, then plans and completes rounds of moves until none is left. */
-  private SiteLayout rebalance(SiteLayout layout, Consumer<LayoutEditor> edit, Set<Integer> deadNodeIds) {
+  private SiteLayout rebalance(
+      SiteLayout layout, Consumer<LayoutEditor> edit, Set<Integer> deadNodeIds) {
     var editor = new LayoutEditor(layout);
     edit.accept(editor);
     for (int round = 0; round < 200; round++) {
@@ -114,7 +130,8 @@ final class PlacementTest {
       if (after.equals(before)) {
         return after;
       }
-      assertThat(after.moves().stream().collect(Collectors.groupingBy(Move::joiningNodeId)).values())
+      assertThat(
+              after.moves().stream().collect(Collectors.groupingBy(Move::joiningNodeId)).values())
           .allMatch(moves -> moves.size() <= 2);
       moveCount += after.moves().size();
       after.moves().forEach(move -> editor.finishMove(move.group()));
@@ -123,10 +140,12 @@ final class PlacementTest {
   }
 
   private static void checkZones(SiteLayout layout) {
-    long zoneCount = new LayoutEditor(layout).getActiveNodes().stream().map(Node::zone).distinct().count();
+    long zoneCount =
+        new LayoutEditor(layout).getActiveNodes().stream().map(Node::zone).distinct().count();
     for (List<Integer> replicas : layout.replicas()) {
       assertThat(replicas).hasSize(3).doesNotHaveDuplicates();
-      assertThat(replicas.stream().map(id -> layout.findNode(id).zone()).distinct()).hasSize((int) Math.min(3, zoneCount));
+      assertThat(replicas.stream().map(id -> layout.findNode(id).zone()).distinct())
+          .hasSize((int) Math.min(3, zoneCount));
     }
   }
 
@@ -135,7 +154,12 @@ final class PlacementTest {
     IntSummaryStatistics counts =
         new LayoutEditor(layout)
             .getActiveNodes().stream()
-                .mapToInt(node -> (int) layout.replicas().stream().filter(replicas -> matches.test(replicas, node.id())).count())
+                .mapToInt(
+                    node ->
+                        (int)
+                            layout.replicas().stream()
+                                .filter(replicas -> matches.test(replicas, node.id()))
+                                .count())
                 .summaryStatistics();
     return counts.getMax() - counts.getMin();
   }

@@ -94,7 +94,8 @@ final class RegisterTest {
         log.add(epoch);
         nodes[id].applyLog(log.size());
         nodes[id].client.publishEpoch(
-            epoch, result -> assertThat(result == null || result.number() >= epoch.number()).isTrue());
+            epoch,
+            result -> assertThat(result == null || result.number() >= epoch.number()).isTrue());
       } else if (choice < 12) {
         nodes[id].applyLog(nodes[id].appliedCount + random.nextInt(12));
       } else if (choice == 12 && random.nextInt(4) == 0) {
@@ -160,7 +161,8 @@ final class RegisterTest {
     if (confirmedVersion < config.version()) {
       nodes[id].applyLog(log.size());
       nodes[id].client.readCurrentEpoch(
-          result -> confirmedVersion = Math.max(confirmedVersion, result == null ? 0 : config.version()));
+          result ->
+              confirmedVersion = Math.max(confirmedVersion, result == null ? 0 : config.version()));
       return config;
     }
     List<Integer> members = new ArrayList<>(config.members());
