@@ -32,6 +32,13 @@ final class SimulatedDisk implements Disk {
     completions = newCompletions;
   }
 
+  /** Returns a disk with this one's durable files. */
+  SimulatedDisk copy() {
+    var copy = new SimulatedDisk(random.split());
+    files.forEach((name, bytes) -> copy.files.put(name, bytes.clone()));
+    return copy;
+  }
+
   void crash() {
     if (pendingWrite != null) {
       for (int start = 0; start < pendingWrite.data().length; start += SECTOR_BYTES) {

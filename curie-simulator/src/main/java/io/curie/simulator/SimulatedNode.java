@@ -59,6 +59,16 @@ final class SimulatedNode {
     }
   }
 
+  /** Returns a stopped node with a backup of this one's disks. */
+  SimulatedNode copy() {
+    var copy = new SimulatedNode(cluster, site, id);
+    for (int shard = 0; shard < disks.size(); shard++) {
+      copy.disks.set(shard, disks.get(shard).copy());
+      copy.storages.set(shard, storages.get(shard).copy());
+    }
+    return copy;
+  }
+
   void setPaused(boolean isPaused) {
     processes.forEach(process -> process.setPaused(isPaused));
   }

@@ -10,9 +10,9 @@ import io.curie.replication.control.register.RegisterClient;
 import io.curie.replication.group.Group;
 import io.curie.replication.group.GroupHost;
 import io.curie.replication.group.ProposalListener;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +101,7 @@ final class LayoutManager {
         || !group.getMembership().voters().containsAll(targets)) {
       return;
     }
-    List<Integer> members = new ArrayList<>(proposedLayout.register().members());
+    Set<Integer> members = new TreeSet<>(proposedLayout.register().members());
     List<Integer> joining = targets.stream().filter(id -> !members.contains(id)).toList();
     List<Integer> leaving = members.stream().filter(id -> !targets.contains(id)).toList();
     List<Integer> leavingDown = leaving.stream().filter(downNodeIds::contains).toList();

@@ -104,7 +104,7 @@ public final class LayoutEditor {
     moves.remove(group);
   }
 
-  public void setRegisterMembers(List<Integer> members) {
+  public void setRegisterMembers(Set<Integer> members) {
     register = new RegisterConfig(register.version() + 1, List.copyOf(members));
   }
 

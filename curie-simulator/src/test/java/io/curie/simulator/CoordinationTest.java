@@ -1,0 +1,141 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.Value;
+import io.curie.replication.runtime.Tuning;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scenarios for the exchange of epochs and the coordination of catch-ups between sites. */
+final class CoordinationTest {
+  /** Keeps every delta, but the epoch summaries of only a short split. */
+  private static final Tuning SHORT_HISTORY =
+      new Tuning(32 << 10, 16 << 10, 1 << 20, 1 << 20, 64 << 10, 256, 50);
+
+  private ScriptedCluster sites;
+  private List<SiteOperator> operators;
+  private int writeCount;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("seedCount", 3));
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void fiveWaySplitHealsWhileCoordinatorsFail(int seed) {
+    startSites(seed, 5, seed % 2 == 0 ? ScriptedCluster.SMALL_BOUNDS : SHORT_HISTORY);
+    var random = new SplittableRandom(seed);
+    IntStream.range(0, 4).forEach(sites::isolate);
+    writeEverywhere(100);
+    sites.heal();
+    sites.cluster.getNetwork().setFaultProbability(0.01);
+    for (int fault = 0; fault < 6; fault++) {
+      SiteOperator operator = operators.get(random.nextInt(5));
+      Value coordinator = operator.getStatus("coordinator");
+      SimulatedNode node =
+          operator.getNode(coordinator.equals(Value.NULL) ? 0 : coordinator.asLong());
+      node.crash();
+      sites.runSeconds(random.nextDouble(1.5));
+      node.start();
+      writeEverywhere(2);
+    }
+    verifyWrites();
+    for (SiteOperator operator : operators) {
+      operator.waitUntil(
+          site ->
+              site.getStatus("peers").asList().stream()
+                  .map(Value::asMap)
+                  .allMatch(
+                      peer ->
+                          peer.get("catch_up").equals(Value.NULL)
+                              && !peer.get("sending_catch_up").asBoolean()));
+    }
+  }
+
+  @Test
+  void longHistoryIsResentAfterASplit() {
+    startSites(1, 2, Tuning.DEFAULT);
+    sites.isolate(0);
+    writeEverywhere(5);
+    sites.runSeconds(2500);
+    sites.heal();
+    verifyWrites();
+    assertThat(operators.get(0).getStatus("peers", 0, "lag_ms").asLong()).isLessThan(4000);
+  }
+
+  @Test
+  void oneWayCutIsReportedAndRelayed() {
+    startSites(2, 3, Tuning.DEFAULT);
+    sites.cluster.getNetwork().cut((from, to) -> from.site() == 0 && to.site() == 2);
+    sites.runSeconds(5);
+    assertThat(operators.get(0).getStatus("peers", 1, "link")).isEqualTo(Value.of("one_way"));
+    assertThat(operators.get(2).getStatus("peers", 0, "link")).isEqualTo(Value.of("down"));
+    writeEverywhere(10);
+    verifyWrites();
+  }
+
+  @Test
+  void idleSitesStartAboutOneEpochASecond() {
+    startSites(3, 3, Tuning.DEFAULT);
+    long firstEpoch = operators.get(0).getStatus("epoch").asLong();
+    sites.runSeconds(20);
+    assertThat(operators.get(0).getStatus("epoch").asLong() - firstEpoch).isBetween(18L, 22L);
+  }
+
+  @ParameterizedTest(name = "isolatedSeconds={0}")
+  @ValueSource(ints = {0, 200})
+  void rolledBackSiteStopsMerging(int isolatedSeconds) {
+    startSites(4, 2, Tuning.DEFAULT);
+    List<SimulatedNode> nodes = sites.cluster.getNodes(0);
+    List<SimulatedNode> backups = nodes.stream().map(SimulatedNode::copy).toList();
+    writeEverywhere(20);
+    verifyWrites();
+    var expected = sites.scan(1);
+    nodes.forEach(SimulatedNode::crash);
+    sites.isolate(0);
+    IntStream.range(0, nodes.size()).forEach(id -> nodes.set(id, backups.get(id)));
+    assertThat(sites.cluster.startNodes()).isTrue();
+    // A long isolation reuses the lost epoch numbers, so only the term ids differ.
+    sites.runSeconds(isolatedSeconds);
+    operators.get(0).increment("after-rollback", "after-rollback");
+    sites.heal();
+    operators.get(0).waitUntil(site -> site.getStatus("state").equals(Value.of("rolled_back")));
+    operators
+        .get(1)
+        .waitUntil(site -> site.getStatus("peers", 0, "link").equals(Value.of("rolled_back")));
+    sites.runSeconds(5);
+    assertThat(sites.scan(1)).isEqualTo(expected);
+    nodes.forEach(SimulatedNode::wipe);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    verifyWrites();
+  }
+
+  private void startSites(long seed, int siteCount, Tuning tuning) {
+    sites = new ScriptedCluster(seed, siteCount, tuning);
+    operators =
+        IntStream.range(0, siteCount).mapToObj(site -> new SiteOperator(sites, site)).toList();
+  }
+
+  private void writeEverywhere(int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      for (SiteOperator operator : operators) {
+        operator.increment("case-" + writeCount % 16, "write-" + writeCount++);
+      }
+      sites.runSeconds(0.02);
+    }
+  }
+
+  private void verifyWrites() {
+    long total =
+        sites.awaitConvergence().values().stream()
+            .mapToLong(record -> record.fields().get("count").asLong())
+            .sum();
+    assertThat(total).isEqualTo(writeCount);
+  }
+}

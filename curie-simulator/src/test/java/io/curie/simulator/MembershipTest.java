@@ -1,0 +1,191 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class MembershipTest {
+  private ScriptedCluster sites;
+  private SiteOperator operator;
+  private int writeCount;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("seedCount", 4));
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void everyNodeIsReplacedUnderWritesAndRestarts(int seed) {
+    startSites(seed);
+    var random = new SplittableRandom(seed);
+    sites.cluster.getNetwork().setFaultProbability(0.01);
+    for (int oldId = 0; oldId < 3; oldId++) {
+      Map<String, Object> arguments = startNewNode();
+      arguments.put("old_id", oldId);
+      operator.waitUntil(site -> site.call("node.replace", arguments) instanceof Response.Admin);
+      sites.runSeconds(random.nextDouble(2));
+      SimulatedNode restarted = operator.getNode(oldId + 1 + random.nextInt(3));
+      restarted.crash();
+      sites.runSeconds(random.nextDouble(2));
+      restarted.start();
+      Map<String, Integer> oldNode = Map.of("id", oldId);
+      writeUntil(() -> operator.call("node.remove", oldNode) instanceof Response.Admin);
+      operator.getNode(oldId).wipe();
+    }
+    assertThat(operator.listNodeValues("id")).isEqualTo(toValues(3, 4, 5));
+    // The other site can now reach this one only through nodes that it learned at run time.
+    SiteOperator other = new SiteOperator(sites, 1);
+    other.sites().cluster.getNodes(1).forEach(SimulatedNode::crash);
+    other.sites().cluster.getNodes(1).forEach(SimulatedNode::start);
+    other.increment("case-0", "remote");
+    writeCount++;
+    verifyWrites();
+  }
+
+  @Test
+  void controlGroupGrowsToFiveAndShrinksAgain() {
+    startSites(1);
+    operator.execute("node.add", startNewNode());
+    operator.execute("node.add", startNewNode());
+    writeUntil(
+        () -> isSettled() && !operator.listNodeValues("control_member").contains(Value.of(false)));
+    operator.execute("node.drain", Map.of("id", 0));
+    writeUntil(
+        () -> isSettled() && operator.listNodeValues("replica_count").getFirst().asLong() == 0);
+    assertThat(operator.listNodeValues("control_member")).filteredOn(Value::asBoolean).hasSize(3);
+    operator.getNode(0).crash();
+    operator.getNode(1).crash();
+    operator.increment("case-0", "last");
+    writeCount++;
+    verifyWrites();
+  }
+
+  @Test
+  void replicasOfADeadNodeAreRebuilt() {
+    startSites(2);
+    operator.execute("node.add", startNewNode());
+    operator.getNode(1).wipe();
+    writeUntil(() -> operator.listNodeValues("state").get(1).equals(Value.of("down")));
+    sites.runSeconds(300);
+    writeUntil(() -> isSettled() && operator.listNodeValues("replica_count").get(1).asLong() == 0);
+    operator.getNode(0).crash();
+    operator.increment("case-0", "last");
+    writeCount++;
+    verifyWrites();
+  }
+
+  @Test
+  void nodeMayStopOnlyWhileItsPeersAreHealthy() {
+    startSites(3);
+    List<Value> leaderCounts = operator.listNodeValues("leader_count");
+    assertThat(operator.execute("node.ok_to_stop", Map.of("id", 2)))
+        .containsEntry("ok", Value.of(true));
+    operator.getNode(0).crash();
+    sites.runSeconds(5);
+    assertThat(operator.getStatus("state")).isEqualTo(Value.of("degraded"));
+    assertThat(operator.execute("node.ok_to_stop", Map.of("id", 2)))
+        .containsEntry("ok", Value.of(false))
+        .containsEntry("blocking_nodes", Value.from(List.of(0)));
+    operator.getNode(0).start();
+    operator.waitUntil(
+        site -> site.execute("node.ok_to_stop", Map.of("id", 2)).get("ok").asBoolean());
+    operator.waitUntil(site -> site.listNodeValues("leader_count").equals(leaderCounts));
+  }
+
+  @Test
+  void statusAnswersWithoutAMajority() {
+    startSites(4);
+    operator.getNode(0).crash();
+    operator.getNode(1).crash();
+    sites.runSeconds(5);
+    assertThat(operator.getStatus("state")).isEqualTo(Value.of("no_coordinator"));
+    assertThat(operator.getStatus("peers", 0, "lag_ms").asLong()).isGreaterThan(5000);
+  }
+
+  @Test
+  void invalidOperationsChangeNothing() {
+    startSites(5);
+    Map<String, Object> duplicate = describeNode(3);
+    duplicate.put("id", 1);
+    Map<String, Object> malformed = describeNode(3);
+    malformed.put("peer_endpoint", "host");
+    assertThat(getErrorCode("node.add", duplicate)).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(getErrorCode("node.add", malformed)).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(getErrorCode("node.drain", Map.of("id", 0)))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(getErrorCode("node.drain", Map.of("id", 9))).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(getErrorCode("node.drain", Map.of("id", -1))).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(getErrorCode("node.remove", Map.of("id", 0)))
+        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(getErrorCode("node.rename", Map.of())).isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(operator.listNodeValues("id")).isEqualTo(toValues(0, 1, 2));
+    assertThat(operator.listNodeValues("drained")).containsOnly(Value.of(false));
+  }
+
+  private void startSites(long seed) {
+    sites = new ScriptedCluster(seed, 2, ScriptedCluster.SMALL_BOUNDS);
+    operator = new SiteOperator(sites, 0);
+    writeUntil(() -> writeCount >= 20);
+  }
+
+  /** Starts an empty node, and returns the arguments that add it. */
+  private Map<String, Object> startNewNode() {
+    List<SimulatedNode> nodes = sites.cluster.getNodes(0);
+    nodes.add(new SimulatedNode(sites.cluster, 0, nodes.size()));
+    nodes.getLast().start();
+    return describeNode(nodes.size() - 1);
+  }
+
+  private static Map<String, Object> describeNode(int id) {
+    String host = "site0-node" + id;
+    return new HashMap<>(
+        Map.of(
+            "id",
+            id,
+            "zone",
+            "zone" + id % 3,
+            "peer_endpoint",
+            host + ":1",
+            "client_endpoint",
+            host + ":2"));
+  }
+
+  private boolean isSettled() {
+    return operator.getStatus("partitions", "moving_count").asLong() == 0;
+  }
+
+  private void writeUntil(BooleanSupplier condition) {
+    operator.waitUntil(
+        site -> {
+          site.increment("case-" + writeCount % 16, "write-" + writeCount++);
+          return condition.getAsBoolean();
+        });
+  }
+
+  private void verifyWrites() {
+    long total =
+        sites.awaitConvergence().values().stream()
+            .mapToLong(record -> record.fields().get("count").asLong())
+            .sum();
+    assertThat(total).isEqualTo(writeCount);
+  }
+
+  private ErrorCode getErrorCode(String operation, Map<String, ?> arguments) {
+    return ((Response.Failure) operator.call(operation, arguments)).code();
+  }
+
+  private static List<Value> toValues(Integer... numbers) {
+    return Value.from(List.of(numbers)).asList();
+  }
+}
