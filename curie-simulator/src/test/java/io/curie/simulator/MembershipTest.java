@@ -44,10 +44,15 @@ final class MembershipTest {
       operator.getNode(oldId).wipe();
     }
     assertThat(operator.listNodeValues("id")).isEqualTo(toValues(3, 4, 5));
+    // No configured node is left to give an empty node the layout.
+    operator.getNode(4).wipe();
+    operator.getNode(4).start();
+    sites.runSeconds(5);
+    writeUntil(() -> operator.getNode(4).isReady());
     // The other site can now reach this one only through nodes that it learned at run time.
     SiteOperator other = new SiteOperator(sites, 1);
-    other.sites().cluster.getNodes(1).forEach(SimulatedNode::crash);
-    other.sites().cluster.getNodes(1).forEach(SimulatedNode::start);
+    sites.cluster.getNodes(1).forEach(SimulatedNode::crash);
+    sites.cluster.getNodes(1).forEach(SimulatedNode::start);
     other.increment("case-0", "remote");
     writeCount++;
     verifyWrites();

@@ -36,9 +36,12 @@ record SiteOperator(ScriptedCluster sites, int site) {
     return getStatus("nodes").asList().stream().map(node -> node.asMap().get(name)).toList();
   }
 
-  /** Increments the record {@code key}, retrying as a client does, with one idempotency key. */
+  /**
+   * Increments the record {@code key}, retrying as a client does. The record also lists {@code
+   * idempotencyKey}, so sites with different writes never have equal records.
+   */
   void increment(String key, String idempotencyKey) {
-    Update update = Update.builder().increment("count", 1).build();
+    Update update = Update.builder().increment("count", 1).add("writes", idempotencyKey).build();
     var request = new Request.UpdateRecord(ScriptedCluster.TABLE, key, update, idempotencyKey);
     waitUntil(_ -> sites.call(site, request) instanceof Response.Written);
   }

@@ -3,8 +3,8 @@ package io.curie.replication.control.coordinator;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.replication.control.Epoch;
+import io.curie.replication.control.SiteDirectory;
 import io.curie.replication.control.SiteLayout;
-import io.curie.replication.control.layout.LocalDirectory;
 import io.curie.replication.control.register.RegisterClient;
 import io.curie.replication.control.register.RegisterMember;
 import io.curie.replication.group.BarrierListener;
@@ -35,7 +35,7 @@ public final class ControlReplica implements StateMachine<Boolean> {
   public record Services(
       Environment environment,
       Store store,
-      LocalDirectory directory,
+      SiteDirectory directory,
       RegisterMember registerMember,
       RegisterClient registerClient,
       Consumer<SiteLayout> layoutListener) {}

@@ -84,7 +84,7 @@ public final class Coordinator {
     }
     var received = new ReceivedHistory();
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
-    nodes = new NodeTracker(environment.clock(), services.directory());
+    nodes = new NodeTracker(environment, services.directory());
     exchange = new HistoryExchange(environment, state, received, links);
     catchUpReceiver = new CatchUpReceiver(environment, state, progress, exchange, links);
     planner =
@@ -101,7 +101,8 @@ public final class Coordinator {
       return;
     }
     LOG.info("This node is the epoch coordinator in term {}", group.getTerm());
-    layoutManager.commitEdit(_ -> {}, onCommit(this::proposeEpoch));
+    layoutManager.commitEdit(
+        editor -> editor.addConfiguredSites(environment.cluster()), onCommit(this::proposeEpoch));
     isEpochInFlight = true;
     environment.scheduler().schedule(TICK_INTERVAL, this::tick);
   }
@@ -145,15 +146,27 @@ public final class Coordinator {
     }
     if (tickCount % TICKS_PER_REBALANCE == 0) {
       layoutManager.rebalance();
+      sendLayoutToDownShards();
     }
     if (mayStartEpoch()
         && (getNowNanos() - epochStartNanos >= MAX_EPOCH_NANOS
             || progress.hasWork()
+            || planner.hasLargeAdmission()
             || planner.isCatchUpStepDue())) {
       proposeEpoch();
     } else if (hasNewLeaderHints && !isEpochInFlight) {
       announceEpoch(services.registerClient().getLatestEpoch());
     }
+  }
+
+  /**
+   * A shard with an empty or old disk may know the endpoint of no node that is still in the site.
+   */
+  private void sendLayoutToDownShards() {
+    var update = new LayoutReply(0, state.getLayout());
+    nodes
+        .listDownShards(update.layout())
+        .forEach(shard -> environment.network().send(shard, update));
   }
 
   private boolean mayStartEpoch() {
@@ -207,13 +220,7 @@ public final class Coordinator {
             layout.version(),
             nodes.getLeaderHints(layout),
             List.copyOf(nodes.listDownNodes(layout)));
-    for (Node node : layout.nodes()) {
-      for (int shard = 0; shard < environment.cluster().shardCount(); shard++) {
-        environment
-            .network()
-            .send(new Address(environment.address().site(), node.id(), shard), announcement);
-      }
-    }
+    nodes.listShards(layout).forEach(shard -> environment.network().send(shard, announcement));
   }
 
   private void recordCatchUpStep(@Nullable CatchUp before, @Nullable CatchUp after) {
@@ -284,10 +291,12 @@ public final class Coordinator {
     SiteLayout layout = state.getLayout();
     Map<Integer, VersionVector> requests = exchange.planRequests();
     boolean isTransferring = catchUpReceiver.isTransferring();
+    List<Node> configuredNodes =
+        environment.cluster().sites().get(environment.address().site()).nodes();
     for (PeerLink link : links) {
       int site = link.getSite();
-      PeerUpdate last = link.findLiveUpdate();
-      boolean lacksNodes = last != null && last.knownNodesHash() != layout.nodes().hashCode();
+      PeerUpdate last = link.isHeard() ? link.findLastUpdate() : null;
+      int knownNodesHash = last == null ? configuredNodes.hashCode() : last.knownNodesHash();
       var update =
           new PeerUpdate(
               epoch.actor(),
@@ -303,7 +312,7 @@ public final class Coordinator {
                   isTransferring,
                   PinPlanner.findPin(epoch, site)),
               layout.siteNodes().get(site).hashCode(),
-              lacksNodes ? layout.nodes() : List.of());
+              knownNodesHash == layout.nodes().hashCode() ? List.of() : layout.nodes());
       link.send(update, services.directory().getNodeIds(site));
     }
   }

@@ -41,6 +41,12 @@ final class EpochPlanner {
     termId = environment.random().nextInt(1, Integer.MAX_VALUE);
   }
 
+  /** Returns whether so many epochs wait that one admission a second would lag for long. */
+  boolean hasLargeAdmission() {
+    return getAdmissibleVector().getSum() - state.getEpoch().vector().getSum()
+        >= HistorySegment.MAX_EPOCH_COUNT / 4;
+  }
+
   /** Returns whether the next epoch would list other pins or another catch-up than the last. */
   boolean isCatchUpStepDue() {
     Epoch current = state.getEpoch();
@@ -63,10 +69,15 @@ final class EpochPlanner {
     if (catchUp != null && catchUp.admittedEpoch() == number) {
       return createCommand(actor, catchUp.vectorAfter(), pins, catchUp, List.of());
     }
-    VersionVector staged = state.isRolledBack() ? VersionVector.EMPTY : progress.getStagedVector();
-    VersionVector closed = received.getClosedVector(current.vector(), staged, actor);
+    VersionVector closed = getAdmissibleVector();
     return createCommand(
         actor, closed.with(actor, number), pins, catchUp, listSegments(current.vector(), closed));
+  }
+
+  private VersionVector getAdmissibleVector() {
+    Epoch current = state.getEpoch();
+    VersionVector staged = state.isRolledBack() ? VersionVector.EMPTY : progress.getStagedVector();
+    return received.getClosedVector(current.vector(), staged, current.actor());
   }
 
   /** A partition cannot pin a state that includes a catch-up which it has not applied. */

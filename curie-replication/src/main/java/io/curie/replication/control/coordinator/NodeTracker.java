@@ -1,13 +1,14 @@
 package io.curie.replication.control.coordinator;
 
 import io.curie.replication.control.PartitionProgress;
+import io.curie.replication.control.SiteDirectory;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.coordinator.CoordinatorMessage.ShardReport;
-import io.curie.replication.control.layout.LocalDirectory;
 import io.curie.replication.runtime.Address;
-import io.curie.replication.runtime.Clock;
 import io.curie.replication.runtime.ClusterConfig.Node;
+import io.curie.replication.runtime.Environment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -23,14 +24,14 @@ final class NodeTracker {
   /** Long enough for a reboot, which is far cheaper than rebuilding the node's replicas. */
   private static final Duration DEAD_TIMEOUT = Duration.ofMinutes(5);
 
-  private final Clock clock;
-  private final Map<Integer, Long> lastReportNanos = new HashMap<>();
-  private final Set<Integer> reportedNodeIds = new TreeSet<>();
+  private final Environment environment;
+  private final Map<Address, Long> lastReportNanos = new HashMap<>();
+
   private final Map<Address, List<Integer>> laggingNodeIds = new HashMap<>();
   private final int[] leaderNodes;
 
-  NodeTracker(Clock clock, LocalDirectory directory) {
-    this.clock = clock;
+  NodeTracker(Environment environment, SiteDirectory directory) {
+    this.environment = environment;
     leaderNodes = new int[directory.getLayout().replicas().size()];
     for (int partition = 0; partition < leaderNodes.length; partition++) {
       leaderNodes[partition] = directory.getLeaderNode(partition);
@@ -39,8 +40,7 @@ final class NodeTracker {
 
   /** Records {@code report}; returns whether it shows a new leader. */
   boolean recordReport(Address source, ShardReport report) {
-    lastReportNanos.put(source.node(), clock.getMonotonicNanos());
-    reportedNodeIds.add(source.node());
+    lastReportNanos.put(source, environment.clock().getMonotonicNanos());
     laggingNodeIds.put(source, report.laggingNodeIds());
     boolean hasNewLeader = false;
     for (PartitionProgress progress : report.progress()) {
@@ -73,33 +73,46 @@ final class NodeTracker {
     return listSilentNodes(layout, DEAD_TIMEOUT);
   }
 
-  /** Returns the nodes that are down, have not reported in this term, or lag in some group. */
-  Set<Integer> listUnhealthyNodes(SiteLayout layout) {
-    Set<Integer> downNodeIds = listDownNodes(layout);
-    Set<Integer> nodeIds = new TreeSet<>(downNodeIds);
-    layout.nodes().stream()
-        .map(Node::id)
-        .filter(id -> !reportedNodeIds.contains(id))
-        .forEach(nodeIds::add);
-    laggingNodeIds.forEach(
-        (shard, lagging) -> {
-          if (layout.findNode(shard.node()) != null && !downNodeIds.contains(shard.node())) {
-            nodeIds.addAll(lagging);
-          }
-        });
-    return nodeIds;
+  /** Returns the shards that do not respond. */
+  List<Address> listDownShards(SiteLayout layout) {
+    return listSilentShards(layout, DOWN_TIMEOUT);
   }
 
-  /** A node's silence counts from the first time that this coordinator looked for it. */
-  private Set<Integer> listSilentNodes(SiteLayout layout, Duration timeout) {
-    long nowNanos = clock.getMonotonicNanos();
-    Set<Integer> nodeIds = new TreeSet<>();
-    for (Node node : layout.nodes()) {
-      if (nowNanos - lastReportNanos.computeIfAbsent(node.id(), _ -> nowNanos)
-          > timeout.toNanos()) {
-        nodeIds.add(node.id());
+  /** Returns the nodes that are down, have not reported in this term, or lag in some group. */
+  Set<Integer> listUnhealthyNodes(SiteLayout layout) {
+    Set<Integer> nodeIds = listDownNodes(layout);
+    List<Address> downShards = listDownShards(layout);
+    for (Address shard : listShards(layout)) {
+      if (!downShards.contains(shard)) {
+        nodeIds.addAll(laggingNodeIds.getOrDefault(shard, List.of(shard.node())));
       }
     }
     return nodeIds;
+  }
+
+  List<Address> listShards(SiteLayout layout) {
+    List<Address> shards = new ArrayList<>();
+    for (Node node : layout.nodes()) {
+      for (int shard = 0; shard < environment.cluster().shardCount(); shard++) {
+        shards.add(new Address(environment.address().site(), node.id(), shard));
+      }
+    }
+    return shards;
+  }
+
+  private Set<Integer> listSilentNodes(SiteLayout layout, Duration timeout) {
+    Set<Integer> nodeIds = new TreeSet<>();
+    listSilentShards(layout, timeout).forEach(shard -> nodeIds.add(shard.node()));
+    return nodeIds;
+  }
+
+  /** A shard's silence counts from the first time that this coordinator looked for it. */
+  private List<Address> listSilentShards(SiteLayout layout, Duration timeout) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    List<Address> shards = listShards(layout);
+    shards.removeIf(
+        shard ->
+            nowNanos - lastReportNanos.computeIfAbsent(shard, _ -> nowNanos) <= timeout.toNanos());
+    return shards;
   }
 }

@@ -78,9 +78,9 @@ public final class Bootstrap {
       return;
     }
     environment.scheduler().schedule(POLL_INTERVAL, this::pollLayout);
-    sendRequest(0);
+    sendRequest(getConfiguredShard(0));
     // Once the proposer is wiped, any one shard may be the only one with the layout.
-    sendRequest(1 + pollCount++ % (getConfiguredShardCount() - 1));
+    sendRequest(getConfiguredShard(1 + pollCount++ % (getConfiguredShardCount() - 1)));
   }
 
   public void receive(Address source, LayoutMessage message) {
@@ -93,15 +93,20 @@ public final class Bootstrap {
       acceptProposal(proposal.actor());
     } else if (message instanceof LayoutReply reply && reply.nonce() == nonce) {
       finish(reply.layout());
+    } else if (message instanceof LayoutReply update && update.nonce() == 0) {
+      // It may come from an earlier incarnation, so it only shows whom to ask.
+      Node sender = update.layout().findNode(source.node());
+      if (sender != null && !nodes.contains(sender)) {
+        environment.network().setEndpoint(source.site(), sender.id(), sender.peerEndpoint());
+      }
+      sendRequest(source);
     }
   }
 
-  /** Sends to configured shard number {@code index}, of which 0 is the proposer. */
-  private void sendRequest(int index) {
+  private void sendRequest(Address destination) {
     if (!isPersisting && !isFinished) {
       int preparedActor = acceptedActors.isEmpty() ? -1 : acceptedActors.getLast();
-      int node = nodes.get(index % nodes.size()).id();
-      var destination = new Address(environment.address().site(), node, index / nodes.size());
+
       environment.network().send(destination, new LayoutRequest(nonce, preparedActor));
     }
   }
@@ -142,7 +147,7 @@ public final class Bootstrap {
     checkpointer.accept(
         () -> {
           isPersisting = false;
-          sendRequest(0);
+          sendRequest(getConfiguredShard(0));
         });
   }
 
@@ -152,13 +157,18 @@ public final class Bootstrap {
     listener.onLayoutObtained(layout, acceptedActors.contains(layout.actor()));
   }
 
+  /** Returns one of the site's configured shards; {@code index} 0 is the proposer. */
+  private Address getConfiguredShard(int index) {
+    int node = nodes.get(index % nodes.size()).id();
+    return new Address(environment.address().site(), node, index / nodes.size());
+  }
+
   private int getConfiguredShardCount() {
     return nodes.size() * environment.cluster().shardCount();
   }
 
   private boolean isProposer() {
-    Address address = environment.address();
-    return address.shard() == 0 && address.node() == nodes.getFirst().id();
+    return environment.address().equals(getConfiguredShard(0));
   }
 
   private boolean isConfigured(int nodeId) {

@@ -5,6 +5,7 @@ import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.SiteLayout.Move;
 import io.curie.replication.control.SiteLayout.RegisterConfig;
 import io.curie.replication.group.GroupHost;
+import io.curie.replication.runtime.ClusterConfig;
 import io.curie.replication.runtime.ClusterConfig.Node;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,11 @@ public final class LayoutEditor {
   /** Returns the next version, or the base layout if nothing changed. */
   public SiteLayout build() {
     return buildVersion(base.version()).equals(base) ? base : buildVersion(base.version() + 1);
+  }
+
+  /** Adds the sites that were configured after the layout was created. */
+  public void addConfiguredSites(ClusterConfig cluster) {
+    cluster.sites().stream().skip(siteNodes.size()).forEach(site -> siteNodes.add(site.nodes()));
   }
 
   public void setSiteNodes(int site, List<Node> nodes) {

@@ -53,7 +53,7 @@ public final class LocalDirectory implements SiteDirectory {
   }
 
   /** Returns the likeliest leader of {@code partition} according to the last announcement. */
-  public int getHintedLeaderNode(int partition) {
+  private int getHintedLeaderNode(int partition) {
     List<Integer> replicas = getLayout().getReplicas(partition);
     Integer hint = leaderHints.isEmpty() ? null : leaderHints.get(partition);
     if (hint != null && !downNodeIds.contains(hint) && getLayout().hasReplica(partition, hint)) {

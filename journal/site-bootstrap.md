@@ -1,0 +1,31 @@
+# Creating a site without trusting an empty disk
+
+## Problem
+
+An empty disk means either "new cluster" or "lost data", and the two need opposite behavior: a founder
+votes at once, while a node that lost data must not. Absence means deletion, so a wrong guess deletes
+records in every site. A site must also be creatable while no other site is reachable.
+
+## Options
+
+These were judged by counterexample; only the last was built.
+
+| Option | Counterexample |
+| --- | --- |
+| Found when a majority is empty | Two wiped nodes found a second site beside the survivor. |
+| One round: all report empty, then one node sends the layout | That node is wiped with its layout in flight and founds again. Some nodes get the first layout and some the second. |
+| Founder status by an in-memory nonce | Two nodes restart before the layout arrives. Both count as having lost data, and their groups never elect a leader. |
+| Acknowledge a proposal whenever empty | The nodes can be empty at different times, each rejoining the old incarnation in between. |
+| **Propose against nonces, accept durably, then fetch the layout with a new nonce** | None found. |
+
+In the chosen protocol, unanimous acceptance proves that all disks were empty at one instant. The nonce
+changes with acceptance, so a reply from a proposer that has since been wiped is void.
+
+## What the tests found
+
+- `BootstrapTest` runs 300 seeds of crashes and wipes with 10% loss, duplication and delay. One seed
+  stalled: empty shards polled only shard 0 of each node, and after the proposer's wipe the only holder
+  of the layout was a shard 1. They now poll every configured shard in turn.
+- Writing the test that replaces every node exposed a second gap: an empty node knows only the configured
+  endpoints, and these may all be gone. The coordinator now sends its layout to silent shards. An empty
+  shard does not adopt that message, which has no nonce, but asks its sender.
