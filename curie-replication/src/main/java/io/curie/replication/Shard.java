@@ -57,7 +57,7 @@ public final class Shard {
             directory,
             (request, callback) ->
                 control.handleAdmin(request.operation(), request.arguments(), callback));
-    groups = new GroupHost(environment, log, store, () -> {}, this::createStateMachine);
+    groups = new GroupHost(environment, log, store, this::createStateMachine);
   }
 
   /** Recovers from the log and the store, and starts the timers. */

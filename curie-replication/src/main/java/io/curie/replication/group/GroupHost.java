@@ -39,7 +39,7 @@ public final class GroupHost {
   private static final int MARK_PERSISTENCE_TICKS = 20;
 
   private final Environment environment;
-  private final Runnable beforeCheckpoint;
+
   private final StateMachineFactory factory;
   private final ShardLog log;
   private final Peers peers;
@@ -56,15 +56,11 @@ public final class GroupHost {
   private long tickCount;
   private boolean isApplyLagging;
 
-  /** Creates a host. {@code beforeCheckpoint} runs after every {@code saveState}. */
   public GroupHost(
-      Environment environment,
-      WriteAheadLog log,
-      Store store,
-      Runnable beforeCheckpoint,
-      StateMachineFactory factory) {
+      Environment environment, WriteAheadLog log, Store store, StateMachineFactory factory) {
+
     this.environment = environment;
-    this.beforeCheckpoint = beforeCheckpoint;
+
     this.factory = factory;
     this.log = new ShardLog(environment, log, store);
     peers = new Peers(environment, this.log);
@@ -348,7 +344,7 @@ public final class GroupHost {
         replica.getStateMachine().saveState();
       }
     }
-    beforeCheckpoint.run();
+
     // A short applied suffix spares slightly lagging members a snapshot after a restart.
     int suffixBytes = environment.tuning().chunkBytes();
     log.checkpoint(

@@ -55,7 +55,6 @@ final class PartitionState {
   private @Nullable Epoch epoch;
 
   private long lastWriteEpoch;
-  private VersionVector version = VersionVector.EMPTY;
 
   /** Opens the state that {@code store} holds, which is empty if nothing was ever saved. */
   PartitionState(ShardServices services, int partition) {
@@ -128,8 +127,9 @@ final class PartitionState {
     return lastWriteEpoch;
   }
 
+  /** Returns a whole epoch vector, so that any two versions of one site are comparable. */
   VersionVector getVersion() {
-    return version;
+    return epoch == null ? VersionVector.EMPTY : epoch.vector();
   }
 
   /** Returns false only if no epoch, known here or not, can change {@code key}; null is any key. */
@@ -185,7 +185,7 @@ final class PartitionState {
           ErrorCode.IDEMPOTENCY_KEY_REUSED, "Idempotency-Key was used for a different request");
     }
     return outcome.error() == null
-        ? new WriteResult.Applied(version)
+        ? new WriteResult.Applied(getVersion())
         : new WriteResult.Rejected(outcome.error());
   }
 
@@ -205,7 +205,6 @@ final class PartitionState {
       deltas.appendLocal(
           new StreamEntry(current.number(), current.vector().getSum(), write.key(), delta));
       lastWriteEpoch = current.number();
-      version = current.vector();
     }
     return null;
   }
@@ -245,7 +244,7 @@ final class PartitionState {
 
   private void setEpoch(Epoch next) {
     epoch = next;
-    version = next.vector().with(next.actor(), lastWriteEpoch);
+
     catchUpSource.setPins(next.pins());
   }
 

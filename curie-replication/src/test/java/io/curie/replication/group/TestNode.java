@@ -67,7 +67,7 @@ final class TestNode implements Clock, Network {
           stateMachines.put(group.getId(), machine);
           return machine;
         };
-    host = new GroupHost(environment, createLog(disk), store, () -> {}, factory);
+    host = new GroupHost(environment, createLog(disk), store, factory);
     runNow(host::start);
   }
 
