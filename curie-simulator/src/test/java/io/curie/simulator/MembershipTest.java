@@ -91,6 +91,16 @@ final class MembershipTest {
   }
 
   @Test
+  void nodeThatNeverStartsReceivesNoReplica() {
+    startSites(6);
+    Map<String, Object> arguments = startNewNode();
+    operator.getNode(3).crash();
+    operator.execute("node.add", arguments);
+    sites.runSeconds(5);
+    assertThat(operator.listNodeValues("replica_count").getLast().asLong()).isZero();
+  }
+
+  @Test
   void nodeMayStopOnlyWhileItsPeersAreHealthy() {
     startSites(3);
     List<Value> leaderCounts = operator.listNodeValues("leader_count");

@@ -75,7 +75,7 @@ final class LayoutManager {
    * balancing.
    */
   void rebalance() {
-    Set<Integer> downNodeIds = nodes.listDownNodes(proposedLayout);
+    Set<Integer> downNodeIds = nodes.listUnconfirmedNodes(proposedLayout);
     Set<Integer> deadNodeIds = nodes.listDeadNodes(proposedLayout);
     boolean mayBalance = state.getEpoch().pins().isEmpty();
     editLayout(editor -> new Rebalancer(editor, downNodeIds, deadNodeIds).planMoves(mayBalance));

@@ -78,13 +78,22 @@ final class NodeTracker {
     return listSilentShards(layout, DOWN_TIMEOUT);
   }
 
-  /** Returns the nodes that are down, have not reported in this term, or lag in some group. */
-  Set<Integer> listUnhealthyNodes(SiteLayout layout) {
+  /** Returns the nodes that are down, or have not reported in this term. */
+  Set<Integer> listUnconfirmedNodes(SiteLayout layout) {
     Set<Integer> nodeIds = listDownNodes(layout);
+    listShards(layout).stream()
+        .filter(shard -> !laggingNodeIds.containsKey(shard))
+        .forEach(shard -> nodeIds.add(shard.node()));
+    return nodeIds;
+  }
+
+  /** Returns the nodes that are unconfirmed, or lag in some group. */
+  Set<Integer> listUnhealthyNodes(SiteLayout layout) {
+    Set<Integer> nodeIds = listUnconfirmedNodes(layout);
     List<Address> downShards = listDownShards(layout);
     for (Address shard : listShards(layout)) {
       if (!downShards.contains(shard)) {
-        nodeIds.addAll(laggingNodeIds.getOrDefault(shard, List.of(shard.node())));
+        nodeIds.addAll(laggingNodeIds.getOrDefault(shard, List.of()));
       }
     }
     return nodeIds;

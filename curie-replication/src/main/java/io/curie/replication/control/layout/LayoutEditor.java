@@ -82,11 +82,7 @@ public final class LayoutEditor {
   public void setReplicas(int group, List<Integer> nodeIds) {
     List<Integer> previous = getReplicas(group);
     if (!previous.containsAll(nodeIds) || previous.size() != nodeIds.size()) {
-      Set<Integer> leaving = new TreeSet<>(previous);
-      Move unfinished = moves.get(group);
-      if (unfinished != null) {
-        leaving.addAll(unfinished.leavingNodeIds());
-      }
+      Set<Integer> leaving = listHolders(group);
       leaving.removeAll(nodeIds);
       int joining =
           nodeIds.stream()
@@ -116,6 +112,16 @@ public final class LayoutEditor {
 
   List<Node> getNodes() {
     return siteNodes.get(Actor.getSite(base.actor()));
+  }
+
+  /** Returns the members of {@code group}, and the nodes that are still leaving it. */
+  Set<Integer> listHolders(int group) {
+    Set<Integer> nodeIds = new TreeSet<>(getReplicas(group));
+    Move move = moves.get(group);
+    if (move != null) {
+      nodeIds.addAll(move.leavingNodeIds());
+    }
+    return nodeIds;
   }
 
   int getPartitionCount() {

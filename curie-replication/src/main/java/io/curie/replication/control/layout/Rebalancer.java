@@ -97,11 +97,14 @@ public final class Rebalancer {
   }
 
   private void repairPartition(int partition, boolean isStable) {
-    List<Integer> replicas = editor.getReplicas(partition);
-    if (replicas.stream().filter(downNodeIds::contains).count() > 1) {
+    Set<Integer> liveHolders = editor.listHolders(partition);
+    liveHolders.removeAll(downNodeIds);
+    if (liveHolders.size()
+        <= Placement.REPLICA_COUNT
+            / 2) { // Without a majority the move could not finish, and would occupy its target.
       return;
     }
-    for (int sourceId : replicas) {
+    for (int sourceId : editor.getReplicas(partition)) {
       boolean isMovable = !editor.isMoving(partition) || downNodeIds.contains(sourceId);
       boolean isMisplaced =
           !eligibleNodeIds.contains(sourceId)
