@@ -39,6 +39,7 @@ public final class Main {
           ListCommands.Changes.class,
           StatusCommand.class,
           VerifyCommand.class,
+          BenchCommand.class,
           TokenCommand.class,
           NodeCommand.class);
 

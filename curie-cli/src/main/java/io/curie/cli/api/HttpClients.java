@@ -18,13 +18,13 @@ import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** One connection pool per set of trusted authorities, for the lifetime of the process. */
-final class HttpClients {
+public final class HttpClients {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   private static final Map<List<Certificate>, HttpClient> CLIENTS = new HashMap<>();
 
   private HttpClients() {}
 
-  static synchronized HttpClient getClient(@Nullable Path caCertificate) throws IOException {
+  public static synchronized HttpClient getClient(@Nullable Path caCertificate) throws IOException {
     try {
       List<Certificate> authorities = caCertificate == null ? List.of() : read(caCertificate);
       HttpClient client = CLIENTS.get(authorities);

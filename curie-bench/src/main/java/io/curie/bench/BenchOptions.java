@@ -1,0 +1,59 @@
+package io.curie.bench;
+
+import io.curie.bench.workload.WorkloadOptions;
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The command-line options of a benchmark, apart from those that locate the cluster. */
+public final class BenchOptions {
+  /** The protocol of the measured operations. */
+  public enum Interface {
+    JAVA,
+    HTTP
+  }
+
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "registry, heal, hot-term, mass-delete, hot-record or large-set.")
+  @Nullable String workloadName;
+
+  @Option(names = "--trace", paramLabel = "FILE", description = "Replay a trace instead.")
+  @Nullable Path traceFile;
+
+  @Option(names = "--json", paramLabel = "FILE", description = "Write the results as JSON.")
+  @Nullable Path jsonFile;
+
+  @Option(names = "--interface", paramLabel = "NAME", description = "java (default) or http.")
+  private Interface clientInterface = Interface.JAVA;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Seed of the data (default: random).")
+  long seed = ThreadLocalRandom.current().nextLong(1L << 48);
+
+  @Option(
+      names = "--table",
+      paramLabel = "NAME",
+      description = "An empty table (default: a new one).")
+  String table = "bench_" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+
+  @Option(
+      names = "--clients-per-site",
+      paramLabel = "N",
+      description = "Clients, each with two threads, per site (default: ${DEFAULT-VALUE}).")
+  int sessionsPerSite = 1;
+
+  @Option(
+      names = "--convergence-timeout",
+      paramLabel = "SECONDS",
+      description = "Fail if the sites take longer to converge (default: ${DEFAULT-VALUE}).")
+  int timeoutSeconds = 600;
+
+  @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
+
+  public Interface getInterface() {
+    return clientInterface;
+  }
+}

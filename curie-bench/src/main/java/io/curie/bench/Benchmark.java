@@ -1,0 +1,102 @@
+package io.curie.bench;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import io.curie.bench.measure.PhaseResult;
+import io.curie.bench.run.Run;
+import io.curie.bench.run.Testbed;
+import io.curie.bench.run.Workload;
+import io.curie.bench.workload.RegistryWorkload;
+import io.curie.bench.workload.WorkloadOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Runs the workload that the options select, and writes the report. */
+public final class Benchmark {
+  /** Checking all 100 keys of a page would cost more than the rest of the load generator. */
+  private static final int SAMPLED_HITS_PER_PAGE = 8;
+
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(
+              SerializationFeature.WRITE_ENUMS_USING_TO_STRING, SerializationFeature.INDENT_OUTPUT);
+
+  /** The content of the JSON file. */
+  private record Report(long seed, String table, int siteCount, List<PhaseResult> phases) {}
+
+  private final BenchOptions options;
+  private final Workload workload;
+
+  /** Throws {@link IllegalArgumentException} if the options or the trace are invalid. */
+  public Benchmark(BenchOptions options) {
+    this.options = options;
+    options.workloadOptions.validate();
+    WorkloadOptions.checkRange("--clients-per-site", options.sessionsPerSite, 1, 256);
+    WorkloadOptions.checkRange("--convergence-timeout", options.timeoutSeconds, 1, 1e6);
+    workload = createWorkload(options);
+  }
+
+  /**
+   * Runs the workload. The JSON file has the phases so far even if that fails.
+   *
+   * @param output receives the result of each phase
+   * @param progress receives status lines, from any thread
+   * @throws IOException if the run could not finish, or found a wrong result
+   */
+  public void execute(Testbed testbed, Consumer<String> output, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    var report = new Report(options.seed, options.table, testbed.siteCount(), new ArrayList<>());
+    // Fails before the run if the file cannot be written.
+    writeReport(report);
+    output.accept(
+        "seed %d, table %s, %d sites".formatted(options.seed, options.table, testbed.siteCount()));
+    var settings =
+        new Run.Settings(
+            options.table,
+            options.seed,
+            options.sessionsPerSite,
+            options.traceFile == null ? SAMPLED_HITS_PER_PAGE : Integer.MAX_VALUE,
+            Duration.ofSeconds(options.timeoutSeconds));
+    Consumer<PhaseResult> resultListener =
+        result -> {
+          report.phases().add(result);
+          output.accept(result.describe());
+        };
+    try (var run = new Run(testbed, settings, progress, resultListener)) {
+      run.start();
+      workload.execute(run);
+      if (run.getWrongResultCount() > 0) {
+        throw new IOException("wrong results: " + run.getWrongResultCount());
+      }
+    } finally {
+      writeReport(report);
+    }
+  }
+
+  private static Workload createWorkload(BenchOptions options) {
+    if ((options.workloadName == null) == (options.traceFile == null)) {
+      throw new IllegalArgumentException("set either --workload or --trace");
+    }
+    WorkloadOptions workloadOptions = options.workloadOptions;
+    return switch (Objects.requireNonNull(options.workloadName)) {
+      case "registry" -> new RegistryWorkload(workloadOptions);
+      default ->
+          throw new IllegalArgumentException(
+              "--workload is %s, but must be registry, heal, hot-term, mass-delete, hot-record or large-set"
+                  .formatted(options.workloadName));
+    };
+  }
+
+  private void writeReport(Report report) throws IOException {
+    if (options.jsonFile != null) {
+      Files.writeString(options.jsonFile, MAPPER.writeValueAsString(report) + "\n");
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Connections to the store under test. */
+package io.curie.bench.driver;

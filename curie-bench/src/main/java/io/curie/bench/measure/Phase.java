@@ -1,0 +1,157 @@
+package io.curie.bench.measure;
+
+import io.curie.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** Collects the measurements of one phase. Thread-safe; recording never blocks. */
+public final class Phase {
+  private static final int SIGNIFICANT_DIGITS = 3;
+  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final String name;
+  private final boolean timed;
+  private final CpuAccount cpu;
+  private final double startCpuSeconds;
+  private final long startNanos;
+  private final Map<OperationClass, Recorder> recorders = new EnumMap<>(OperationClass.class);
+  private final Recorder visibility = new Recorder(SIGNIFICANT_DIGITS);
+  private final LongAdder operationCount = new LongAdder();
+  private final LongAdder wrongResultCount = new LongAdder();
+  private final Map<ErrorCode, LongAdder> errorCounts = new ConcurrentHashMap<>();
+
+  // Guarded by this.
+  private final Map<OperationClass, Histogram> totals = new EnumMap<>(OperationClass.class);
+  private final List<PhaseResult.Window> windows = new ArrayList<>();
+  private final Map<String, Object> figures = new LinkedHashMap<>();
+  private long windowStartNanos;
+  private long operationCountBeforeWindow;
+  private long errorCountBeforeWindow;
+
+  /** Starts the phase now. */
+  public Phase(String name, boolean timed, CpuAccount cpu) {
+    this.name = name;
+    this.timed = timed;
+    this.cpu = cpu;
+    for (OperationClass type : OperationClass.values()) {
+      recorders.put(type, new Recorder(SIGNIFICANT_DIGITS));
+    }
+    startCpuSeconds = cpu.readTotalSeconds();
+    startNanos = Clock.getNanos();
+    windowStartNanos = startNanos;
+  }
+
+  public long getStartNanos() {
+    return startNanos;
+  }
+
+  public void recordSuccess(OperationClass type, int successCount, long latencyNanos) {
+    operationCount.add(successCount);
+    Objects.requireNonNull(recorders.get(type)).recordValue(Math.max(0, latencyNanos / 1000));
+  }
+
+  public void recordError(ErrorCode code) {
+    errorCounts.computeIfAbsent(code, _ -> new LongAdder()).increment();
+  }
+
+  public void recordWrongResult() {
+    wrongResultCount.increment();
+  }
+
+  public void recordVisibilityDelay(long delayNanos) {
+    visibility.recordValue(Math.max(0, delayNanos / 1000));
+  }
+
+  /** Adds a member, named in snake case, to the phase's result. */
+  public synchronized void addFigure(String figure, Object value) {
+    figures.put(figure, value);
+  }
+
+  /** Ends the current window if it is 10 s old. To be called several times a second. */
+  public synchronized void advanceWindow() {
+    if (Clock.getNanos() - windowStartNanos >= WINDOW_NANOS) {
+      closeWindow();
+      windowStartNanos += WINDOW_NANOS;
+    }
+  }
+
+  public String describeProgress() {
+    double seconds = Clock.getSecondsSince(startNanos);
+    return String.format(
+        Locale.ROOT,
+        "[%s] %.0f s, %,d operations (%,.0f/s), %d errors, %d wrong",
+        name,
+        seconds,
+        operationCount.sum(),
+        operationCount.sum() / seconds,
+        countErrors(),
+        wrongResultCount.sum());
+  }
+
+  /** Ends the phase. Later recordings are ignored. */
+  public synchronized PhaseResult finish() {
+    double seconds = Clock.getSecondsSince(startNanos);
+    double cpuSeconds = cpu.readTotalSeconds() - startCpuSeconds;
+    closeWindow();
+    Map<OperationClass, Double> p99Millis = new EnumMap<>(OperationClass.class);
+    Map<OperationClass, Latency> latencies = new EnumMap<>(OperationClass.class);
+    totals.forEach((type, histogram) -> latencies.put(type, Latency.summarize(histogram)));
+    latencies.forEach((type, latency) -> p99Millis.put(type, latency.p99()));
+    Map<String, Long> errorCountByCode = new TreeMap<>();
+    errorCounts.forEach((code, count) -> errorCountByCode.put(code.getWireName(), count.sum()));
+    long successCount = operationCount.sum();
+    return new PhaseResult(
+        name,
+        timed,
+        seconds,
+        successCount,
+        successCount / seconds,
+        cpuSeconds,
+        successCount == 0 ? 0 : cpuSeconds * 1e6 / successCount,
+        wrongResultCount.sum(),
+        countErrors(),
+        errorCountByCode,
+        p99Millis,
+        latencies,
+        Latency.summarize(visibility.getIntervalHistogram()),
+        List.copyOf(windows),
+        new LinkedHashMap<>(figures));
+  }
+
+  private void closeWindow() {
+    Map<OperationClass, Double> p99Millis = new EnumMap<>(OperationClass.class);
+    recorders.forEach(
+        (type, recorder) -> {
+          Histogram window = recorder.getIntervalHistogram();
+          if (window.getTotalCount() > 0) {
+            p99Millis.put(type, Latency.summarize(window).p99());
+            totals.computeIfAbsent(type, _ -> new Histogram(SIGNIFICANT_DIGITS)).add(window);
+          }
+        });
+    long windowOperationCount = operationCount.sum() - operationCountBeforeWindow;
+    long windowErrorCount = countErrors() - errorCountBeforeWindow;
+    operationCountBeforeWindow += windowOperationCount;
+    errorCountBeforeWindow += windowErrorCount;
+    windows.add(
+        new PhaseResult.Window(
+            (windowStartNanos - startNanos) / 1e9,
+            windowOperationCount,
+            windowErrorCount,
+            p99Millis));
+  }
+
+  private long countErrors() {
+    return errorCounts.values().stream().mapToLong(LongAdder::sum).sum();
+  }
+}

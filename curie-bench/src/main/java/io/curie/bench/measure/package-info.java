@@ -1,0 +1,2 @@
+/** Latency, throughput and CPU measurements. */
+package io.curie.bench.measure;

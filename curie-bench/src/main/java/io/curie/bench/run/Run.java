@@ -1,0 +1,361 @@
+package io.curie.bench.run;
+
+import io.curie.bench.driver.Driver;
+import io.curie.bench.measure.Clock;
+import io.curie.bench.measure.CpuAccount;
+import io.curie.bench.measure.Phase;
+import io.curie.bench.measure.PhaseResult;
+import io.curie.bench.oracle.Oracle;
+import io.curie.bench.oracle.View;
+import io.curie.bench.oracle.Visibility;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Order;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Where;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a workload on one new table. Only the workload's thread may change phases. */
+public final class Run implements AutoCloseable {
+  private static final long POLL_INTERVAL_MILLIS = 25;
+  private static final long WINDOW_CHECK_INTERVAL_MILLIS = 50;
+  private static final long PROGRESS_INTERVAL_MILLIS = 5000;
+  private static final int MAX_PRINTED_FAULTS = 20;
+  private static final int SCAN_PAGE_SIZE = 1000;
+
+  /**
+   * The parameters that all workloads share.
+   *
+   * @param checkedHitsPerPage see {@link Oracle}
+   * @param timeout for index builds and for convergence
+   */
+  public record Settings(
+      String table, long seed, int sessionsPerSite, int checkedHitsPerPage, Duration timeout) {}
+
+  private final Testbed testbed;
+  private final Settings settings;
+  private final Consumer<String> progress;
+  private final Consumer<PhaseResult> resultListener;
+  private final SplittableRandom random;
+  private final Visibility visibility;
+  private final Oracle oracle;
+  private final CpuAccount cpu;
+  private final VisibilityProbe probe;
+  private final List<Driver.Connection> setupConnections = new ArrayList<>();
+  private final List<Session> sessions = new ArrayList<>();
+  private final List<String> indexes = new CopyOnWriteArrayList<>();
+  private final Set<ErrorCode> printedErrorCodes = ConcurrentHashMap.newKeySet();
+  private final AtomicLong wrongResultCount = new AtomicLong();
+  private final ScheduledExecutorService scheduler =
+      Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer").daemon().factory());
+  private volatile Phase phase;
+  private volatile boolean isPhaseOpen;
+  private boolean hasCutLinks;
+
+  /** Creates a run that reports status lines to {@code progress}, from any thread. */
+  public Run(
+      Testbed testbed,
+      Settings settings,
+      Consumer<String> progress,
+      Consumer<PhaseResult> resultListener) {
+    this.testbed = testbed;
+    this.settings = settings;
+    this.progress = progress;
+    this.resultListener = resultListener;
+    random = new SplittableRandom(settings.seed());
+    visibility = new Visibility(testbed.siteCount());
+    cpu = new CpuAccount(testbed.cpuMeter());
+    phase = new Phase("setup", false, cpu);
+    oracle = new Oracle(visibility, settings.checkedHitsPerPage(), this::reportWrongResult);
+    probe =
+        new VisibilityProbe(
+            getProbeTable(), connectToSites(testbed, setupConnections), visibility, this::getPhase);
+  }
+
+  /** Declares the table in all sites, and starts probing and reporting progress. */
+  public void start() throws IOException, InterruptedException {
+    for (int index = 0; index < settings.sessionsPerSite() * getSiteCount(); index++) {
+      sessions.add(new Session(index % getSiteCount(), this, testbed));
+    }
+    for (String table : List.of(getTable(), getProbeTable())) {
+      for (int site = 0; site < getSiteCount(); site++) {
+        call(site, new Request.PutTable(table, false));
+        if (scanTable(site, table).hasNext()) {
+          throw new IllegalArgumentException("table " + table + " is not empty");
+        }
+      }
+    }
+    probe.start(scheduler);
+    repeat(WINDOW_CHECK_INTERVAL_MILLIS, () -> phase.advanceWindow());
+    repeat(PROGRESS_INTERVAL_MILLIS, () -> progress.accept(phase.describeProgress()));
+  }
+
+  public String getTable() {
+    return settings.table();
+  }
+
+  public long getSeed() {
+    return settings.seed();
+  }
+
+  public int getSiteCount() {
+    return testbed.siteCount();
+  }
+
+  public Testbed getTestbed() {
+    return testbed;
+  }
+
+  public Phase getPhase() {
+    return phase;
+  }
+
+  public long getWrongResultCount() {
+    return wrongResultCount.get();
+  }
+
+  /** Returns one of the sessions of {@code site}; always the same for one {@code client}. */
+  public Session getSession(int site, int client) {
+    return sessions.get(Math.floorMod(client, settings.sessionsPerSite()) * getSiteCount() + site);
+  }
+
+  /** Ends the current phase, if there is one, and starts another. */
+  public Phase beginPhase(String name, boolean timed) {
+    if (isPhaseOpen) {
+      endPhase();
+    }
+    phase = new Phase(name, timed, cpu);
+    isPhaseOpen = true;
+    return phase;
+  }
+
+  public PhaseResult endPhase() {
+    probe.recordPendingDelays();
+    isPhaseOpen = false;
+    PhaseResult result = phase.finish();
+    resultListener.accept(result);
+    return result;
+  }
+
+  /** Starts to send the requests of {@code source} through all sessions. */
+  public Load startLoad(Load.Source source, Pacing pacing) {
+    if (pacing.isOpenLoop()) {
+      phase.addFigure("intended_rate", pacing.requestsPerSecond());
+    }
+    return new Load(sessions, source, pacing, random.split());
+  }
+
+  /** Defines an index, and waits until it is ready in every site that can be reached. */
+  public void defineIndex(String index, List<FieldPath> fields)
+      throws IOException, InterruptedException {
+    var definition = new Request.PutIndex(getTable(), index, fields);
+    List<Integer> sites = new ArrayList<>();
+    for (int site = 0; site < getSiteCount(); site++) {
+      if (send(site, definition) instanceof Response.Failure failure) {
+        reportError(failure);
+      } else {
+        sites.add(site);
+      }
+    }
+    if (sites.isEmpty()) {
+      throw new IOException("no site accepted the definition of index " + index);
+    }
+    long deadlineNanos = Clock.getNanos() + settings.timeout().toNanos();
+    for (int site : sites) {
+      var request = new Request.GetIndex(getTable(), index);
+      waitUntil(
+          () -> send(site, request) instanceof Response.IndexInfo info && info.ready(),
+          deadlineNanos,
+          "index " + index + " is not ready in site " + site);
+    }
+    indexes.add(index);
+  }
+
+  /** Returns the fault injector, or throws {@link IllegalArgumentException} if there is none. */
+  public FaultInjector getFaultInjector() {
+    if (testbed.faultInjector() == null) {
+      throw new IllegalArgumentException("faults need a cluster that `curie dev up` started");
+    }
+    return testbed.faultInjector();
+  }
+
+  public void cutLinks(List<FaultInjector.Link> links) throws IOException {
+    getFaultInjector().cutLinks(links);
+    hasCutLinks = true;
+    links.forEach(link -> visibility.recordCut(link.sourceSite(), link.targetSite()));
+  }
+
+  public void healLinks() throws IOException {
+    visibility.recordHeal();
+    getFaultInjector().healLinks();
+    hasCutLinks = false;
+  }
+
+  public void injectFault(FaultInjector.NodeFault fault, int site, @Nullable Integer node)
+      throws IOException {
+    // A killed process takes its CPU time with it.
+    cpu.readTotalSeconds();
+    getFaultInjector().injectFault(fault, site, node);
+    if (fault == FaultInjector.NodeFault.WIPE && node == null) {
+      oracle.forgetSite(site);
+    }
+  }
+
+  public double awaitConvergence() throws IOException, InterruptedException {
+    return awaitConvergence(settings.timeout());
+  }
+
+  /** Waits until all sites hold and index every write acknowledged so far; returns the seconds. */
+  public double awaitConvergence(Duration timeout) throws IOException, InterruptedException {
+    long startNanos = Clock.getNanos();
+    long deadlineNanos = startNanos + timeout.toNanos();
+    String fault = "the sites did not converge within " + timeout.toSeconds() + " s";
+    waitUntil(() -> visibility.getCommonHorizonNanos() > startNanos, deadlineNanos, fault);
+    for (String index : indexes) {
+      var query = new Request.Query(getTable(), index, Where.ALL, Order.ANY, 1, null, null);
+      for (int site : IntStream.range(0, getSiteCount()).toArray()) {
+        waitUntil(
+            () -> send(site, query) instanceof Response.QueryPage page && !page.indexing(),
+            deadlineNanos,
+            fault);
+      }
+    }
+    return Clock.getSecondsSince(startNanos);
+  }
+
+  /**
+   * Compares converged sites with each other and with the writes, and each index with a full scan.
+   */
+  public void verify() throws IOException, InterruptedException {
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      Future<?> scan =
+          executor.submit(
+              () -> {
+                View view = visibility.openView(0);
+                oracle.checkScan(scanTable(0, getTable()), view);
+              });
+      testbed.verifier().findDifferences(getTable()).forEach(this::reportWrongResult);
+      scan.get();
+    } catch (ExecutionException e) {
+      throw new IOException("the scan of site 0 failed: " + e.getCause(), e);
+    }
+  }
+
+  /** Ends the current phase, closes the connections and restores the links that this run cut. */
+  @Override
+  public void close() throws IOException {
+    if (isPhaseOpen) {
+      endPhase();
+    }
+    scheduler.shutdownNow();
+    sessions.forEach(Session::close);
+    setupConnections.forEach(Driver.Connection::close);
+    if (hasCutLinks) {
+      healLinks();
+    }
+  }
+
+  /** Counts a wrong answer, and prints it if it is among the first. */
+  public void reportWrongResult(String description) {
+    phase.recordWrongResult();
+    if (wrongResultCount.incrementAndGet() <= MAX_PRINTED_FAULTS) {
+      progress.accept("wrong result: " + description);
+    }
+  }
+
+  void reportError(Response.Failure failure) {
+    phase.recordError(failure.code());
+    if (printedErrorCodes.add(failure.code())) {
+      progress.accept("first " + failure.code().getWireName() + " error: " + failure.message());
+    }
+  }
+
+  Visibility getVisibility() {
+    return visibility;
+  }
+
+  Oracle getOracle() {
+    return oracle;
+  }
+
+  private static List<Driver.Connection> connectToSites(
+      Testbed testbed, List<Driver.Connection> connections) {
+    try {
+      for (int site = 0; site < testbed.siteCount(); site++) {
+        connections.add(testbed.setupDriver().connect(site));
+      }
+      return connections;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  private String getProbeTable() {
+    return settings.table() + "_probe";
+  }
+
+  private Iterator<RecordData> scanTable(int site, String table) {
+    Function<byte @Nullable [], Response.RecordPage> fetchPage =
+        cursor ->
+            (Response.RecordPage) call(site, new Request.Scan(table, SCAN_PAGE_SIZE, cursor, null));
+    return Stream.iterate(
+            fetchPage.apply(null),
+            Objects::nonNull,
+            page -> page.cursor() == null ? null : fetchPage.apply(page.cursor()))
+        .flatMap(page -> page.records().stream())
+        .iterator();
+  }
+
+  private Response send(int site, Request request) {
+    return setupConnections.get(site).send(request).join();
+  }
+
+  private Response call(int site, Request request) {
+    Response response = send(site, request);
+    if (response instanceof Response.Failure(ErrorCode code, String message)) {
+      String fault = "site %d answered %s: %s".formatted(site, code.getWireName(), message);
+      throw new UncheckedIOException(fault, new IOException(fault));
+    }
+    return response;
+  }
+
+  private void repeat(long intervalMillis, Runnable task) {
+    var _ =
+        scheduler.scheduleAtFixedRate(task, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private static void waitUntil(
+      BooleanSupplier condition, long deadlineNanos, String timeoutMessage)
+      throws IOException, InterruptedException {
+    while (!condition.getAsBoolean()) {
+      if (Clock.getNanos() > deadlineNanos) {
+        throw new IOException(timeoutMessage);
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.curie.bench.run;
+
+import io.curie.bench.driver.Driver;
+import io.curie.bench.measure.CpuMeter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster under test.
+ *
+ * @param trafficDriver carries the measured reads, writes, queries and counts
+ * @param setupDriver carries definitions, bulks, scans and visibility probes
+ * @param faultInjector null if the cluster's links and nodes cannot be controlled
+ * @param dataDirectories those of the nodes on this machine
+ */
+public record Testbed(
+    int siteCount,
+    Driver trafficDriver,
+    Driver setupDriver,
+    CpuMeter cpuMeter,
+    ReplicaVerifier verifier,
+    @Nullable FaultInjector faultInjector,
+    List<Path> dataDirectories) {
+  /** Compares the records of all sites with each other, and each index with a full scan. */
+  public interface ReplicaVerifier {
+    /** Returns a description of each difference in {@code table}. */
+    List<String> findDifferences(String table) throws IOException;
+  }
+}

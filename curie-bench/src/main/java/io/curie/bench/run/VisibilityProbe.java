@@ -1,0 +1,169 @@
+package io.curie.bench.run;
+
+import io.curie.bench.driver.Driver;
+import io.curie.bench.measure.Clock;
+import io.curie.bench.measure.Phase;
+import io.curie.bench.oracle.Visibility;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Measures remote visibility. Each site periodically writes the current time to a record of its
+ * own, and polls the records of all sites. By causal consistency, a site that shows such a time
+ * also holds every write that the origin acknowledged before it.
+ */
+final class VisibilityProbe {
+  private static final long WRITE_INTERVAL_MILLIS = 97;
+  private static final long POLL_INTERVAL_MILLIS = 20;
+  private static final int MAX_PENDING_MARKERS = 10_000;
+  private static final String TIME_FIELD = "written_nanos";
+
+  private record Marker(long writtenNanos, long acknowledgedNanos) {}
+
+  /** The markers of one site that another has not shown yet. */
+  private static final class Route {
+    final Deque<Marker> pendingMarkers = new ArrayDeque<>();
+    long shownNanos;
+
+    /** False from a cut until the target has caught up: that time is the heal's, not a delay. */
+    boolean isMeasured = true;
+
+    long lastUnreachableNanos;
+  }
+
+  private final String table;
+  private final List<Driver.Connection> connections;
+  private final Visibility visibility;
+  private final Supplier<Phase> phase;
+  private final List<String> keys;
+
+  /** Indexed by source site, then by target site. Guarded by this. */
+  private final Route[][] routes;
+
+  VisibilityProbe(
+      String table,
+      List<Driver.Connection> connections,
+      Visibility visibility,
+      Supplier<Phase> phase) {
+    this.table = table;
+    this.connections = connections;
+    this.visibility = visibility;
+    this.phase = phase;
+    keys = IntStream.range(0, connections.size()).mapToObj(site -> "site" + site).toList();
+    routes = new Route[keys.size()][keys.size()];
+    for (Route[] routesOfSource : routes) {
+      Arrays.setAll(routesOfSource, _ -> new Route());
+    }
+  }
+
+  /** Probes until {@code scheduler} shuts down. */
+  void start(ScheduledExecutorService scheduler) {
+    for (int index = 0; index < keys.size(); index++) {
+      int site = index;
+      repeat(scheduler, WRITE_INTERVAL_MILLIS, () -> writeMarker(site));
+      repeat(scheduler, POLL_INTERVAL_MILLIS, () -> pollMarkers(site));
+    }
+  }
+
+  /** Records the age of the markers that are still on their way, so that a stall is not missed. */
+  synchronized void recordPendingDelays() {
+    for (Route[] routesOfSource : routes) {
+      for (Route route : routesOfSource) {
+        route.pendingMarkers.forEach(marker -> recordDelay(route, marker));
+      }
+    }
+  }
+
+  private static void repeat(
+      ScheduledExecutorService scheduler,
+      long intervalMillis,
+      Supplier<CompletableFuture<?>> action) {
+    var lastCall =
+        new AtomicReference<CompletableFuture<?>>(CompletableFuture.completedFuture(true));
+    Runnable task =
+        () -> {
+          if (Objects.requireNonNull(lastCall.get()).isDone()) {
+            lastCall.set(action.get());
+          }
+        };
+    var _ = scheduler.scheduleWithFixedDelay(task, 0, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private CompletableFuture<?> writeMarker(int site) {
+    long writtenNanos = Clock.getNanos();
+    Update update = Update.builder().set(TIME_FIELD, writtenNanos).build();
+    return connections
+        .get(site)
+        .send(new Request.UpdateRecord(table, keys.get(site), update, null))
+        .thenAccept(
+            response -> {
+              if (response instanceof Response.Written) {
+                addMarker(site, new Marker(writtenNanos, Clock.getNanos()));
+              }
+            });
+  }
+
+  private CompletableFuture<?> pollMarkers(int target) {
+    return connections
+        .get(target)
+        .send(new Request.MultiGet(table, keys, null))
+        .thenAccept(
+            response -> {
+              for (int source = 0; source < keys.size(); source++) {
+                if (response instanceof Response.Records records
+                    && records.records().get(source) instanceof RecordData record
+                    && record.decodeBody().fields().get(TIME_FIELD) instanceof Value time) {
+                  removeMarkers(source, target, time.asLong());
+                }
+              }
+            });
+  }
+
+  private synchronized void addMarker(int source, Marker marker) {
+    for (int target = 0; target < keys.size(); target++) {
+      Route route = routes[source][target];
+      if (!visibility.isReachable(source, target)) {
+        route.isMeasured = false;
+        route.lastUnreachableNanos = marker.writtenNanos();
+      }
+      if (target != source
+          && route.isMeasured
+          && route.pendingMarkers.size() < MAX_PENDING_MARKERS) {
+        route.pendingMarkers.add(marker);
+      }
+    }
+  }
+
+  private synchronized void removeMarkers(int source, int target, long shownNanos) {
+    Route route = routes[source][target];
+    if (shownNanos > route.shownNanos) {
+      route.shownNanos = shownNanos;
+      visibility.advanceHorizon(source, target, shownNanos);
+    }
+    while (!route.pendingMarkers.isEmpty()
+        && route.pendingMarkers.getFirst().writtenNanos() <= shownNanos) {
+      recordDelay(route, route.pendingMarkers.removeFirst());
+    }
+    route.isMeasured |= shownNanos > route.lastUnreachableNanos;
+  }
+
+  private void recordDelay(Route route, Marker marker) {
+    if (route.isMeasured) {
+      phase.get().recordVisibilityDelay(Clock.getNanos() - marker.acknowledgedNanos());
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Replay of workload traces. */
+package io.curie.bench.trace;

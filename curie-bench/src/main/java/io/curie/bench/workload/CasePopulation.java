@@ -1,0 +1,106 @@
+package io.curie.bench.workload;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.random.RandomGenerator;
+
+/**
+ * Which cases exist, their statuses, and which are active. Thread-safe. It only steers the choice
+ * of operations: a race between threads costs at most an access to a deleted case.
+ */
+final class CasePopulation {
+  static final int OPEN = 1;
+  static final int STATUS_COUNT = 4;
+
+  private static final int DELETED = 0;
+  private static final double KEY_EXPONENT = 0.99;
+  private static final int RECORDS_PER_ACTIVE_CASE = 10;
+  private static final int UNIFORM_ACCESS_PERCENT = 10;
+  private static final int ACCESSES_PER_REPLACEMENT = 20;
+  private static final int MAX_DRAWS = 64;
+  private static final int CHUNK_BITS = 16;
+
+  private final AtomicReferenceArray<byte[]> statusChunks =
+      new AtomicReferenceArray<>(1 << (Integer.SIZE - 1 - CHUNK_BITS));
+  private final AtomicInteger caseCount;
+  private final AtomicIntegerArray activeCasesByRank;
+  private final Zipf ranks;
+  private final boolean isUniform;
+
+  /** Creates a population whose first {@code initialCount} cases the caller is going to write. */
+  CasePopulation(int initialCount, boolean isUniform, RandomGenerator random) {
+    this.isUniform = isUniform;
+    caseCount = new AtomicInteger(initialCount);
+    int activeCount = Math.ceilDiv(initialCount, RECORDS_PER_ACTIVE_CASE);
+    activeCasesByRank = new AtomicIntegerArray(random.ints(activeCount, 0, initialCount).toArray());
+    ranks = new Zipf(activeCount, KEY_EXPONENT);
+  }
+
+  int allocateCase() {
+    return caseCount.getAndIncrement();
+  }
+
+  /** Draws the case of a read or an edit, and lets the active set drift. */
+  int drawAccessedCase(RandomGenerator random) {
+    if (isUniform || random.nextInt(100) < UNIFORM_ACCESS_PERCENT) {
+      return drawAnyCase(random);
+    }
+    if (random.nextInt(ACCESSES_PER_REPLACEMENT) == 0) {
+      activeCasesByRank.set(random.nextInt(activeCasesByRank.length()), drawAnyCase(random));
+    }
+    int rank = ranks.drawRank(random);
+    if (getStatus(activeCasesByRank.get(rank)) == DELETED) {
+      activeCasesByRank.set(rank, drawAnyCase(random));
+    }
+    return activeCasesByRank.get(rank);
+  }
+
+  /** Draws a case uniformly and marks it deleted. */
+  int drawDeletedCase(RandomGenerator random) {
+    int id = drawAnyCase(random);
+    setStatus(id, DELETED);
+    return id;
+  }
+
+  /** Gives a new case its status: open with probability 0.2. */
+  int drawInitialStatus(int id, RandomGenerator random) {
+    return setStatus(
+        id, random.nextInt(5) == 0 ? OPEN : random.nextInt(OPEN + 1, STATUS_COUNT + 1));
+  }
+
+  /** Gives a case a different status. Reopening a quarter of the others keeps 20% open. */
+  int drawNextStatus(int id, RandomGenerator random) {
+    int current = getStatus(id);
+    int next = current != OPEN && random.nextInt(4) == 0 ? OPEN : current;
+    while (next == current) {
+      next = random.nextInt(OPEN + 1, STATUS_COUNT + 1);
+    }
+    return setStatus(id, next);
+  }
+
+  private int drawAnyCase(RandomGenerator random) {
+    int id = random.nextInt(caseCount.get());
+    for (int draw = 1; draw < MAX_DRAWS && getStatus(id) == DELETED; draw++) {
+      id = random.nextInt(caseCount.get());
+    }
+    return id;
+  }
+
+  private int getStatus(int id) {
+    return getChunk(id)[id % (1 << CHUNK_BITS)];
+  }
+
+  private int setStatus(int id, int status) {
+    getChunk(id)[id % (1 << CHUNK_BITS)] = (byte) status;
+    return status;
+  }
+
+  private byte[] getChunk(int id) {
+    int index = id >> CHUNK_BITS;
+    if (statusChunks.get(index) == null) {
+      statusChunks.compareAndSet(index, null, new byte[1 << CHUNK_BITS]);
+    }
+    return statusChunks.get(index);
+  }
+}

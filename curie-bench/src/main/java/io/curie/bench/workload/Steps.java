@@ -1,0 +1,156 @@
+package io.curie.bench.workload;
+
+import io.curie.bench.measure.Clock;
+import io.curie.bench.measure.Phase;
+import io.curie.bench.measure.PhaseResult;
+import io.curie.bench.run.FaultInjector;
+import io.curie.bench.run.Load;
+import io.curie.bench.run.Pacing;
+import io.curie.bench.run.Run;
+import io.curie.protocol.Request;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** The phases that several workloads have in common. */
+final class Steps {
+  private static final int BULK_BYTES = 200_000;
+  private static final int MAX_BULK_SIZE = 1000;
+  private static final int BULKS_IN_FLIGHT_PER_SITE = 8;
+
+  /** Creates the write with a given number. */
+  interface WriteFactory {
+    Request.RecordWrite createWrite(long number, RandomGenerator random);
+  }
+
+  private Steps() {}
+
+  /** Loads the registry's indexes and cases. */
+  static Registry loadRegistry(Run run, WorkloadOptions options)
+      throws IOException, InterruptedException {
+    var registry = new Registry(run.getTable(), run.getSeed(), options);
+    Registry.defineIndexes(run);
+    runBulkPhase(
+        run,
+        "load",
+        options.recordCount,
+        options.recordBytes,
+        (id, random) -> registry.createCase((int) id, random));
+    return registry;
+  }
+
+  /** Runs a phase that sends {@code writeCount} writes in bulks and ends at convergence. */
+  static void runBulkPhase(
+      Run run, String name, long writeCount, int writeBytes, WriteFactory factory)
+      throws IOException, InterruptedException {
+    Phase phase = run.beginPhase(name, false);
+    sendBulks(run, createBulkSource(run, writeCount, writeBytes, factory));
+    phase.addFigure("acknowledged_seconds", Clock.getSecondsSince(phase.getStartNanos()));
+    run.awaitConvergence();
+    PhaseResult result = run.endPhase();
+    if (result.errorCount() > writeCount / 100) {
+      throw new IOException(
+          "%d of the %d writes of phase %s failed"
+              .formatted(result.errorCount(), writeCount, name));
+    }
+  }
+
+  /** Returns a source of the writes numbered from 0 to {@code writeCount - 1}, in bulks. */
+  static Load.Source createBulkSource(
+      Run run, long writeCount, int writeBytes, WriteFactory factory) {
+    int bulkSize = Math.clamp(BULK_BYTES / writeBytes, 1, MAX_BULK_SIZE);
+    var nextNumber = new AtomicLong();
+    return (_, random) -> {
+      long first = nextNumber.getAndAdd(bulkSize);
+      List<Request.RecordWrite> writes =
+          LongStream.range(first, Math.min(first + bulkSize, writeCount))
+              .mapToObj(number -> factory.createWrite(number, random))
+              .toList();
+      return writes.isEmpty() ? null : new Request.Bulk(run.getTable(), writes, null);
+    };
+  }
+
+  static void sendBulks(Run run, Load.Source source) throws InterruptedException {
+    run.startLoad(source, Pacing.createClosedLoop(BULKS_IN_FLIGHT_PER_SITE * run.getSiteCount()))
+        .awaitCompletion();
+  }
+
+  static void runWarmup(Run run, Load.Source source, WorkloadOptions options)
+      throws IOException, InterruptedException {
+    if (options.warmupSeconds > 0) {
+      run.beginPhase("warmup", false);
+      applyLoad(run, source, options.getPacing(), options.warmupSeconds);
+      run.awaitConvergence();
+      run.endPhase();
+    }
+  }
+
+  /**
+   * Runs a measured phase, then waits for replication so that the next phase does not pay for it.
+   */
+  static PhaseResult runTimedPhase(
+      Run run, String name, Load.Source source, Pacing pacing, int seconds)
+      throws IOException, InterruptedException {
+    run.beginPhase(name, true);
+    applyLoad(run, source, pacing, seconds);
+    PhaseResult result = run.endPhase();
+    run.awaitConvergence();
+    return result;
+  }
+
+  static void applyLoad(Run run, Load.Source source, Pacing pacing, int seconds)
+      throws InterruptedException {
+    try (Load _ = run.startLoad(source, pacing)) {
+      Thread.sleep(Duration.ofSeconds(seconds));
+    }
+  }
+
+  static boolean canSplit(Run run) {
+    return run.getSiteCount() > 1 && run.getTestbed().faultInjector() != null;
+  }
+
+  /** Returns 0 for the smaller half of the sites and 1 for the rest: 2|3 for five sites. */
+  static int getSide(Run run, int site) {
+    return site < run.getSiteCount() / 2 ? 0 : 1;
+  }
+
+  static List<Integer> listSites(Run run, int side) {
+    return IntStream.range(0, run.getSiteCount())
+        .filter(site -> getSide(run, site) == side)
+        .boxed()
+        .toList();
+  }
+
+  static List<FaultInjector.Link> listSplitLinks(Run run) {
+    return FaultInjector.Link.listBetween(List.of(listSites(run, 0), listSites(run, 1)));
+  }
+
+  /** Restores the links and waits for convergence; returns the bytes sent across the split. */
+  static long healSplit(Run run) throws IOException, InterruptedException {
+    Map<FaultInjector.Link, Long> bytesBefore = run.getFaultInjector().readLinkBytes();
+    long startNanos = Clock.getNanos();
+    run.healLinks();
+    run.awaitConvergence();
+    run.getPhase().addFigure("convergence_seconds", Clock.getSecondsSince(startNanos));
+    Map<FaultInjector.Link, Long> bytes = new HashMap<>(run.getFaultInjector().readLinkBytes());
+    bytesBefore.forEach((link, count) -> bytes.merge(link, -count, Long::sum));
+    long splitBytes =
+        listSplitLinks(run).stream().mapToLong(link -> bytes.getOrDefault(link, 0L)).sum();
+    run.getPhase().addFigure("wire_bytes_across_split", splitBytes);
+    run.getPhase()
+        .addFigure("wire_bytes", bytes.values().stream().mapToLong(Long::longValue).sum());
+    return splitBytes;
+  }
+
+  static void runVerification(Run run) throws IOException, InterruptedException {
+    run.beginPhase("verify", false).addFigure("convergence_seconds", run.awaitConvergence());
+    run.verify();
+    run.endPhase();
+  }
+}

@@ -1,0 +1,122 @@
+package io.curie.bench.workload;
+
+import io.curie.bench.run.Pacing;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The command-line options of the built-in workloads. */
+public final class WorkloadOptions {
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Start N operations per second in an open loop (default: a closed loop).")
+  double rate;
+
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      description = "Requests in flight in a closed loop (default: ${DEFAULT-VALUE}).")
+  int concurrency = 1000;
+
+  @Option(
+      names = "--records",
+      paramLabel = "N",
+      description = "Records to load (default: ${DEFAULT-VALUE}).")
+  int recordCount = 200_000;
+
+  @Option(
+      names = "--record-bytes",
+      paramLabel = "N",
+      description = "Size of a case, at least 848 (default: ${DEFAULT-VALUE}).")
+  int recordBytes = 2048;
+
+  @Option(names = "--uniform-keys", description = "Access all cases equally often.")
+  boolean hasUniformKeys;
+
+  @Option(
+      names = "--mix",
+      paramLabel = "NAME[=WEIGHT]",
+      split = ",",
+      description =
+          "Run only these operations: write, create, delete, indexed_edit, edit, read,"
+              + " postcode_page, patient_page, count, multi_get, range_page.")
+  List<String> mix = new ArrayList<>();
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      description = "Length of the warm-up (default: ${DEFAULT-VALUE}).")
+  int warmupSeconds = 15;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "Length of each measured phase (default: ${DEFAULT-VALUE}).")
+  int durationSeconds = 30;
+
+  @Option(
+      names = "--split",
+      paramLabel = "SECONDS",
+      description = "Length of the split; 0 for none (default: ${DEFAULT-VALUE}).")
+  int splitSeconds = 20;
+
+  @Option(
+      names = "--find-rate",
+      description = "Search for the highest open-loop rate within the latency limits.")
+  boolean findsRate;
+
+  @Option(
+      names = "--p99-limit-ms",
+      paramLabel = "MS",
+      description = "The search's limit for writes, reads and pages (default: ${DEFAULT-VALUE}).")
+  double p99LimitMillis = 10;
+
+  @Option(
+      names = "--changed-keys",
+      paramLabel = "N",
+      description = "heal: keys changed on both sides (default: all records).")
+  int changedKeyCount;
+
+  @Option(
+      names = "--writes-per-key",
+      paramLabel = "W",
+      description = "heal: writes to each changed key on each side (default: ${DEFAULT-VALUE}).")
+  int writesPerKey = 1;
+
+  @Option(
+      names = "--elements",
+      paramLabel = "N",
+      description = "large-set: elements of the set (default: ${DEFAULT-VALUE}).")
+  int elementCount = 100_000;
+
+  /** Returns the pacing of measured phases. */
+  public Pacing getPacing() {
+    return rate > 0 ? Pacing.createOpenLoop(rate) : Pacing.createClosedLoop(concurrency);
+  }
+
+  /** Throws {@link IllegalArgumentException} if an option is out of range. */
+  public void validate() {
+    checkRange("--rate", rate, 0, 1e9);
+    checkRange("--concurrency", concurrency, 1, 1e6);
+    checkRange("--records", recordCount, 1, 1e9);
+    checkRange("--record-bytes", recordBytes, 848, 4e6);
+    checkRange("--warmup", warmupSeconds, 0, 1e6);
+    checkRange("--duration", durationSeconds, 1, 1e6);
+    checkRange("--split", splitSeconds, 0, 1e6);
+    checkRange("--p99-limit-ms", p99LimitMillis, 0, 1e6);
+    checkRange("--changed-keys", changedKeyCount, 0, recordCount);
+    checkRange("--writes-per-key", writesPerKey, 1, 1e6);
+    checkRange("--elements", elementCount, 1, 1e6);
+    var _ = new Mix(mix);
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code value} is within the bounds. */
+  public static void checkRange(String option, double value, double minimum, double maximum) {
+    if (!(value >= minimum && value <= maximum)) {
+      throw new IllegalArgumentException(
+          "%s is %.0f, but must be between %.0f and %.0f"
+              .formatted(option, value, minimum, maximum));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The built-in workloads. */
+package io.curie.bench.workload;

@@ -1,0 +1,33 @@
+package io.curie.cli;
+
+import io.curie.bench.BenchOptions;
+import io.curie.bench.Benchmark;
+import io.curie.cli.bench.Testbeds;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "bench",
+    description = "Run a workload or replay a trace, and check every answer.",
+    footer = "%nThe exit code is 1 if a result is wrong or the sites do not converge.")
+final class BenchCommand extends BaseCommand {
+  @Option(
+      names = {"-d", "--directory"},
+      paramLabel = "D",
+      required = true,
+      defaultValue = "${env:CURIE_DIRECTORY}",
+      description = "Directory with cluster.json (default: CURIE_DIRECTORY).")
+  private Path directory;
+
+  @Mixin private BenchOptions options;
+
+  @Override
+  void run() throws IOException, InterruptedException {
+    new Benchmark(options)
+        .execute(
+            Testbeds.open(directory, options.getInterface()), this::printResult, this::printRemark);
+  }
+}

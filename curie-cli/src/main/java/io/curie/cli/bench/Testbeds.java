@@ -1,0 +1,61 @@
+package io.curie.cli.bench;
+
+import io.curie.bench.BenchOptions;
+import io.curie.bench.driver.Endpoints;
+import io.curie.bench.driver.JavaClientDriver;
+import io.curie.bench.run.Testbed;
+import io.curie.cli.api.ClusterFile;
+import io.curie.cli.dev.DevCluster;
+import io.curie.cli.verify.Difference;
+import io.curie.cli.verify.Verifier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+
+/** Presents the cluster of a directory to the benchmark. */
+public final class Testbeds {
+  private static final Duration VERIFICATION_REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+  private Testbeds() {}
+
+  /** Opens the cluster in {@code cluster.json}. Only one that `curie dev` runs can have faults. */
+  public static Testbed open(Path directory, BenchOptions.Interface clientInterface)
+      throws IOException {
+    ClusterFile cluster = ClusterFile.read(directory);
+    var endpoints =
+        new Endpoints(
+            cluster.sites().stream()
+                .map(site -> site.nodes().stream().map(ClusterFile.Node::http).toList())
+                .toList(),
+            cluster.token(),
+            cluster.caCertificate() == null ? null : Path.of(cluster.caCertificate()));
+    var javaDriver = new JavaClientDriver(endpoints);
+    boolean isLocal = DevCluster.exists(directory);
+    return new Testbed(
+        cluster.sites().size(),
+        javaDriver,
+        javaDriver,
+        isLocal ? new ProcessCpuMeter(directory) : new MetricsCpuMeter(cluster),
+        table -> findDifferences(cluster, table),
+        isLocal ? new DevFaultInjector(DevCluster.open(directory)) : null,
+        isLocal
+            ? listNodes(cluster).stream()
+                .map(ClusterFile.Node::dataDirectory)
+                .filter(Objects::nonNull)
+                .map(Path::of)
+                .toList()
+            : List.of());
+  }
+
+  static List<ClusterFile.Node> listNodes(ClusterFile cluster) {
+    return cluster.sites().stream().flatMap(site -> site.nodes().stream()).toList();
+  }
+
+  private static List<String> findDifferences(ClusterFile cluster, String table)
+      throws IOException {
+    return new Verifier(Verifier.listSites(cluster, VERIFICATION_REQUEST_TIMEOUT), List.of(table))
+        .verifyOnce().differences().stream().map(Difference::toString).toList();
+  }
+}

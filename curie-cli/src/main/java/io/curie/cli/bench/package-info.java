@@ -1,0 +1,2 @@
+/** Connects the benchmark to the cluster of a directory. */
+package io.curie.cli.bench;
