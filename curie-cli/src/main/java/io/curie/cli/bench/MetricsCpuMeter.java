@@ -50,10 +50,7 @@ final class MetricsCpuMeter implements CpuMeter {
 
   private CompletableFuture<String> fetchMetrics(String url) {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(url).resolve("/metrics"))
-            .header("Authorization", "Bearer " + cluster.token())
-            .timeout(TIMEOUT)
-            .build();
+        HttpRequest.newBuilder(URI.create(url).resolve("/metrics")).timeout(TIMEOUT).build();
     return client
         .sendAsync(request, HttpResponse.BodyHandlers.ofString())
         .thenApply(HttpResponse::body)
