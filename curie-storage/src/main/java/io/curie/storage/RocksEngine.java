@@ -3,6 +3,7 @@ package io.curie.storage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -162,9 +163,13 @@ final class RocksEngine implements Engine {
     database.close();
   }
 
-  /** Without CURRENT, RocksDB would create an empty database and delete the data files. */
   private static void prepareDirectory(Path directory) throws IOException {
     Files.createDirectories(directory);
+    // RocksDB syncs its own directory, but not that directory's entry in the parent.
+    try (var parent = FileChannel.open(directory.resolve(".."))) {
+      parent.force(true);
+    }
+    // Without CURRENT, RocksDB would create an empty database and delete the data files.
     try (var dataFiles = Files.newDirectoryStream(directory, "*.sst")) {
       if (dataFiles.iterator().hasNext() && Files.notExists(directory.resolve("CURRENT"))) {
         throw new StoreCorruptedException("directory=" + directory + " has no CURRENT file", null);

@@ -32,6 +32,11 @@ public final class RocksStorage implements AutoCloseable {
   private static final long TARGET_FILE_BYTES = 32 << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
+  // Each checkpoint adds one level-0 file per table. Merging more of them at once saves compaction
+  // work, but a seek reads all of them, whereas a point lookup skips them by their Bloom filters.
+  private static final int LEVEL0_FILE_COUNT = 16;
+  private static final int SEEK_LEVEL0_FILE_COUNT = 4;
+
   // A file with this many deletions among that many consecutive keys is compacted at once. A ratio
   // over the whole file would not do: about half of all ordinary posting writes are deletions.
   private static final int DELETION_TRIGGER_COUNT = 1536;
@@ -106,6 +111,8 @@ public final class RocksStorage implements AutoCloseable {
     if (!isOnlyScanned) {
       format.setFilterPolicy(register(new BloomFilter(BLOOM_BITS_PER_KEY)));
     }
+    boolean hasFrequentSeeks = isOnlyScanned || table == StoreTable.TERM_COUNTS;
+    int level0FileCount = hasFrequentSeeks ? SEEK_LEVEL0_FILE_COUNT : LEVEL0_FILE_COUNT;
     // The Java binding has the deletion collector only on Options, which is then copied.
     try (var options = new Options()) {
       options.setTablePropertiesCollectorFactory(
@@ -117,6 +124,9 @@ public final class RocksStorage implements AutoCloseable {
           .setTableFormatConfig(format)
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
           .setLevelCompactionDynamicLevelBytes(true)
+          .setLevel0FileNumCompactionTrigger(level0FileCount)
+          .setLevel0SlowdownWritesTrigger(level0FileCount + 24)
+          .setLevel0StopWritesTrigger(level0FileCount + 44)
           .setTargetFileSizeBase(TARGET_FILE_BYTES);
     }
   }

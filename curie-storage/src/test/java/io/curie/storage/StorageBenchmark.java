@@ -17,7 +17,10 @@ import java.util.HexFormat;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 
-/** Times one shard's storage. Arguments: {@code registry|hot-term}, an empty directory, records. */
+/**
+ * Times one shard's storage. The arguments are the workload ({@code registry}, {@code hot-term} or
+ * {@code emptied-term}), an empty directory and a record count.
+ */
 final class StorageBenchmark {
   private static final long CHECKPOINT_BYTES = 32 << 20;
   private static final int POSTCODE_COUNT = 10_000;
@@ -50,7 +53,8 @@ final class StorageBenchmark {
       int recordCount = Integer.parseInt(arguments[2]);
       switch (arguments[0]) {
         case "registry" -> benchmark.runRegistry(recordCount);
-        case "hot-term" -> benchmark.runHotTerm(recordCount);
+        case "hot-term" -> benchmark.runHotTerm(recordCount, 100);
+        case "emptied-term" -> benchmark.runHotTerm(recordCount, recordCount / 2);
         default -> throw new IllegalArgumentException("unknown workload=" + arguments[0]);
       }
     }
@@ -84,7 +88,7 @@ final class StorageBenchmark {
     }
   }
 
-  private void runHotTerm(int keyCount) {
+  private void runHotTerm(int keyCount, int survivorInterval) {
     IndexDefinition index = defineIndex("status");
     RecordWriter.buildIndexes(records, index);
     Where open = Where.equal("status", "open");
@@ -97,12 +101,12 @@ final class StorageBenchmark {
         _ -> createQuery(index, open).readPage(HitOrder.ASCENDING, null, 100));
     measure("count", 20_000, _ -> count(index, open, -1));
     measure(
-        "remove 99%",
+        "removal",
         keyCount,
         step -> {
           // A prime stride visits the keys in a scattered order.
           int number = (int) (step * 1_000_003L % keyCount);
-          if (number % 100 != 0) {
+          if (number % survivorInterval != 0) {
             write(number, Mutation.DELETE);
           }
         });
