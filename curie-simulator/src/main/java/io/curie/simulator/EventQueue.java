@@ -1,18 +1,21 @@
 package io.curie.simulator;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 
 /** Simulated time: events in order of their due time, then of their creation. */
 final class EventQueue {
-  private record Event(long dueNanos, long order, Runnable action) {}
+  private record Event(long dueNanos, long order, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      int comparison = Long.compare(dueNanos, other.dueNanos);
+      return comparison != 0 ? comparison : Long.compare(order, other.order);
+    }
+  }
 
-  private final Queue<Event> events =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Event::dueNanos).thenComparingLong(Event::order));
+  private final Queue<Event> events = new PriorityQueue<>();
   private long nowNanos;
   private long eventCount;
 
@@ -20,8 +23,16 @@ final class EventQueue {
     return nowNanos;
   }
 
+  long getEventCount() {
+    return eventCount;
+  }
+
   void schedule(long delayNanos, Runnable action) {
     events.add(new Event(nowNanos + delayNanos, eventCount++, action));
+  }
+
+  void schedule(Duration delay, Runnable action) {
+    schedule(delay.toNanos(), action);
   }
 
   void runFor(Duration duration) {

@@ -11,54 +11,62 @@ import io.curie.replication.runtime.Environment;
 import io.curie.replication.runtime.Message;
 import io.curie.replication.runtime.Network;
 import io.curie.replication.runtime.Scheduler;
+import io.curie.replication.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
+import io.curie.storage.Store;
+import io.curie.storage.wal.Disk;
 import io.curie.storage.wal.WriteAheadLog;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** One run of a shard, from its start to its crash. It is the shard's clock, network and thread. */
 final class ShardProcess implements Clock, Network {
-  private static final int SEGMENT_BYTES = 64 << 10;
+  private static final int SEGMENT_BYTES = 32 << 10;
   private static final long RECORD_CACHE_BYTES = 16 << 10;
-  private static final long WALL_START_MILLIS = 1_800_000_000_000L;
+  private static final long MAX_WAKE_UP_DELAY_NANOS = 50_000;
 
   private final SimulatedCluster cluster;
+  private final SimulatedNode node;
   private final EventQueue events;
   private final Address address;
-  private final SplittableRandom random;
+  private final RandomSource random;
   private final long startNanos;
   private final Scheduler scheduler = new Scheduler(this);
   private final Queue<Runnable> inbox = new ArrayDeque<>();
+  private final Store store;
   private final Shard shard;
   private long wakeUpNanos = Long.MAX_VALUE;
-  private boolean isPaused;
+  private long timerNanos = Long.MAX_VALUE;
   private boolean hasCrashed;
 
   ShardProcess(
-      SimulatedCluster cluster, Address address, SimulatedDisk disk, MemoryStorage storage) {
+      SimulatedCluster cluster,
+      SimulatedNode node,
+      Address address,
+      Disk disk,
+      MemoryStorage storage) {
     this.cluster = cluster;
+    this.node = node;
     this.address = address;
     events = cluster.getEvents();
     random = cluster.splitRandom();
     startNanos = events.getNowNanos();
-    disk.attach(this::completeDiskOperation);
+    store = storage.openStore(this::completeDiskOperation);
+    Tuning tuning = cluster.getSettings().tuning();
     var environment =
-        new Environment(
-            address, cluster.getConfig(), cluster.getTuning(), this, scheduler, random, this);
-    shard =
-        new Shard(
-            environment,
-            new WriteAheadLog(disk, SEGMENT_BYTES, random),
-            storage.openStore(this::completeDiskOperation),
-            RECORD_CACHE_BYTES);
+        new Environment(address, cluster.getConfig(), tuning, this, scheduler, random, this);
+    var log = new WriteAheadLog(disk, SEGMENT_BYTES, random);
+    shard = new Shard(environment, log, store, RECORD_CACHE_BYTES);
     execute(shard::start);
   }
 
   boolean isReady() {
-    return !hasCrashed && inbox.isEmpty() && shard.isReady();
+    return shard.isReady();
+  }
+
+  Store getStore() {
+    return store;
   }
 
   void receive(Address source, byte[] message) {
@@ -74,9 +82,20 @@ final class ShardProcess implements Clock, Network {
     inbox.clear();
   }
 
-  void setPaused(boolean paused) {
-    isPaused = paused;
-    wakeUpAt(events.getNowNanos());
+  void resume() {
+    execute(() -> {});
+  }
+
+  /** Runs {@code completion} on this shard's thread after the disk's latency. */
+  void completeDiskOperation(Runnable completion) {
+    long maxNanos = node.getSyncNanos();
+    events.schedule(
+        random.nextLong(maxNanos / 8, maxNanos),
+        () -> {
+          if (!hasCrashed && node.checkDisk()) {
+            execute(completion);
+          }
+        });
   }
 
   @Override
@@ -86,7 +105,7 @@ final class ShardProcess implements Clock, Network {
 
   @Override
   public long getWallMillis() {
-    return WALL_START_MILLIS + Duration.ofNanos(events.getNowNanos()).toMillis();
+    return node.getWallMillis();
   }
 
   @Override
@@ -95,38 +114,50 @@ final class ShardProcess implements Clock, Network {
   }
 
   @Override
-  public void setEndpoint(int site, int node, String endpoint) {
+  public void setEndpoint(int site, int nodeId, String endpoint) {
     // The simulated network routes by address.
   }
 
-  private void completeDiskOperation(Runnable completion) {
-    events.schedule(random.nextLong(200_000, 1_500_000), () -> execute(completion));
-  }
-
   private void execute(Runnable task) {
-    if (!hasCrashed) {
-      inbox.add(task);
-      wakeUpAt(events.getNowNanos() + random.nextLong(50_000));
-    }
-  }
-
-  private void wakeUpAt(long dueNanos) {
-    if (dueNanos < wakeUpNanos) {
-      wakeUpNanos = dueNanos;
-      events.schedule(dueNanos - events.getNowNanos(), () -> runBatch(dueNanos));
-    }
-  }
-
-  private void runBatch(long dueNanos) {
-    if (dueNanos != wakeUpNanos) {
+    if (hasCrashed) {
       return;
     }
-    wakeUpNanos = Long.MAX_VALUE;
-    if (!isPaused && !hasCrashed) {
+    inbox.add(task);
+    if (wakeUpNanos == Long.MAX_VALUE) {
+      long delayNanos = random.nextLong(MAX_WAKE_UP_DELAY_NANOS);
+      wakeUpNanos = events.getNowNanos() + delayNanos;
+      events.schedule(
+          delayNanos,
+          () -> {
+            wakeUpNanos = Long.MAX_VALUE;
+            runBatch();
+          });
+    }
+  }
+
+  private void runBatch() {
+    if (hasCrashed || node.isPaused()) {
+      return;
+    }
+    long deadlineNanos;
+    try {
       while (!inbox.isEmpty()) {
         inbox.remove().run();
       }
-      wakeUpAt(startNanos + scheduler.runTasks());
+      deadlineNanos = startNanos + scheduler.runTasks();
+    } catch (RuntimeException e) {
+      throw new Violation("exception", address + " stopped with " + e, e);
+    }
+    if (deadlineNanos < timerNanos) {
+      timerNanos = deadlineNanos;
+      events.schedule(deadlineNanos - events.getNowNanos(), () -> fireTimer(deadlineNanos));
+    }
+  }
+
+  private void fireTimer(long deadlineNanos) {
+    if (deadlineNanos == timerNanos) {
+      timerNanos = Long.MAX_VALUE;
+      runBatch();
     }
   }
 }

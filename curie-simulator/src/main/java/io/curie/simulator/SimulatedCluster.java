@@ -1,44 +1,51 @@
 package io.curie.simulator;
 
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.ClusterConfig;
-import io.curie.replication.runtime.Tuning;
+import java.io.PrintStream;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Locale;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sites of nodes that run the production protocol code. The seed determines every event. */
 final class SimulatedCluster {
+  /** Exceeds the time for which a node retries a request. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(7);
+
+  private static final Response.Failure TIMED_OUT =
+      new Response.Failure(ErrorCode.OUTCOME_UNKNOWN, "the node did not respond");
+
   private final EventQueue events = new EventQueue();
-  private final SplittableRandom random;
-  private final SimulatedNetwork network;
+  private final RandomSource random;
+  private final ClusterSettings settings;
   private final ClusterConfig config;
-  private final Tuning tuning;
+  private final SimulatedNetwork network;
   private final List<List<SimulatedNode>> sites = new ArrayList<>();
+  private final int[] wipeCounts;
+  private @Nullable PrintStream log;
 
-  /** The size of a cluster. */
-  record Shape(int siteCount, int nodeCount, int partitionCount, int shardCount) {}
-
-  SimulatedCluster(long seed, Shape shape, Tuning tuning) {
-    this.tuning = tuning;
-    random = new SplittableRandom(seed);
-    network = new SimulatedNetwork(events, random.split(), this::deliver);
-    config = createConfig(shape);
-    for (int site = 0; site < shape.siteCount(); site++) {
+  SimulatedCluster(long seed, ClusterSettings settings) {
+    this.settings = settings;
+    random = new RandomSource(seed);
+    config = settings.createConfig();
+    network = new SimulatedNetwork(events, random.split(), settings, this::deliver);
+    wipeCounts = new int[settings.siteCount()];
+    for (int site = 0; site < settings.siteCount(); site++) {
       sites.add(new ArrayList<>());
-      for (int node = 0; node < shape.nodeCount(); node++) {
-        sites.getLast().add(new SimulatedNode(this, site, node));
+      while (sites.get(site).size() < settings.nodeCount()) {
+        createNode(site);
       }
     }
-  }
-
-  /** Starts every node that is down, and returns whether all become ready in time. */
-  boolean startNodes() {
-    List<SimulatedNode> nodes = sites.stream().flatMap(List::stream).toList();
-    nodes.forEach(SimulatedNode::start);
-    return events.runUntil(
-        () -> nodes.stream().allMatch(SimulatedNode::isReady), Duration.ofSeconds(30));
   }
 
   EventQueue getEvents() {
@@ -49,20 +56,92 @@ final class SimulatedCluster {
     return network;
   }
 
+  ClusterSettings getSettings() {
+    return settings;
+  }
+
   ClusterConfig getConfig() {
     return config;
   }
 
-  Tuning getTuning() {
-    return tuning;
-  }
-
-  List<SimulatedNode> getNodes(int site) {
-    return sites.get(site);
-  }
-
-  SplittableRandom splitRandom() {
+  RandomSource splitRandom() {
     return random.split();
+  }
+
+  /** Returns the nodes of {@code site} that are not decommissioned. */
+  List<SimulatedNode> getNodes(int site) {
+    return sites.get(site).stream().filter(node -> !node.isDecommissioned()).toList();
+  }
+
+  /** Returns a machine with an unused id, which is neither running nor a member of its site. */
+  SimulatedNode createNode(int site) {
+    sites.get(site).add(new SimulatedNode(this, site, sites.get(site).size()));
+    return sites.get(site).getLast();
+  }
+
+  /** Starts every node that is down, and returns whether all become ready in time. */
+  boolean startNodes() {
+    List<SimulatedNode> nodes =
+        IntStream.range(0, sites.size()).mapToObj(this::getNodes).flatMap(List::stream).toList();
+    nodes.forEach(SimulatedNode::start);
+    return events.runUntil(
+        () -> nodes.stream().allMatch(SimulatedNode::isReady), Duration.ofSeconds(30));
+  }
+
+  /** Replaces the machines of {@code site} with empty, stopped ones as in the configuration. */
+  void wipeSite(int site) {
+    wipeCounts[site]++;
+    for (SimulatedNode node : sites.get(site)) {
+      node.wipe();
+      node.setDecommissioned(node.getId() >= settings.nodeCount());
+    }
+  }
+
+  int getWipeCount(int site) {
+    return wipeCounts[site];
+  }
+
+  /** Sends {@code request} to a random running node, and calls {@code callback} once, later. */
+  void submit(int site, Request request, Consumer<Response> callback) {
+    List<SimulatedNode> nodes = sites.get(site).stream().filter(SimulatedNode::isRunning).toList();
+    if (nodes.isEmpty()) {
+      var refusal = new Response.Failure(ErrorCode.NO_QUORUM, "no node is running");
+      events.schedule(0, () -> callback.accept(refusal));
+    } else {
+      submit(random.chooseElement(nodes), request, callback);
+    }
+  }
+
+  /** Calls {@code callback} once, with {@code outcome_unknown} if the node does not respond. */
+  void submit(SimulatedNode node, Request request, Consumer<Response> callback) {
+    Queue<Consumer<Response>> pending = new ArrayDeque<>(List.of(callback));
+    Consumer<Response> completion =
+        response -> {
+          if (!pending.isEmpty()) {
+            pending.remove().accept(response);
+          }
+        };
+    node.submit(request, response -> events.schedule(0, () -> completion.accept(response)));
+    events.schedule(REQUEST_TIMEOUT, () -> completion.accept(TIMED_OUT));
+  }
+
+  /** Runs the simulation until a node of {@code site} has answered {@code request}. */
+  Response call(int site, Request request) {
+    List<Response> responses = new ArrayList<>();
+    submit(site, request, responses::add);
+    events.runUntil(() -> !responses.isEmpty(), REQUEST_TIMEOUT);
+    return responses.getFirst();
+  }
+
+  void setLog(@Nullable PrintStream newLog) {
+    log = newLog;
+  }
+
+  /** Prints {@code message} with the simulated time, if a log is set. */
+  void log(Supplier<String> message) {
+    if (log != null) {
+      log.printf(Locale.ROOT, "%10.6f %s%n", events.getNowNanos() / 1e9, message.get());
+    }
   }
 
   private void deliver(Address source, Address destination, byte[] message) {
@@ -70,18 +149,5 @@ final class SimulatedCluster {
         .get(destination.site())
         .get(destination.node())
         .receive(source, destination.shard(), message);
-  }
-
-  private static ClusterConfig createConfig(Shape shape) {
-    List<ClusterConfig.Site> sites = new ArrayList<>();
-    for (int site = 0; site < shape.siteCount(); site++) {
-      List<ClusterConfig.Node> nodes = new ArrayList<>();
-      for (int node = 0; node < shape.nodeCount(); node++) {
-        String host = "site" + site + "-node" + node;
-        nodes.add(new ClusterConfig.Node(node, "zone" + node % 3, host + ":1", host + ":2"));
-      }
-      sites.add(new ClusterConfig.Site("site" + site, nodes));
-    }
-    return new ClusterConfig(sites, shape.partitionCount(), shape.shardCount(), new byte[32]);
   }
 }

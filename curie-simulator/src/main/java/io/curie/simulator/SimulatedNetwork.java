@@ -5,10 +5,11 @@ import io.curie.replication.MessageCodec;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.Message;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 
 /** Carries encoded messages between shards, with delay, cuts, loss, duplication and reordering. */
@@ -18,84 +19,124 @@ final class SimulatedNetwork {
     void receive(Address source, Address destination, byte[] message);
   }
 
-  private static final long LOCAL_DELAY_NANOS = 100_000;
-  private static final long REMOTE_DELAY_NANOS = 40_000_000;
+  /**
+   * Affects the messages for whose source and destination {@code filter} holds. A delayed message
+   * arrives up to {@code maxDelayNanos} late, and others may pass it.
+   */
+  record LinkFault(
+      BiPredicate<Address, Address> filter,
+      double lossProbability,
+      double duplicationProbability,
+      double delayProbability,
+      long maxDelayNanos) {}
 
   private record Connection(Address source, Address destination, boolean isBulk) {}
 
   private final EventQueue events;
-  private final SplittableRandom random;
+  private final RandomSource random;
+  private final ClusterSettings settings;
   private final Receiver receiver;
+  private final ByteWriter writer = new ByteWriter();
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
-  private final List<BiPredicate<Address, Address>> cuts = new ArrayList<>();
-  private double faultProbability;
-  private long remoteByteCount;
+  private final List<LinkFault> faults = new ArrayList<>();
 
-  SimulatedNetwork(EventQueue events, SplittableRandom random, Receiver receiver) {
+  /** Per site and origin, the origin's last instant from which a chain of messages has arrived. */
+  private final long[][] heardNanos;
+
+  private BiConsumer<Address, Message> observer = (_, _) -> {};
+  private long traceHash;
+
+  SimulatedNetwork(
+      EventQueue events, RandomSource random, ClusterSettings settings, Receiver receiver) {
     this.events = events;
     this.random = random;
+    this.settings = settings;
     this.receiver = receiver;
+    heardNanos = new long[settings.siteCount()][settings.siteCount()];
   }
 
-  /** Drops each message for whose source and destination {@code isCut} holds. Cuts add up. */
-  void cut(BiPredicate<Address, Address> isCut) {
-    cuts.add(isCut);
+  /** Adds {@code fault} to the present ones, and returns the action that removes it. */
+  Runnable addFault(LinkFault fault) {
+    faults.add(fault);
+    return () -> faults.remove(fault);
+  }
+
+  /** Drops the messages that match {@code filter}; returns the action that heals the cut. */
+  Runnable cut(BiPredicate<Address, Address> filter) {
+    return addFault(new LinkFault(filter, 1, 0, 0, 0));
   }
 
   void heal() {
-    cuts.clear();
+    faults.clear();
   }
 
-  /** Sets the probability with which a message is lost, with which it is late, and sent twice. */
-  void setFaultProbability(double probability) {
-    faultProbability = probability;
+  /** Passes the source of each message that leaves a shard, and the message, to the observer. */
+  void setObserver(BiConsumer<Address, Message> newObserver) {
+    observer = newObserver;
   }
 
-  /** Returns the bytes delivered between sites, before compression. */
-  long getRemoteByteCount() {
-    return remoteByteCount;
+  /** Returns a hash of the time and content of every message so far. */
+  long getTraceHash() {
+    return traceHash;
+  }
+
+  /** Returns, per site, the last instant of which {@code site} can possibly know anything. */
+  long[] getHeardNanos(int site) {
+    heardNanos[site][site] = events.getNowNanos();
+    return heardNanos[site].clone();
   }
 
   void send(Address source, Address destination, Message message) {
-    var writer = new ByteWriter();
+    writer.truncate(0);
     MessageCodec.encode(message, writer);
-    var connection = new Connection(source, destination, message.isBulk());
     byte[] bytes = writer.toByteArray();
+    traceHash = 31 * (31 * traceHash + events.getNowNanos()) + Arrays.hashCode(bytes);
     if (source.equals(destination)) {
       events.schedule(0, () -> receiver.receive(source, destination, bytes));
       return;
     }
-    for (int copyCount = drawFault() ? 2 : 1; copyCount > 0; copyCount--) {
-      if (!drawFault()) {
-        events.schedule(drawDelayNanos(connection), () -> deliver(connection, bytes));
+    observer.accept(source, message);
+    long extraNanos = 0;
+    for (LinkFault fault : faults) {
+      if (fault.filter().test(source, destination)) {
+        if (random.nextBoolean(fault.lossProbability())) {
+          return;
+        }
+        if (random.nextBoolean(fault.duplicationProbability())) {
+          deliver(random.nextLong(fault.maxDelayNanos()), source, destination, bytes);
+        }
+        if (random.nextBoolean(fault.delayProbability())) {
+          extraNanos = random.nextLong(fault.maxDelayNanos());
+        }
       }
     }
+    var connection = new Connection(source, destination, message.isBulk());
+    deliver(drawDelayNanos(connection) + extraNanos, source, destination, bytes);
   }
 
+  /** Returns a delay that keeps the messages of {@code connection} in order. */
   private long drawDelayNanos(Connection connection) {
     boolean isLocal = connection.source().site() == connection.destination().site();
-    long delayNanos =
-        (isLocal ? LOCAL_DELAY_NANOS : REMOTE_DELAY_NANOS) + random.nextLong(LOCAL_DELAY_NANOS);
-    if (drawFault()) {
-      return delayNanos + random.nextLong(4 * REMOTE_DELAY_NANOS);
-    }
     long nowNanos = events.getNowNanos();
-    return lastArrivalNanos.merge(connection, nowNanos + delayNanos, Math::max) - nowNanos;
+    long arrivalNanos =
+        nowNanos
+            + (isLocal ? settings.localDelayNanos() : settings.remoteDelayNanos())
+            + random.nextLong(settings.localDelayNanos());
+    return lastArrivalNanos.merge(connection, arrivalNanos, Math::max) - nowNanos;
   }
 
-  private boolean drawFault() {
-    return faultProbability > 0 && random.nextDouble() < faultProbability;
-  }
-
-  private void deliver(Connection connection, byte[] bytes) {
-    for (BiPredicate<Address, Address> cut : cuts) {
-      if (cut.test(connection.source(), connection.destination())) {
-        return;
-      }
+  private void deliver(long delayNanos, Address source, Address destination, byte[] bytes) {
+    if (source.site() == destination.site()) {
+      events.schedule(delayNanos, () -> receiver.receive(source, destination, bytes));
+      return;
     }
-    if (connection.source().site() != connection.destination().site()) {
-      remoteByteCount += bytes.length;
-    }
-    receiver.receive(connection.source(), connection.destination(), bytes);
+    long[] carried = getHeardNanos(source.site());
+    events.schedule(
+        delayNanos,
+        () -> {
+          long[] heard = heardNanos[destination.site()];
+          Arrays.setAll(heard, origin -> Math.max(heard[origin], carried[origin]));
+          receiver.receive(source, destination, bytes);
+        });
   }
 }

@@ -4,24 +4,53 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.replication.runtime.Address;
 import io.curie.storage.MemoryStorage;
+import io.curie.storage.Store;
+import io.curie.storage.wal.MemoryDisk;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** One machine: the disks of its shards, and their processes while it runs. */
+/** One machine: the disks of its shards, its clock, and its processes while it runs. */
 final class SimulatedNode {
+  private static final long WALL_START_MILLIS = 1_800_000_000_000L;
+
+  /** The durable content of one shard's data directory. */
+  record ShardDisk(MemoryDisk log, MemoryStorage storage) {}
+
   private final SimulatedCluster cluster;
   private final int site;
   private final int id;
-  private final List<SimulatedDisk> disks = new ArrayList<>();
-  private final List<MemoryStorage> storages = new ArrayList<>();
+  private final RandomSource random;
   private final List<ShardProcess> processes = new ArrayList<>();
+  private List<ShardDisk> disks = List.of();
+  private long clockOffsetMillis;
+  private long syncNanos;
+  private boolean isPaused;
+  private boolean isDiskFailing;
+  private boolean isDiskFull;
+  private boolean isDecommissioned;
 
   SimulatedNode(SimulatedCluster cluster, int site, int id) {
     this.cluster = cluster;
     this.site = site;
     this.id = id;
+    random = cluster.splitRandom();
+    syncNanos = cluster.getSettings().syncNanos();
     wipe();
+  }
+
+  int getSite() {
+    return site;
+  }
+
+  int getId() {
+    return id;
+  }
+
+  boolean hasAddress(Address address) {
+    return address.site() == site && address.node() == id;
   }
 
   boolean isRunning() {
@@ -32,12 +61,25 @@ final class SimulatedNode {
     return isRunning() && processes.stream().allMatch(ShardProcess::isReady);
   }
 
-  /** Starts the node unless it runs. */
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  boolean isDecommissioned() {
+    return isDecommissioned;
+  }
+
+  List<Store> getStores() {
+    return processes.stream().map(ShardProcess::getStore).toList();
+  }
+
+  /** Starts the node unless it runs or is decommissioned. */
   void start() {
-    for (int shard = processes.size(); shard < disks.size(); shard++) {
-      processes.add(
-          new ShardProcess(
-              cluster, new Address(site, id, shard), disks.get(shard), storages.get(shard)));
+    isDiskFailing = false;
+    for (int shard = processes.size(); shard < disks.size() && !isDecommissioned; shard++) {
+      ShardDisk disk = disks.get(shard);
+      var address = new Address(site, id, shard);
+      processes.add(new ShardProcess(cluster, this, address, disk.log(), disk.storage()));
     }
   }
 
@@ -45,38 +87,86 @@ final class SimulatedNode {
   void crash() {
     processes.forEach(ShardProcess::crash);
     processes.clear();
-    disks.forEach(SimulatedDisk::crash);
+    disks.forEach(disk -> disk.log().crash(random));
+  }
+
+  /** A decommissioned node is down, and ignores {@link #start}. */
+  void setDecommissioned(boolean decommissioned) {
+    isDecommissioned = decommissioned;
+    crash();
   }
 
   /** Crashes the node and replaces its disks with empty ones. */
   void wipe() {
+    restoreDisks(
+        IntStream.range(0, cluster.getSettings().shardCount()).mapToObj(this::createDisk).toList());
+  }
+
+  List<ShardDisk> copyDisks() {
+    return disks.stream()
+        .map(disk -> new ShardDisk(disk.log().copy(), disk.storage().copy()))
+        .toList();
+  }
+
+  /** Crashes the node and replaces its disks with the result of {@link #copyDisks}. */
+  void restoreDisks(List<ShardDisk> image) {
     crash();
-    disks.clear();
-    storages.clear();
-    for (int shard = 0; shard < cluster.getConfig().shardCount(); shard++) {
-      disks.add(new SimulatedDisk(cluster.splitRandom()));
-      storages.add(new MemoryStorage());
+    disks = image;
+    setDiskFull(isDiskFull);
+  }
+
+  /** Crashes the node and corrupts a synced frame of one shard's log. */
+  void corruptLog() {
+    crash();
+    random.chooseElement(disks).log().corruptPreviousWrite(random);
+  }
+
+  void setPaused(boolean paused) {
+    isPaused = paused;
+    processes.forEach(ShardProcess::resume);
+  }
+
+  void setDiskFull(boolean isFull) {
+    isDiskFull = isFull;
+    for (ShardDisk disk : disks) {
+      disk.log().setFull(isFull);
+      disk.storage().setFull(isFull);
     }
   }
 
-  /** Returns a stopped node with a backup of this one's disks. */
-  SimulatedNode copy() {
-    var copy = new SimulatedNode(cluster, site, id);
-    for (int shard = 0; shard < disks.size(); shard++) {
-      copy.disks.set(shard, disks.get(shard).copy());
-      copy.storages.set(shard, storages.get(shard).copy());
-    }
-    return copy;
+  /** Makes the next disk operation fail, which stops the node until {@link #start}. */
+  void failDisk() {
+    isDiskFailing = true;
   }
 
-  void setPaused(boolean isPaused) {
-    processes.forEach(process -> process.setPaused(isPaused));
+  /** Returns whether a disk operation succeeds, and stops the node if not. */
+  boolean checkDisk() {
+    if (isDiskFailing) {
+      crash();
+    }
+    return !isDiskFailing;
+  }
+
+  long getSyncNanos() {
+    return syncNanos;
+  }
+
+  void setSyncNanos(long nanos) {
+    syncNanos = nanos;
+  }
+
+  long getWallMillis() {
+    return WALL_START_MILLIS + cluster.getEvents().getNowNanos() / 1_000_000 + clockOffsetMillis;
+  }
+
+  void setClockOffset(Duration offset) {
+    clockOffsetMillis = offset.toMillis();
   }
 
   /** Submits {@code request}. The callback never runs if the node is down or crashes first. */
-  void submit(int shard, Request request, Consumer<Response> callback) {
+  void submit(Request request, Consumer<Response> callback) {
     if (isRunning()) {
-      processes.get(shard).submit(request, callback);
+      random.chooseElement(processes).submit(request, callback);
     }
   }
 
@@ -84,5 +174,16 @@ final class SimulatedNode {
     if (isRunning()) {
       processes.get(shard).receive(source, message);
     }
+  }
+
+  @Override
+  public String toString() {
+    return "site" + site + "-node" + id;
+  }
+
+  private ShardDisk createDisk(int shard) {
+    return new ShardDisk(
+        new MemoryDisk(completion -> processes.get(shard).completeDiskOperation(completion)),
+        new MemoryStorage());
   }
 }

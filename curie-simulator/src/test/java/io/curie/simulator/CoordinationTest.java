@@ -34,7 +34,7 @@ final class CoordinationTest {
     IntStream.range(0, 4).forEach(sites::isolate);
     writeEverywhere(100);
     sites.heal();
-    sites.cluster.getNetwork().setFaultProbability(0.01);
+    sites.addPacketFaults(0.01);
     for (int fault = 0; fault < 6; fault++) {
       SiteOperator operator = operators.get(random.nextInt(5));
       Value coordinator = operator.getStatus("coordinator");
@@ -93,13 +93,13 @@ final class CoordinationTest {
   void rolledBackSiteStopsMerging(int isolatedSeconds) {
     startSites(4, 2, Tuning.DEFAULT);
     List<SimulatedNode> nodes = sites.cluster.getNodes(0);
-    List<SimulatedNode> backups = nodes.stream().map(SimulatedNode::copy).toList();
+    var backups = nodes.stream().map(SimulatedNode::copyDisks).toList();
     writeEverywhere(20);
     verifyWrites();
     var expected = sites.scan(1);
     nodes.forEach(SimulatedNode::crash);
     sites.isolate(0);
-    IntStream.range(0, nodes.size()).forEach(id -> nodes.set(id, backups.get(id)));
+    IntStream.range(0, nodes.size()).forEach(id -> nodes.get(id).restoreDisks(backups.get(id)));
     assertThat(sites.cluster.startNodes()).isTrue();
     // A long isolation reuses the lost epoch numbers, so only the term ids differ.
     sites.runSeconds(isolatedSeconds);

@@ -29,7 +29,7 @@ final class MembershipTest {
   void everyNodeIsReplacedUnderWritesAndRestarts(int seed) {
     startSites(seed);
     var random = new SplittableRandom(seed);
-    sites.cluster.getNetwork().setFaultProbability(0.01);
+    sites.addPacketFaults(0.01);
     for (int oldId = 0; oldId < 3; oldId++) {
       Map<String, Object> arguments = startNewNode();
       arguments.put("old_id", oldId);
@@ -156,10 +156,9 @@ final class MembershipTest {
 
   /** Starts an empty node, and returns the arguments that add it. */
   private Map<String, Object> startNewNode() {
-    List<SimulatedNode> nodes = sites.cluster.getNodes(0);
-    nodes.add(new SimulatedNode(sites.cluster, 0, nodes.size()));
-    nodes.getLast().start();
-    return describeNode(nodes.size() - 1);
+    SimulatedNode node = sites.cluster.createNode(0);
+    node.start();
+    return describeNode(node.getId());
   }
 
   private static Map<String, Object> describeNode(int id) {

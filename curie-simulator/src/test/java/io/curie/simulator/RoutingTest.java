@@ -10,7 +10,6 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
 import io.curie.replication.runtime.Tuning;
-import io.curie.simulator.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +24,7 @@ final class RoutingTest {
   private static final List<FieldPath> PATIENT = List.of(FieldPath.of("patient"));
 
   private final SimulatedCluster cluster =
-      new SimulatedCluster(1, new Shape(2, 7, 28, 2), Tuning.DEFAULT);
+      new SimulatedCluster(1, ClusterSettings.of(2, 7, 28, 2, Tuning.DEFAULT));
   private final Random random = new Random(1);
 
   @BeforeEach
@@ -123,9 +122,7 @@ final class RoutingTest {
         .getNodes(0)
         .getFirst()
         .submit(
-            0,
-            request,
-            _ -> cluster.getEvents().schedule(1, () -> startWriteChain(keys, step + 1)));
+            request, _ -> cluster.getEvents().schedule(1, () -> startWriteChain(keys, step + 1)));
   }
 
   private static Request createLookup(String table, int patient, int limit, byte[] cursor) {
@@ -142,7 +139,7 @@ final class RoutingTest {
     List<SimulatedNode> nodes =
         cluster.getNodes(site).stream().filter(SimulatedNode::isRunning).toList();
     List<Response> responses = new ArrayList<>();
-    nodes.get(random.nextInt(nodes.size())).submit(random.nextInt(2), request, responses::add);
+    nodes.get(random.nextInt(nodes.size())).submit(request, responses::add);
     cluster.getEvents().runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
     assertThat(responses).singleElement().isInstanceOf(responseType);
     return responseType.cast(responses.getFirst());

@@ -12,7 +12,6 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.replication.runtime.Tuning;
-import io.curie.simulator.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +30,7 @@ final class ScriptedCluster {
   final SimulatedCluster cluster;
 
   ScriptedCluster(long seed, int siteCount, Tuning tuning) {
-    cluster = new SimulatedCluster(seed, new Shape(siteCount, 3, 4, 1), tuning);
+    cluster = new SimulatedCluster(seed, ClusterSettings.of(siteCount, 3, 4, 1, tuning));
     assertThat(cluster.startNodes()).isTrue();
     assertThat(call(0, new Request.PutTable(TABLE, false))).isNotInstanceOf(Response.Failure.class);
     assertThat(call(0, new Request.PutIndex(TABLE, INDEX, List.of(FieldPath.parse("status")))))
@@ -49,6 +48,15 @@ final class ScriptedCluster {
     cluster.getNetwork().cut((from, to) -> side.contains(from.site()) != side.contains(to.site()));
   }
 
+  /** Loses, duplicates and delays each message with {@code probability}, until {@link #heal}. */
+  void addPacketFaults(double probability) {
+    cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (_, _) -> true, probability, probability, probability, 160_000_000));
+  }
+
   void heal() {
     cluster.getNetwork().heal();
   }
@@ -57,7 +65,7 @@ final class ScriptedCluster {
     List<Response> responses = new ArrayList<>();
     SimulatedNode node =
         cluster.getNodes(site).stream().filter(SimulatedNode::isRunning).findFirst().orElseThrow();
-    node.submit(0, request, responses::add);
+    node.submit(request, responses::add);
     assertThat(cluster.getEvents().runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30)))
         .isTrue();
     return responses.getFirst();

@@ -17,6 +17,8 @@ public final class MemoryDisk implements Disk {
   private final Executor completionExecutor;
   private final Map<String, byte[]> files = new TreeMap<>();
   private @Nullable Write pendingWrite;
+  private @Nullable Write lastWrite;
+  private @Nullable Write previousWrite;
   private int crashCount;
   private boolean isFull;
 
@@ -54,6 +56,18 @@ public final class MemoryDisk implements Disk {
     content[offset] = (byte) ~content[offset];
   }
 
+  /** Corrupts the synced write before the last one, unless it was deleted or overwritten. */
+  public void corruptPreviousWrite(RandomGenerator random) {
+    Write write = previousWrite;
+    if (write != null
+        && lastWrite != null
+        && files.containsKey(write.name())
+        && (!write.name().equals(lastWrite.name()) || write.offset() < lastWrite.offset())) {
+      corrupt(write.name(), write.offset() + random.nextInt(write.data().length));
+      previousWrite = null;
+    }
+  }
+
   public void setFull(boolean isFull) {
     this.isFull = isFull;
   }
@@ -87,6 +101,8 @@ public final class MemoryDisk implements Disk {
         () -> {
           applyWrite(write, 0, length);
           pendingWrite = null;
+          previousWrite = lastWrite;
+          lastWrite = write;
           onDurable.run();
         });
   }

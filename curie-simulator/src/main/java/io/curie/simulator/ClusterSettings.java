@@ -1,0 +1,72 @@
+package io.curie.simulator;
+
+import io.curie.replication.runtime.ClusterConfig;
+import io.curie.replication.runtime.Tuning;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The size, bounds and hardware of a simulated cluster.
+ *
+ * @param nodeCount the initial number of nodes in each site
+ * @param localDelayNanos the least one-way delay within a site; the greatest is twice that
+ * @param remoteDelayNanos the least one-way delay between sites
+ * @param syncNanos the greatest duration of an operation on a healthy disk
+ */
+record ClusterSettings(
+    int siteCount,
+    int nodeCount,
+    int partitionCount,
+    int shardCount,
+    Tuning tuning,
+    long localDelayNanos,
+    long remoteDelayNanos,
+    long syncNanos) {
+
+  /** Returns settings with 80 ms round trips between sites and fast disks. */
+  static ClusterSettings of(
+      int siteCount, int nodeCount, int partitionCount, int shardCount, Tuning tuning) {
+    return new ClusterSettings(
+        siteCount, nodeCount, partitionCount, shardCount, tuning, 100_000, 40_000_000, 1_500_000);
+  }
+
+  /** Returns random settings. Small clusters are likelier, because they are cheaper to run. */
+  static ClusterSettings draw(RandomSource random) {
+    int shardCount = random.nextBoolean(0.25) ? 2 : 1;
+    var tuning =
+        new Tuning(
+            random.nextLogUniform(2 << 10, 128 << 10),
+            random.nextLogUniform(2 << 10, 128 << 10),
+            random.nextLogUniform(32, 4 << 10),
+            random.nextLogUniform(2, 2000),
+            random.nextLogUniform(64, 64 << 10),
+            (int) random.nextLogUniform(64, 4 << 10),
+            (int) random.nextLogUniform(64, 4000));
+    return new ClusterSettings(
+        random.chooseElement(List.of(2, 2, 2, 3, 3, 3, 3, 3, 4, 5)),
+        random.chooseElement(List.of(3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6, 7)),
+        random.nextInt(2, 5),
+        shardCount,
+        tuning,
+        random.nextLogUniform(50_000, 2_000_000),
+        random.nextLogUniform(2_000_000, 80_000_000),
+        random.nextLogUniform(500_000, 15_000_000));
+  }
+
+  ClusterConfig createConfig() {
+    List<ClusterConfig.Site> sites = new ArrayList<>();
+    for (int site = 0; site < siteCount; site++) {
+      List<ClusterConfig.Node> nodes = new ArrayList<>();
+      for (int node = 0; node < nodeCount; node++) {
+        nodes.add(describeNode(site, node));
+      }
+      sites.add(new ClusterConfig.Site("site" + site, nodes));
+    }
+    return new ClusterConfig(sites, partitionCount, shardCount, new byte[32]);
+  }
+
+  static ClusterConfig.Node describeNode(int site, int node) {
+    String host = "site" + site + "-node" + node;
+    return new ClusterConfig.Node(node, "zone" + node % 3, host + ":1", host + ":2");
+  }
+}

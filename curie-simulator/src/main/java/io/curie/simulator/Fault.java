@@ -1,0 +1,35 @@
+package io.curie.simulator;
+
+/** The kinds of fault that a {@link FaultInjector} draws from. */
+enum Fault {
+  CRASH,
+  /** All nodes of a site crash at once. */
+  POWER_LOSS,
+  PAUSE,
+  /** One node is cut off from all or some of its site, in one or both directions. */
+  LOCAL_CUT,
+  /** Messages within a site are lost, duplicated and reordered. */
+  LOCAL_PACKET_FAULTS,
+  SLOW_DISK,
+  FULL_DISK,
+  FAILING_DISK,
+  CORRUPT_DISK,
+  EMPTY_DISK,
+  ROLLED_BACK_DISK,
+  /** A site loses all its disks, and is founded again. */
+  SITE_WIPE,
+  NODE_ADDITION,
+  NODE_REMOVAL,
+  CLOCK_JUMP,
+  /** The sites form two groups that cannot reach each other. */
+  SPLIT,
+  /** The link between two sites, or from one node to other sites, fails in one or both ways. */
+  REMOTE_CUT,
+  /** Messages to and from other sites are lost, duplicated and reordered. */
+  REMOTE_PACKET_FAULTS;
+
+  /** Returns whether this fault may make requests to its site fail. */
+  boolean affectsAvailability() {
+    return compareTo(CLOCK_JUMP) < 0;
+  }
+}

@@ -1,0 +1,279 @@
+package io.curie.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.curie.replication.runtime.Address;
+import io.curie.simulator.SimulatedNetwork.LinkFault;
+import io.curie.simulator.SimulatedNode.ShardDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts and ends random, overlapping faults within the fault model. Each run uses a random subset
+ * of the kinds, because a mix of all kinds hides the bugs that need a long run of one.
+ */
+final class FaultInjector {
+  /** The time after which every peer has seen and persisted a node's log position. */
+  private static final Duration WITNESS_DELAY = Duration.ofMillis(2500);
+
+  private static final Duration MAX_MESSAGE_DELAY = Duration.ofMillis(1500);
+
+  private static final class SiteState {
+    /** The only node whose disk may lose data until the next call of {@link #start}. */
+    @Nullable SimulatedNode damageableNode;
+
+    @Nullable List<ShardDisk> diskImage;
+    boolean isImageWitnessed;
+    int activeFaultCount;
+    long lastFaultNanos;
+  }
+
+  private final SimulatedCluster cluster;
+  private final EventQueue events;
+  private final RandomSource random;
+  private final MembershipChanges membership;
+  private final IntConsumer wipeListener;
+  private final List<Fault> kinds = new ArrayList<>();
+  private final List<SiteState> sites = new ArrayList<>();
+  private final List<Runnable> repairs = new ArrayList<>();
+  private final long meanIntervalNanos;
+  private long endNanos;
+
+  FaultInjector(SimulatedCluster cluster, MembershipChanges membership, IntConsumer wipeListener) {
+    this.cluster = cluster;
+    this.membership = membership;
+    this.wipeListener = wipeListener;
+    events = cluster.getEvents();
+    random = cluster.splitRandom();
+    meanIntervalNanos = random.nextMillis(150, 2000).toNanos();
+    double probability = random.nextDouble(0.1, 0.7);
+    for (Fault kind : Fault.values()) {
+      if (random.nextBoolean(
+          kind == Fault.SPLIT ? 0.8 : kind == Fault.SITE_WIPE ? 0.08 : probability)) {
+        kinds.add(kind);
+      }
+    }
+    if (kinds.isEmpty()) {
+      kinds.add(Fault.CRASH);
+    }
+    for (int site = 0; site < cluster.getSettings().siteCount(); site++) {
+      sites.add(new SiteState());
+    }
+  }
+
+  /** Injects faults for {@code duration}, then ends them all. Every replica must be intact. */
+  void start(Duration duration) {
+    cluster.log(() -> "faults " + kinds);
+    endNanos = events.getNowNanos() + duration.toNanos();
+    for (int site = 0; site < sites.size(); site++) {
+      SiteState state = sites.get(site);
+      state.damageableNode = random.chooseElement(cluster.getNodes(site));
+      state.diskImage = null;
+    }
+    scheduleFault();
+    events.schedule(duration, () -> List.copyOf(repairs).forEach(Runnable::run));
+  }
+
+  /** Returns whether {@code site} has had no local fault since {@code sinceNanos}. */
+  boolean isHealthySince(int site, long sinceNanos) {
+    SiteState state = sites.get(site);
+    return state.activeFaultCount == 0 && state.lastFaultNanos <= sinceNanos;
+  }
+
+  private void scheduleFault() {
+    long delayNanos = random.nextLong(2 * meanIntervalNanos);
+    if (events.getNowNanos() + delayNanos < endNanos) {
+      events.schedule(
+          delayNanos,
+          () -> {
+            startFault(random.chooseElement(kinds), random.nextInt(sites.size()));
+            scheduleFault();
+          });
+    }
+  }
+
+  private void startFault(Fault kind, int site) {
+    SiteState state = sites.get(site);
+    SimulatedNode node =
+        switch (kind) {
+          case CORRUPT_DISK, EMPTY_DISK, ROLLED_BACK_DISK -> requireNonNull(state.damageableNode);
+          default -> random.chooseElement(cluster.getNodes(site));
+        };
+    Runnable undo = applyFault(kind, node);
+    if (undo == null) {
+      return;
+    }
+    Duration duration =
+        switch (kind) {
+          case SPLIT, REMOTE_CUT -> random.nextMillis(800, 10_000);
+          default -> random.nextMillis(20, 4000);
+        };
+    cluster.log(() -> kind + " at " + node + " for " + duration.toMillis() + " ms");
+    int faultCount = kind.affectsAvailability() ? 1 : 0;
+    state.activeFaultCount += faultCount;
+    var repair =
+        new Runnable() {
+          @Override
+          public void run() {
+            if (repairs.remove(this)) {
+              cluster.log(() -> "end of " + kind + " at " + node);
+              undo.run();
+              state.activeFaultCount -= faultCount;
+              state.lastFaultNanos = faultCount > 0 ? events.getNowNanos() : state.lastFaultNanos;
+            }
+          }
+        };
+    repairs.add(repair);
+    events.schedule(duration, repair);
+  }
+
+  /** Returns the action that ends the fault, or null if it cannot start now. */
+  private @Nullable Runnable applyFault(Fault kind, SimulatedNode node) {
+    int site = node.getSite();
+    SimulatedNetwork network = cluster.getNetwork();
+    return switch (kind) {
+      case CRASH -> stopNode(node, node::crash);
+      case FAILING_DISK -> stopNode(node, node::failDisk);
+      case CORRUPT_DISK -> stopNode(node, node::corruptLog);
+      case EMPTY_DISK -> stopNode(node, node::wipe);
+      case ROLLED_BACK_DISK -> rollBackDisk(node);
+      case POWER_LOSS -> stopSite(site, () -> cluster.getNodes(site).forEach(SimulatedNode::crash));
+      case SITE_WIPE -> wipeSite(site);
+      case PAUSE -> setProperty(node::setPaused, true, false);
+      case FULL_DISK -> setProperty(node::setDiskFull, true, false);
+      case SLOW_DISK ->
+          setProperty(
+              node::setSyncNanos,
+              random.nextMillis(30, 1000).toNanos(),
+              cluster.getSettings().syncNanos());
+      case CLOCK_JUMP ->
+          setProperty(
+              node::setClockOffset,
+              random.nextMillis(100, 86_400_000).multipliedBy(random.nextBoolean() ? 1 : -1),
+              Duration.ZERO);
+      case LOCAL_CUT -> network.cut(drawDirections(drawLocalLinks(node)));
+      case LOCAL_PACKET_FAULTS -> network.addFault(drawPacketFault(drawLocalLinks(node)));
+      case SPLIT -> network.cut(drawSplit());
+      case REMOTE_CUT -> network.cut(drawDirections(drawRemoteLinks(node)));
+      case REMOTE_PACKET_FAULTS -> network.addFault(drawPacketFault(drawRemoteLinks(node)));
+      case NODE_ADDITION ->
+          changeMembership(site, cluster.getNodes(site).size() < 8, () -> membership.addNode(site));
+      case NODE_REMOVAL ->
+          changeMembership(
+              site, cluster.getNodes(site).size() > 3, () -> membership.removeNode(node));
+    };
+  }
+
+  private static Runnable stopNode(SimulatedNode node, Runnable stop) {
+    stop.run();
+    return node::start;
+  }
+
+  private Runnable stopSite(int site, Runnable stop) {
+    stop.run();
+    return () -> cluster.getNodes(site).forEach(SimulatedNode::start);
+  }
+
+  private static <T> Runnable setProperty(Consumer<T> setter, T faultyValue, T normalValue) {
+    setter.accept(faultyValue);
+    return () -> setter.accept(normalValue);
+  }
+
+  /** Site 0 is never wiped, so that the table and its index survive. */
+  private @Nullable Runnable wipeSite(int site) {
+    if (site == 0) {
+      return null;
+    }
+    SiteState state = sites.get(site);
+    state.diskImage = null;
+    cluster.wipeSite(site);
+    state.damageableNode = random.chooseElement(cluster.getNodes(site));
+    wipeListener.accept(site);
+    return stopSite(site, () -> {});
+  }
+
+  /** Takes a disk image, or restores one whose successor every peer has witnessed. */
+  private @Nullable Runnable rollBackDisk(SimulatedNode node) {
+    SiteState state = sites.get(node.getSite());
+    List<ShardDisk> image = state.diskImage;
+    if (image != null && state.isImageWitnessed) {
+      state.diskImage = null;
+      return stopNode(node, () -> node.restoreDisks(image));
+    }
+    if (image == null) {
+      List<ShardDisk> copy = node.copyDisks();
+      state.diskImage = copy;
+      state.isImageWitnessed = false;
+      node.crash();
+      node.start();
+      state.lastFaultNanos = events.getNowNanos();
+      awaitWitnesses(node.getSite(), copy);
+    }
+    return null;
+  }
+
+  private void awaitWitnesses(int site, List<ShardDisk> image) {
+    SiteState state = sites.get(site);
+    if (image.equals(state.diskImage)) {
+      state.isImageWitnessed = isHealthySince(site, events.getNowNanos() - WITNESS_DELAY.toNanos());
+      if (!state.isImageWitnessed) {
+        events.schedule(WITNESS_DELAY.dividedBy(10), () -> awaitWitnesses(site, image));
+      }
+    }
+  }
+
+  private @Nullable Runnable changeMembership(int site, boolean isAllowed, Runnable change) {
+    if (!isAllowed || membership.isPending(site)) {
+      return null;
+    }
+    change.run();
+    return () -> {};
+  }
+
+  /** Returns the links from {@code node} to one or all other nodes of its site. */
+  private BiPredicate<Address, Address> drawLocalLinks(SimulatedNode node) {
+    SimulatedNode peer = random.chooseElement(cluster.getNodes(node.getSite()));
+    boolean isPartial = !peer.equals(node) && random.nextBoolean();
+    return (from, to) ->
+        node.hasAddress(from)
+            && to.site() == from.site()
+            && (isPartial ? peer.hasAddress(to) : !node.hasAddress(to));
+  }
+
+  /** Returns the links from {@code node}, or from all of its site, to one or all other sites. */
+  private BiPredicate<Address, Address> drawRemoteLinks(SimulatedNode node) {
+    int peerSite = random.nextInt(sites.size());
+    boolean isWholeSite = random.nextBoolean(0.8);
+    return (from, to) ->
+        (isWholeSite ? from.site() == node.getSite() : node.hasAddress(from))
+            && to.site() != from.site()
+            && (peerSite == node.getSite() || to.site() == peerSite);
+  }
+
+  private BiPredicate<Address, Address> drawSplit() {
+    int siteBits = random.nextInt(1, (1 << sites.size()) - 1);
+    return (from, to) -> (siteBits >> from.site() & 1) != (siteBits >> to.site() & 1);
+  }
+
+  private BiPredicate<Address, Address> drawDirections(BiPredicate<Address, Address> links) {
+    return switch (random.nextInt(4)) {
+      case 0 -> links;
+      case 1 -> (from, to) -> links.test(to, from);
+      default -> (from, to) -> links.test(from, to) || links.test(to, from);
+    };
+  }
+
+  private LinkFault drawPacketFault(BiPredicate<Address, Address> links) {
+    return new LinkFault(
+        drawDirections(links),
+        random.nextBoolean() ? random.nextDouble(0.4) : 0,
+        random.nextBoolean() ? random.nextDouble(0.4) : 0,
+        random.nextDouble(),
+        random.nextMillis(2, MAX_MESSAGE_DELAY.toMillis()).toNanos());
+  }
+}

@@ -1,0 +1,147 @@
+package io.curie.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Value;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a record's fields against the updates in its trace: a value disappears only through an
+ * update that may have observed it, and never outlives one that certainly did.
+ */
+final class FieldChecker {
+  private final RecordBody body;
+  private final Set<Write> trace;
+  private final boolean hasDeletes;
+
+  private FieldChecker(RecordBody body, Set<Write> trace, boolean hasDeletes) {
+    this.body = body;
+    this.trace = trace;
+    this.hasDeletes = hasDeletes;
+  }
+
+  /** Checks {@code body}; {@code hasDeletes} says whether its key was ever deleted or erased. */
+  static void checkFields(RecordBody body, Set<Write> trace, boolean hasDeletes) {
+    var checker = new FieldChecker(body, trace, hasDeletes);
+    List.of(Schema.STATUS, Schema.NOTE, Schema.ADDRESS).forEach(checker::checkRegister);
+    Schema.LAB_FIELDS.forEach(checker::checkRegister);
+    Value symptoms = body.fields().get(Schema.SYMPTOMS);
+    checker.checkValues(Schema.SYMPTOMS, symptoms == null ? List.of() : symptoms.asList());
+    checker.checkCounter(Schema.VISITS);
+    checker.checkCounter(Schema.CONTACTS);
+    checker.checkWriteOrder();
+  }
+
+  private void checkRegister(FieldPath path) {
+    checkValues(path, listValues(path));
+  }
+
+  private List<Value> listValues(FieldPath path) {
+    List<RecordBody.Candidate> conflict = body.conflicts().get(path);
+    return conflict == null
+        ? Stream.ofNullable(body.fields().get(path)).toList()
+        : conflict.stream().map(RecordBody.Candidate::value).toList();
+  }
+
+  private void checkValues(FieldPath path, List<Value> actual) {
+    Set<Value> allowed = new HashSet<>();
+    for (Write write : trace) {
+      Value value = findWrittenValue(write, path);
+      if (value != null && !isRemoved(write, path, value, Write::mustObserve)) {
+        allowed.add(value);
+        if (!actual.contains(value) && !isRemoved(write, path, value, this::mayObserve)) {
+          throw createViolation("lost edit", path + " lacks the value of " + write);
+        }
+      }
+    }
+    if (!allowed.containsAll(actual)) {
+      throw createViolation("resurrection", path + " has a value outside " + allowed);
+    }
+  }
+
+  private void checkCounter(FieldPath path) {
+    long min = 0;
+    long max = 0;
+    for (Write write : trace) {
+      Value amount = findWrittenValue(write, path);
+      if (amount != null) {
+        min += isRemoved(write, path, amount, this::mayObserve) ? 0 : amount.asLong();
+        max += isRemoved(write, path, amount, Write::mustObserve) ? 0 : amount.asLong();
+      }
+    }
+    Value actual = body.fields().get(path);
+    long sum = actual == null ? 0 : actual.asLong();
+    if (sum < min || sum > max) {
+      throw createViolation("counter", path + " is outside [" + min + ", " + max + "]");
+    }
+  }
+
+  /** A site orders its writes of a key, so of two without a context one replaces the other. */
+  private void checkWriteOrder() {
+    List<Value> notes = listValues(Schema.NOTE);
+    Set<List<Integer>> writers = new HashSet<>();
+    for (Write write : trace) {
+      Value note = findWrittenValue(write, Schema.NOTE);
+      if (note != null
+          && write.context == null
+          && notes.contains(note)
+          && !writers.add(List.of(write.site, write.wipeCount))) {
+        throw createViolation("linearizability", write + " is concurrent with a write of its site");
+      }
+    }
+  }
+
+  private boolean isRemoved(
+      Write write, FieldPath path, Value value, BiPredicate<Write, Write> observes) {
+    for (Write later : trace) {
+      for (FieldEdit edit : later.edits) {
+        if (removes(edit, path, value) && !later.equals(write) && observes.test(later, write)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Without deletes, a trace that has an update also has all that the update observed. */
+  private boolean mayObserve(Write later, Write earlier) {
+    return later.mayObserve(earlier)
+        && (hasDeletes || requireNonNull(later.commonTrace).contains(earlier));
+  }
+
+  private static boolean removes(FieldEdit edit, FieldPath path, Value value) {
+    return path.startsWith(edit.path())
+        && switch (edit) {
+          case FieldEdit.SetValue _, FieldEdit.Unset _ -> true;
+          case FieldEdit.EditElements elements -> elements.removed().contains(value);
+          case FieldEdit.Increment _ -> false;
+        };
+  }
+
+  private static @Nullable Value findWrittenValue(Write write, FieldPath path) {
+    for (FieldEdit edit : write.edits) {
+      if (edit.path().equals(path)) {
+        return switch (edit) {
+          case FieldEdit.SetValue set -> set.value();
+          case FieldEdit.Increment increment -> Value.of(increment.amount());
+          case FieldEdit.EditElements elements ->
+              elements.added().isEmpty() ? null : elements.added().getFirst();
+          case FieldEdit.Unset _ -> null;
+        };
+      }
+    }
+    return null;
+  }
+
+  private Violation createViolation(String check, String details) {
+    return new Violation(check, details + " in trace=" + trace + " record=" + body);
+  }
+}

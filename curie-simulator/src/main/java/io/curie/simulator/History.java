@@ -1,0 +1,264 @@
+package io.curie.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks each response against what clients have seen before. It knows nothing of epochs, dots or
+ * logs: causality comes from the real-time order of requests within each site.
+ */
+final class History {
+  /** The start of a read: what it must reflect. */
+  record Read(int site, Facts visible, long startNanos) {}
+
+  private static final class KeyHistory {
+    final List<Write> updates = new ArrayList<>();
+    final List<Write> deletes = new ArrayList<>();
+
+    /** The first record that was read with each trace. */
+    final Map<Set<Write>, RecordBody> bodies = new HashMap<>();
+
+    /** Per site, a read that reflects all writes of the key, until the next one starts. */
+    final Map<Integer, SettledRead> settledReads = new HashMap<>();
+  }
+
+  /** A key that has not changed since {@code endNanos}; {@code status} is null if it has none. */
+  record SettledRead(long endNanos, @Nullable Value status) {}
+
+  private final SimulatedCluster cluster;
+  private final List<Write> writes = new ArrayList<>();
+  private final Map<String, KeyHistory> keys = new HashMap<>();
+  private final List<Facts> siteFacts = new ArrayList<>();
+
+  History(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    for (int site = 0; site < cluster.getSettings().siteCount(); site++) {
+      siteFacts.add(new Facts());
+    }
+  }
+
+  int getWriteCount() {
+    return writes.size();
+  }
+
+  /** Forgets what {@code site} has shown. What no other site has shown may be lost. */
+  void recordWipe(int site) {
+    siteFacts.set(site, new Facts());
+    keys.values().forEach(key -> key.settledReads.clear());
+  }
+
+  /** Starts a read that also carries the version of {@code after}, unless that is null. */
+  Read startRead(int site, @Nullable Write after) {
+    Facts visible = siteFacts.get(site).copy();
+    if (after != null) {
+      visible.addApplied(after);
+    }
+    return new Read(site, visible, cluster.getEvents().getNowNanos());
+  }
+
+  /** Starts a read that must reflect everything that any site has shown. */
+  Read startConvergedRead(int site) {
+    Read read = startRead(site, null);
+    siteFacts.forEach(read.visible()::addAll);
+    return read;
+  }
+
+  Write startWrite(int site, Write.Content content, @Nullable Write after) {
+    var write = new Write(writes.size(), site, content, startRead(site, after).visible(), cluster);
+    KeyHistory key = getKey(write.key);
+    if (write.context != null) {
+      write.context.trace().forEach(write.causes::addApplied);
+    }
+    if (write.kind == Write.Kind.UPDATE) {
+      key.updates.add(write);
+    } else {
+      key.deletes.add(write);
+    }
+    key.settledReads.clear();
+    writes.add(write);
+    return write;
+  }
+
+  void recordSuccess(Write write) {
+    KeyHistory key = getKey(write.key);
+    write.heardNanos = cluster.getNetwork().getHeardNanos(write.site);
+    if (write.kind != Write.Kind.ERASE && isErased(key, write.causes)) {
+      throw new Violation("erasure", write + " succeeded on erased key=" + write.key);
+    }
+    // A precondition that held is a read of the state just before the write.
+    var read = new Read(write.site, write.causes.copy(), write.startNanos);
+    if (write.requirement == Requirement.ABSENT) {
+      checkTrace(read, write.key, Set.of());
+    } else if (write.requirement == Requirement.UNCHANGED) {
+      checkTrace(read, write.key, requireNonNull(write.context).trace());
+      checkExclusion(write);
+    }
+    Facts facts = siteFacts.get(write.site);
+    facts.addApplied(write);
+    if (write.kind != Write.Kind.UPDATE) {
+      key.updates.stream().filter(write::mustObserve).forEach(facts::addDeleted);
+    }
+  }
+
+  /** Records that no attempt of {@code write} was applied. */
+  void recordRejection(Write write, ErrorCode code) {
+    write.isRejected = true;
+    if (write.commonTrace != null) {
+      throw new Violation("rejected write", write + " was read, then failed with " + code);
+    }
+    if (code == ErrorCode.PRECONDITION_FAILED && write.requirement == Requirement.EXISTS) {
+      checkTrace(new Read(write.site, write.causes.copy(), write.startNanos), write.key, Set.of());
+    }
+    if (code == ErrorCode.ERASED
+        && getKey(write.key).deletes.stream().noneMatch(other -> other.kind == Write.Kind.ERASE)) {
+      throw new Violation("erasure", write + " failed, but key=" + write.key + " was never erased");
+    }
+  }
+
+  /** Checks one record, which is null if absent. */
+  void checkRecord(Read read, String key, @Nullable RecordData record) {
+    checkRecords(read, List.of(key), Collections.singletonList(record));
+  }
+
+  /** Checks one record for each key. They must be causally consistent with each other. */
+  void checkRecords(Read start, List<String> keyNames, List<@Nullable RecordData> records) {
+    var read = new Read(start.site(), start.visible().copy(), start.startNanos());
+    List<Set<Write>> traces = records.stream().map(this::getTrace).toList();
+    traces.forEach(trace -> trace.forEach(read.visible()::addApplied));
+    for (int index = 0; index < keyNames.size(); index++) {
+      String key = keyNames.get(index);
+      Set<Write> trace = traces.get(index);
+      RecordData record = records.get(index);
+      cluster.log(
+          () ->
+              "site"
+                  + read.site()
+                  + " read "
+                  + key
+                  + " "
+                  + trace
+                  + " since "
+                  + read.startNanos() / 1e9);
+      checkTrace(read, key, trace);
+      RecordBody body = record == null ? null : record.decodeBody();
+      if (body != null) {
+        checkBody(getKey(key), trace, body);
+      }
+      recordSettledRead(read, getKey(key), body);
+    }
+    siteFacts.get(read.site()).addAll(read.visible());
+  }
+
+  @Nullable SettledRead findSettledRead(int site, String key) {
+    return getKey(key).settledReads.get(site);
+  }
+
+  Set<Write> getTrace(@Nullable RecordData record) {
+    Set<Write> trace = new HashSet<>();
+    if (record != null) {
+      Value ids = record.decodeBody().fields().get(Schema.TRACE);
+      if (ids == null) {
+        throw new Violation(
+            "atomicity", "key=" + record.key() + " has no trace: " + record.decodeBody());
+      }
+      ids.asList().forEach(id -> trace.add(writes.get((int) id.asLong())));
+    }
+    return trace;
+  }
+
+  /** Checks that {@code trace} holds exactly the updates that it may; adds what it proves. */
+  private void checkTrace(Read read, String keyName, Set<Write> trace) {
+    KeyHistory key = getKey(keyName);
+    Facts visible = read.visible();
+    Supplier<String> location =
+        () -> " in site=" + read.site() + " key=" + keyName + " trace=" + trace;
+    for (Write write : trace) {
+      if (write.isRejected || !write.key.equals(keyName)) {
+        throw new Violation("rejected write", write + " appears" + location.get());
+      }
+      if (visible.isDeleted(write)
+          || isErased(key, visible)
+          || key.deletes.stream()
+              .anyMatch(delete -> visible.isApplied(delete) && delete.mustObserve(write))) {
+        throw new Violation("resurrection", write + " was deleted but appears" + location.get());
+      }
+    }
+    long[] heardNanos = cluster.getNetwork().getHeardNanos(read.site());
+    for (Write write : key.updates) {
+      if (visible.isApplied(write) && !visible.isDeleted(write) && !trace.contains(write)) {
+        if (key.deletes.stream()
+            .noneMatch(
+                delete ->
+                    !delete.isRejected
+                        && delete.isKnownTo(heardNanos)
+                        && delete.mayObserve(write))) {
+          throw new Violation("causality", write + " is missing" + location.get());
+        }
+        visible.addDeleted(write);
+      }
+    }
+  }
+
+  private static void checkBody(KeyHistory key, Set<Write> trace, RecordBody body) {
+    RecordBody first = key.bodies.putIfAbsent(trace, body);
+    if (first == null) {
+      for (Write write : trace) {
+        if (write.commonTrace == null) {
+          write.commonTrace = new HashSet<>(trace);
+        }
+        write.commonTrace.retainAll(trace);
+      }
+      FieldChecker.checkFields(body, trace, !key.deletes.isEmpty());
+    } else if (!first.fields().equals(body.fields())
+        || !first.conflicts().equals(body.conflicts())) {
+      throw new Violation("divergence", "trace=" + trace + " gave " + first + " and " + body);
+    }
+  }
+
+  /** Of a site's updates that require the same unchanged record, at most one succeeds. */
+  private void checkExclusion(Write write) {
+    for (Write other : getKey(write.key).updates) {
+      if (!other.equals(write)
+          && other.heardNanos != null
+          && other.requirement == Requirement.UNCHANGED
+          && other.site == write.site
+          && other.wipeCount == write.wipeCount
+          && requireNonNull(other.context).trace().equals(requireNonNull(write.context).trace())) {
+        throw new Violation("precondition", write + " and " + other + " found the same record");
+      }
+    }
+  }
+
+  private void recordSettledRead(Read read, KeyHistory key, @Nullable RecordBody body) {
+    if (Stream.concat(key.updates.stream(), key.deletes.stream())
+        .allMatch(write -> write.isRejected || read.visible().isApplied(write))) {
+      Value status = body == null ? null : body.fields().get(Schema.STATUS);
+      key.settledReads.putIfAbsent(
+          read.site(), new SettledRead(cluster.getEvents().getNowNanos(), status));
+    }
+  }
+
+  private static boolean isErased(KeyHistory key, Facts facts) {
+    return key.deletes.stream()
+        .anyMatch(write -> write.kind == Write.Kind.ERASE && facts.isApplied(write));
+  }
+
+  private KeyHistory getKey(String key) {
+    return keys.computeIfAbsent(key, _ -> new KeyHistory());
+  }
+}

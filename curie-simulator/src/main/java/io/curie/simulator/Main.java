@@ -1,0 +1,74 @@
+package io.curie.simulator;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Runs a range of seeds in parallel, or one seed with a log of its faults and requests. */
+public final class Main {
+  private static final String USAGE =
+      "usage: curie-simulator SEED | curie-simulator FIRST_SEED SEED_COUNT THREAD_COUNT";
+
+  private final AtomicLong nextSeed;
+  private final long endSeed;
+  private final AtomicLong failureCount = new AtomicLong();
+  private final AtomicLong simulatedMillis = new AtomicLong();
+
+  private Main(long firstSeed, long seedCount) {
+    nextSeed = new AtomicLong(firstSeed);
+    endSeed = firstSeed + seedCount;
+  }
+
+  /** Exits with 0 if every seed passes, with 1 if one fails, and with 2 on invalid arguments. */
+  public static void main(String[] arguments) {
+    if ((arguments.length != 1 && arguments.length != 3)
+        || !Arrays.stream(arguments).allMatch(argument -> argument.matches("[0-9]{1,18}"))) {
+      System.err.println(USAGE);
+      System.exit(2);
+    }
+    long[] numbers = Arrays.stream(arguments).mapToLong(Long::parseLong).toArray();
+    if (numbers.length == 1) {
+      var simulation = new Simulation(numbers[0]);
+      simulation.getCluster().setLog(System.out);
+      simulation.run();
+    } else {
+      int threadCount = Math.clamp(numbers[2], 1, 1024);
+      System.exit(new Main(numbers[0], numbers[1]).runSeeds(threadCount) ? 0 : 1);
+    }
+  }
+
+  private boolean runSeeds(int threadCount) {
+    long seedCount = endSeed - nextSeed.get();
+    long startNanos = System.nanoTime();
+    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      for (int thread = 0; thread < threadCount; thread++) {
+        executor.execute(this::runRemainingSeeds);
+      }
+    }
+    System.out.printf(
+        Locale.ROOT,
+        "%d seeds, %d failed, %.1f simulated hours in %.0f s%n",
+        seedCount,
+        failureCount.get(),
+        simulatedMillis.get() / 3.6e6,
+        (System.nanoTime() - startNanos) / 1e9);
+    return failureCount.get() == 0;
+  }
+
+  private void runRemainingSeeds() {
+    for (long seed; (seed = nextSeed.getAndIncrement()) < endSeed; ) {
+      var simulation = new Simulation(seed);
+      try {
+        simulation.run();
+      } catch (RuntimeException | Error failure) {
+        failureCount.incrementAndGet();
+        System.out.printf(
+            "seed %d failed: %.400s%n",
+            seed, failure instanceof Violation ? failure.getMessage() : failure);
+      }
+      simulatedMillis.addAndGet(simulation.getCluster().getEvents().getNowNanos() / 1_000_000);
+    }
+  }
+}

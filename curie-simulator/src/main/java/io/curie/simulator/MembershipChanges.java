@@ -1,0 +1,77 @@
+package io.curie.simulator;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import io.curie.replication.runtime.ClusterConfig;
+import java.time.Duration;
+import java.util.Map;
+
+/** Adds and removes nodes as an operator would, repeating each operation until it succeeds. */
+final class MembershipChanges {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(300);
+
+  private final SimulatedCluster cluster;
+  private final int[] pendingCounts;
+
+  MembershipChanges(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    pendingCounts = new int[cluster.getSettings().siteCount()];
+  }
+
+  boolean isPending(int site) {
+    return pendingCounts[site] > 0;
+  }
+
+  SimulatedNode addNode(int site) {
+    SimulatedNode node = cluster.createNode(site);
+    ClusterConfig.Node description = ClusterSettings.describeNode(site, node.getId());
+    node.start();
+    Map<String, Object> arguments =
+        Map.of(
+            "id", node.getId(),
+            "zone", description.zone(),
+            "peer_endpoint", description.peerEndpoint(),
+            "client_endpoint", description.clientEndpoint());
+    repeatOperation(site, "node.add", arguments, () -> {});
+    return node;
+  }
+
+  /** Drains {@code node}, removes it from its site and decommissions it. */
+  void removeNode(SimulatedNode node) {
+    Map<String, Object> arguments = Map.of("id", node.getId());
+    Runnable remove =
+        () ->
+            repeatOperation(
+                node.getSite(), "node.remove", arguments, () -> node.setDecommissioned(true));
+    repeatOperation(node.getSite(), "node.drain", arguments, remove);
+  }
+
+  private void repeatOperation(
+      int site, String operation, Map<String, Object> arguments, Runnable onSuccess) {
+    pendingCounts[site]++;
+    var request = new Request.Admin(operation, Value.from(arguments));
+    submitOperation(site, cluster.getWipeCount(site), request, onSuccess);
+  }
+
+  private void submitOperation(int site, int wipeCount, Request.Admin request, Runnable onSuccess) {
+    if (cluster.getWipeCount(site) != wipeCount) {
+      pendingCounts[site]--;
+      return;
+    }
+    cluster.submit(
+        site,
+        request,
+        response -> {
+          cluster.log(() -> "site" + site + " " + request + " -> " + response);
+          if (response instanceof Response.Admin && cluster.getWipeCount(site) == wipeCount) {
+            pendingCounts[site]--;
+            onSuccess.run();
+          } else {
+            cluster
+                .getEvents()
+                .schedule(RETRY_DELAY, () -> submitOperation(site, wipeCount, request, onSuccess));
+          }
+        });
+  }
+}

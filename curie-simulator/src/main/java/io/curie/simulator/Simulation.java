@@ -1,0 +1,91 @@
+package io.curie.simulator;
+
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One random run: rounds of requests under faults, each followed by convergence. */
+final class Simulation {
+  private final RandomSource random;
+  private final SimulatedCluster cluster;
+  private final History history;
+  private final MembershipChanges membership;
+  private final FaultInjector faults;
+  private final Workload workload;
+  private final Map<Integer, FeedConsumer> feeds = new TreeMap<>();
+
+  Simulation(long seed) {
+    random = new RandomSource(seed);
+    cluster = new SimulatedCluster(random.nextLong(), ClusterSettings.draw(random));
+    history = new History(cluster);
+    membership = new MembershipChanges(cluster);
+    faults = new FaultInjector(cluster, membership, this::recordWipe);
+    workload = new Workload(cluster, history, faults);
+  }
+
+  SimulatedCluster getCluster() {
+    return cluster;
+  }
+
+  /** Runs the simulation, and throws {@link Violation} at the first broken invariant. */
+  void run() {
+    cluster.log(() -> cluster.getSettings().toString());
+    Schema.createTable(cluster);
+    for (int site = 0; site < cluster.getSettings().siteCount(); site++) {
+      startFeed(site);
+    }
+    do {
+      runRound(random.nextMillis(5000, 20_000));
+    } while (random.nextBoolean(0.15));
+  }
+
+  private void runRound(Duration duration) {
+    faults.start(duration);
+    // Writes continue after the faults, so that healing overlaps with them.
+    Duration loadDuration = duration.plus(random.nextMillis(100, 4000));
+    workload.start(loadDuration);
+    cluster.getEvents().runFor(loadDuration);
+    new ConvergenceChecker(cluster).awaitConvergence(this::findPendingWork);
+    for (int site = 0; site < cluster.getSettings().siteCount(); site++) {
+      checkDurability(site);
+    }
+  }
+
+  private @Nullable String findPendingWork(Map<String, RecordBody> records) {
+    for (Map.Entry<Integer, FeedConsumer> feed : feeds.entrySet()) {
+      if (membership.isPending(feed.getKey())) {
+        return "a membership change is pending in site=" + feed.getKey();
+      }
+      if (!feed.getValue().getRecords().equals(records)) {
+        return "the change feed differs from the scan in site=" + feed.getKey();
+      }
+    }
+    return null;
+  }
+
+  private void checkDurability(int site) {
+    History.Read read = history.startConvergedRead(site);
+    List<String> keys = workload.getKeys();
+    Response response = cluster.call(site, new Request.MultiGet(Schema.TABLE, keys, null));
+    if (!(response instanceof Response.Records result)) {
+      throw new Violation("availability", "site=" + site + " answered " + response);
+    }
+    history.checkRecords(read, keys, result.records());
+  }
+
+  private void recordWipe(int site) {
+    history.recordWipe(site);
+    startFeed(site);
+  }
+
+  private void startFeed(int site) {
+    feeds.put(
+        site,
+        new FeedConsumer(cluster.getEvents(), history, new SiteClient(cluster, faults, site)));
+  }
+}

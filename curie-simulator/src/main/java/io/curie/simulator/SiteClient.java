@@ -1,0 +1,64 @@
+package io.curie.simulator;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Sends requests to one incarnation of a site, and checks that they fail only for a reason. */
+final class SiteClient {
+  /** After this time without a local fault, a site must serve whatever other sites do. */
+  private static final Duration RECOVERY_TIME = Duration.ofSeconds(8);
+
+  private final SimulatedCluster cluster;
+  private final FaultInjector faults;
+  private final int site;
+  private final int wipeCount;
+
+  SiteClient(SimulatedCluster cluster, FaultInjector faults, int site) {
+    this.cluster = cluster;
+    this.faults = faults;
+    this.site = site;
+    wipeCount = cluster.getWipeCount(site);
+  }
+
+  int getSite() {
+    return site;
+  }
+
+  /** Calls {@code callback} with the response, unless the site is wiped first. */
+  void submit(Request request, Consumer<Response> callback) {
+    if (cluster.getWipeCount(site) != wipeCount) {
+      return;
+    }
+    long startNanos = cluster.getEvents().getNowNanos();
+    cluster.submit(
+        site,
+        request,
+        response -> {
+          if (response instanceof Response.Failure failure) {
+            checkFailure(request, failure, startNanos);
+          }
+          if (cluster.getWipeCount(site) == wipeCount) {
+            callback.accept(response);
+          }
+        });
+  }
+
+  private void checkFailure(Request request, Response.Failure failure, long startNanos) {
+    boolean isAllowed =
+        switch (failure.code()) {
+          case NOT_FOUND, ERASED, PRECONDITION_FAILED, CURSOR_EXPIRED, SITE_BEHIND -> true;
+          case UNKNOWN_TABLE, UNKNOWN_INDEX, INDEX_BUILDING ->
+              cluster.getWipeCount(site) > 0
+                  || !faults.isHealthySince(site, startNanos - RECOVERY_TIME.toNanos());
+          case NO_QUORUM, OUTCOME_UNKNOWN, OVERLOADED, DISK_FULL ->
+              !faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
+          default -> false;
+        };
+    if (!isAllowed) {
+      throw new Violation(
+          "availability", "site=" + site + " answered " + failure + " to " + request);
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package io.curie.simulator;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Concurrent clients of all sites, which read and write single records and groups of them. */
+final class Workload {
+  private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final int RECENT_COUNT = 8;
+
+  /** A write that succeeded, with the version that carries it to another site. */
+  private record Acknowledgment(Write write, byte[] version) {}
+
+  private final SimulatedCluster cluster;
+  private final History history;
+  private final FaultInjector faults;
+  private final RandomSource random;
+  private final List<String> keys;
+  private final QueryChecker queries;
+  private final Map<String, List<Write.Context>> contexts = new HashMap<>();
+  private final List<Acknowledgment> acknowledgments = new ArrayList<>();
+  private final long meanIntervalNanos;
+  private final double deleteProbability;
+  private final double contextProbability;
+  private long endNanos;
+
+  Workload(SimulatedCluster cluster, History history, FaultInjector faults) {
+    this.cluster = cluster;
+    this.history = history;
+    this.faults = faults;
+    random = cluster.splitRandom();
+    keys =
+        LongStream.range(0, random.nextLogUniform(4, 400)).mapToObj(index -> "k" + index).toList();
+    queries = new QueryChecker(history, keys, random.split());
+    meanIntervalNanos = random.nextMillis(10, 200).toNanos();
+    deleteProbability = random.nextDouble(0.4);
+    contextProbability = random.nextDouble();
+  }
+
+  List<String> getKeys() {
+    return keys;
+  }
+
+  /** Starts requests for {@code duration}, whether or not earlier ones have completed. */
+  void start(Duration duration) {
+    endNanos = cluster.getEvents().getNowNanos() + duration.toNanos();
+    scheduleBurst();
+  }
+
+  /** Requests come in bursts, so that races are frequent and most epochs are cheap. */
+  private void scheduleBurst() {
+    EventQueue events = cluster.getEvents();
+    int requestCount = (int) random.nextLogUniform(1, 12);
+    long delayNanos = random.nextLong(2 * meanIntervalNanos * requestCount);
+    if (events.getNowNanos() + delayNanos >= endNanos) {
+      return;
+    }
+    for (int count = 0; count < requestCount; count++) {
+      events.schedule(
+          delayNanos + random.nextLong(20_000_000),
+          () ->
+              startRequest(
+                  createClient(random.nextInt(cluster.getSettings().siteCount())), drawKey()));
+    }
+    events.schedule(delayNanos, this::scheduleBurst);
+  }
+
+  private void startRequest(SiteClient client, String key) {
+    switch (random.nextInt(20)) {
+      case 0 -> queries.startQuery(client);
+      case 1 -> queries.startScanOrCount(client);
+      case 2, 3, 4 -> startMultiGet(client, key);
+      case 5, 6, 7, 8, 9 -> startGet(client, key);
+      default -> startWrite(client, key);
+    }
+  }
+
+  /** Often follows a response at once with another request, which must reflect it. */
+  private void continueSession(SiteClient client, String key) {
+    if (cluster.getEvents().getNowNanos() < endNanos && random.nextBoolean(0.6)) {
+      startRequest(client, random.nextBoolean() ? key : drawKey());
+    }
+  }
+
+  private void startGet(SiteClient client, String key) {
+    Acknowledgment after = drawAcknowledgment();
+    History.Read read = history.startRead(client.getSite(), after == null ? null : after.write());
+    client.submit(
+        addVersion(new Request.Get(Schema.TABLE, key, null), after),
+        response -> {
+          if (response instanceof Response.Found(RecordData record)) {
+            history.checkRecord(read, key, record);
+            var context = new Write.Context(record.context(), history.getTrace(record));
+            addRecent(contexts.computeIfAbsent(key, _ -> new ArrayList<>()), context);
+          } else if (response instanceof Response.Failure failure
+              && (failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.ERASED)) {
+            history.checkRecord(read, key, null);
+          }
+          continueSession(client, key);
+        });
+  }
+
+  private void startMultiGet(SiteClient client, String firstKey) {
+    List<String> requested =
+        Stream.concat(Stream.of(firstKey), Stream.generate(this::drawKey).limit(5))
+            .distinct()
+            .toList();
+    History.Read read = history.startRead(client.getSite(), null);
+    client.submit(
+        new Request.MultiGet(Schema.TABLE, requested, null),
+        response -> {
+          if (response instanceof Response.Records result) {
+            history.checkRecords(read, requested, result.records());
+          }
+          continueSession(client, firstKey);
+        });
+  }
+
+  private void startWrite(SiteClient client, String key) {
+    Acknowledgment after = drawAcknowledgment();
+    Write.Content content = drawContent(key);
+    Write write =
+        history.startWrite(client.getSite(), content, after == null ? null : after.write());
+    cluster.log(() -> "site" + write.site + " starts " + write + " " + content);
+    boolean isIdempotent = random.nextBoolean(0.7);
+    Request request = addVersion(write.toRequest(isIdempotent ? write.toString() : null), after);
+    startAttempt(client, write, request, isIdempotent ? MAX_ATTEMPT_COUNT - 1 : 0, false);
+  }
+
+  private void startAttempt(
+      SiteClient client, Write write, Request request, int retryCount, boolean mayBeApplied) {
+    client.submit(
+        request,
+        response -> {
+          boolean isLost = retryCount > 0 && random.nextBoolean(0.05);
+          cluster.log(() -> write + " -> " + response + (isLost ? " (lost)" : ""));
+          ErrorCode code = response instanceof Response.Failure failure ? failure.code() : null;
+          boolean isPermanent = code == ErrorCode.PRECONDITION_FAILED || code == ErrorCode.ERASED;
+          if (isLost
+              || (code != null && (code.isOutcomeUnknown() || (mayBeApplied && !isPermanent)))) {
+            if (retryCount > 0 && cluster.getEvents().getNowNanos() < endNanos) {
+              startAttempt(client, write, request, retryCount - 1, true);
+            }
+            return;
+          }
+          if (code != null) {
+            history.recordRejection(write, code);
+          } else {
+            history.recordSuccess(write);
+            if (write.kind == Write.Kind.UPDATE) {
+              addRecent(
+                  acknowledgments,
+                  new Acknowledgment(write, ((Response.Written) response).version()));
+            }
+          }
+          continueSession(client, write.key);
+        });
+  }
+
+  private Write.Content drawContent(String key) {
+    List<Write.Context> recent = contexts.get(key);
+    Write.Context context = null;
+    if (recent != null && random.nextBoolean(contextProbability)) {
+      context = random.nextBoolean() ? recent.getLast() : random.chooseElement(recent);
+    }
+    // Half of the keys are never deleted, which allows stricter checks of their fields.
+    if (keys.indexOf(key) % 2 == 1 && random.nextBoolean(deleteProbability)) {
+      return random.nextBoolean(0.02)
+          ? new Write.Content(key, Write.Kind.ERASE, List.of(), Requirement.NONE, null)
+          : new Write.Content(key, Write.Kind.DELETE, List.of(), Requirement.NONE, context);
+    }
+    Requirement requirement = Requirement.NONE;
+    if (random.nextBoolean(0.2)) {
+      requirement =
+          context != null
+              ? Requirement.UNCHANGED
+              : random.nextBoolean() ? Requirement.EXISTS : Requirement.ABSENT;
+    }
+    List<FieldEdit> edits = Schema.drawEdits(random, Value.of(history.getWriteCount()));
+    return new Write.Content(key, Write.Kind.UPDATE, edits, requirement, context);
+  }
+
+  private SiteClient createClient(int site) {
+    return new SiteClient(cluster, faults, site);
+  }
+
+  /** Returns a key; those with a low index are far busier than the rest. */
+  private String drawKey() {
+    return keys.get((int) random.nextLogUniform(1, keys.size()) - 1);
+  }
+
+  private @Nullable Acknowledgment drawAcknowledgment() {
+    return acknowledgments.isEmpty() || random.nextBoolean(0.9)
+        ? null
+        : random.chooseElement(acknowledgments);
+  }
+
+  private static Request addVersion(Request request, @Nullable Acknowledgment after) {
+    return after == null ? request : new Request.After(List.of(after.version()), request);
+  }
+
+  private static <T> void addRecent(List<T> recent, T element) {
+    recent.add(element);
+    if (recent.size() > RECENT_COUNT) {
+      recent.removeFirst();
+    }
+  }
+}

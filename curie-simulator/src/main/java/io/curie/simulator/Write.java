@@ -1,0 +1,118 @@
+package io.curie.simulator;
+
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client write, over all its attempts, with bounds on what it observed. An update adds its id
+ * to the record's {@link Schema#TRACE}, so every read names the updates that it reflects.
+ */
+final class Write {
+  enum Kind {
+    UPDATE,
+    DELETE,
+    ERASE
+  }
+
+  /** A read whose context a later write can use. */
+  record Context(byte[] token, Set<Write> trace) {}
+
+  final int id;
+  final int site;
+  final int wipeCount;
+  final String key;
+  final Kind kind;
+  final List<FieldEdit> edits;
+  final Requirement requirement;
+  final @Nullable Context context;
+  final long startNanos;
+
+  /** What was visible in the site when the write started. */
+  final Facts causes;
+
+  /** Once the write has succeeded, what its site had heard by then; see {@link #mayObserve}. */
+  long @Nullable [] heardNanos;
+
+  /** The updates in every trace that has this one, or null until a read has shown it. */
+  @Nullable Set<Write> commonTrace;
+
+  boolean isRejected;
+
+  /** What a client chooses about a write. */
+  record Content(
+      String key,
+      Kind kind,
+      List<FieldEdit> edits,
+      Requirement requirement,
+      @Nullable Context context) {}
+
+  Write(int id, int site, Content content, Facts causes, SimulatedCluster cluster) {
+    this.id = id;
+    this.site = site;
+    this.causes = causes;
+    key = content.key();
+    kind = content.kind();
+    edits = content.edits();
+    requirement = content.requirement();
+    context = content.context();
+    wipeCount = cluster.getWipeCount(site);
+    startNanos = cluster.getEvents().getNowNanos();
+  }
+
+  Request.RecordWrite toRequest(@Nullable String idempotencyKey) {
+    byte[] token = context == null ? null : context.token();
+    return switch (kind) {
+      case DELETE -> new Request.DeleteRecord(Schema.TABLE, key, token, idempotencyKey);
+      case ERASE -> new Request.EraseRecord(Schema.TABLE, key, idempotencyKey);
+      case UPDATE -> {
+        List<FieldEdit> allEdits = new ArrayList<>(edits);
+        allEdits.add(new FieldEdit.EditElements(Schema.TRACE, List.of(Value.of(id)), List.of()));
+        var update = new Update(allEdits, false, token, requirement);
+        yield new Request.UpdateRecord(Schema.TABLE, key, update, idempotencyKey);
+      }
+    };
+  }
+
+  /** Returns whether this write certainly observed {@code earlier}. */
+  boolean mustObserve(Write earlier) {
+    return context == null ? causes.isApplied(earlier) : context.trace().contains(earlier);
+  }
+
+  /** Returns false if the context, or the lack of any message, rules out the observation. */
+  boolean mayObserve(Write other) {
+    if (kind == Kind.ERASE) {
+      return true;
+    }
+    if (context != null) {
+      return context.trace().contains(other);
+    }
+    return !other.causes.isApplied(this) && (heardNanos == null || other.isKnownTo(heardNanos));
+  }
+
+  /** Returns whether a site that has heard up to {@code siteHeardNanos} can know of this write. */
+  boolean isKnownTo(long[] siteHeardNanos) {
+    return startNanos <= siteHeardNanos[site];
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Write write && write.id == id;
+  }
+
+  @Override
+  public int hashCode() {
+    return id;
+  }
+
+  @Override
+  public String toString() {
+    return "w" + id;
+  }
+}
