@@ -45,10 +45,10 @@ final class DevUpCommand extends DevCommand.DirectoryCommand {
   @Option(names = "--tls", description = "Use TLS for clients and between nodes.")
   private @Nullable Boolean tls;
 
-  @Option(names = "--heap-mib", paramLabel = "MIB", description = "Per node. Default: 1024.")
+  @Option(names = "--heap-mib", paramLabel = "MIB", description = "Per node. Default: up to 1024.")
   private @Nullable Integer heapMebibytes;
 
-  @Option(names = "--cache-mib", paramLabel = "MIB", description = "Per node. Default: 256.")
+  @Option(names = "--cache-mib", paramLabel = "MIB", description = "Per node. Default: up to 256.")
   private @Nullable Integer cacheMebibytes;
 
   @Option(names = "--jvm-option", paramLabel = "OPTION", description = "For the nodes. Repeatable.")
@@ -56,11 +56,8 @@ final class DevUpCommand extends DevCommand.DirectoryCommand {
 
   @Override
   void run() throws IOException {
-    boolean exists = DevCluster.exists(directory);
-    RunOptions options =
-        mergeOptions(exists ? DevCluster.open(directory).getOptions() : RunOptions.DEFAULT);
-    DevCluster cluster =
-        exists ? openExistingCluster() : DevCluster.create(directory, mergeShape(DEFAULT_SHAPE));
+    DevCluster cluster = DevCluster.exists(directory) ? openExistingCluster() : createCluster();
+    RunOptions options = mergeOptions(cluster.getOptions());
     boolean wasRunning = cluster.isRunning();
     try {
       cluster.start(options);
@@ -72,6 +69,13 @@ final class DevUpCommand extends DevCommand.DirectoryCommand {
     }
     printResult(DevCommand.tabulateNodes(cluster));
     printRemark("The addresses and the token are in " + directory.resolve("cluster.json"));
+  }
+
+  private DevCluster createCluster() throws IOException {
+    ClusterShape shape = mergeShape(DEFAULT_SHAPE);
+    // Invalid options must not leave a cluster behind.
+    mergeOptions(RunOptions.getDefault(shape));
+    return DevCluster.create(directory, shape);
   }
 
   private DevCluster openExistingCluster() throws IOException {

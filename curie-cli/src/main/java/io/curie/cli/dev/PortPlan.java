@@ -25,8 +25,8 @@ record PortPlan(ClusterShape shape) {
   private static final int MAX_PORT = 65_535;
   private static final int MIN_CHOSEN_PORT = 10_000;
 
-  /** Above this, an outgoing connection could take the port of a node that is down. */
-  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+  /** Below the ephemeral range, where a connection could take the port of a node that is down. */
+  private static final int MAX_CHOSEN_PORT = 20_000;
 
   private static final int MAX_ATTEMPT_COUNT = 100;
 
@@ -48,7 +48,7 @@ record PortPlan(ClusterShape shape) {
       }
       return shape;
     }
-    int maxBasePort = FIRST_EPHEMERAL_PORT - reservedCount;
+    int maxBasePort = MAX_CHOSEN_PORT - reservedCount;
     for (int attempt = 0; maxBasePort > MIN_CHOSEN_PORT && attempt < MAX_ATTEMPT_COUNT; attempt++) {
       int basePort = ThreadLocalRandom.current().nextInt(MIN_CHOSEN_PORT, maxBasePort);
       if (areFree(basePort, reservedCount)) {

@@ -1,5 +1,7 @@
 package io.curie.cli.dev;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 
 /**
@@ -16,8 +18,6 @@ public record RunOptions(
     int heapMebibytes,
     int cacheMebibytes,
     List<String> jvmOptions) {
-  public static final RunOptions DEFAULT = new RunOptions(80, 1000, 1024, 256, List.of());
-
   /** For short runs with little data: a small memory footprint and no optimizing compiler. */
   public static final RunOptions SMALL =
       new RunOptions(80, 1000, 256, 32, List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
@@ -33,5 +33,18 @@ public record RunOptions(
     ClusterShape.checkMinimum("heap-mib", heapMebibytes, 128);
     ClusterShape.checkMinimum("cache-mib", cacheMebibytes, 16);
     jvmOptions = List.copyOf(jvmOptions);
+  }
+
+  /**
+   * Returns the default options for {@code shape} on this machine. A loaded node occupies up to
+   * twice its heap, so the heaps together get at most a third of the memory.
+   */
+  public static RunOptions getDefault(ClusterShape shape) {
+    long memoryMebibytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long shareMebibytes = memoryMebibytes / 3 / shape.siteCount() / shape.nodeCount();
+    int heapMebibytes = Math.clamp(shareMebibytes, SMALL.heapMebibytes, 1024);
+    return new RunOptions(
+        SMALL.roundTripMillis, SMALL.linkMbit, heapMebibytes, heapMebibytes / 4, List.of());
   }
 }
