@@ -53,3 +53,17 @@ gets the same cuts.
 Also, in a container whose init does not reap, a killed node stays a zombie, which
 `ProcessHandle.isAlive` reports as alive; the wait for an exit therefore reads the state and the
 thread count from `/proc`.
+
+**Heaps follow the machine's memory.** The first default was a 1 GiB heap and a 256 MiB cache per
+node. With a million 2 KB records a node then occupied 1.55 GB, so fifteen would not fit in 24 GB.
+With 512 and 128 MiB, the same data, a split and a heal, it occupied 0.95 GB.
+
+**No class data archive.** An archive recorded from a node cut a node's CPU time to readiness from
+4.5 s to 3.0 s, and one `curie get` from 1.7 s to 1.1 s (single runs on a busy machine). Recording
+it needs a training run after every build, which would cost more than most starts save.
+
+## A wrong guess
+
+The command's HTTP client first gave up on an attempt after 3 s. A node without a majority answers
+`no_quorum` after 4 s, so every certain refusal was reported as `outcome_unknown`, and the test of
+that promise failed. The first attempt now waits 6 s.

@@ -20,13 +20,13 @@ final class DemoCommand extends BaseCommand {
   @Option(names = "--stay-up", description = "Afterwards, keep the cluster running until Ctrl-C.")
   private boolean stayUp;
 
+  private final CountDownLatch cleanedUp = new CountDownLatch(1);
+  private boolean isCleaningUp;
+
   @Override
   void run() throws IOException, InterruptedException {
-    // On a signal, the hook interrupts this thread and lets it clean up. Cleaning up in the hook
-    // would race with this thread, which may be starting nodes.
     Thread demoThread = Thread.currentThread();
-    var cleanedUp = new CountDownLatch(1);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> cancel(demoThread, cleanedUp)));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> cancel(demoThread)));
     try {
       Path directory = Files.createTempDirectory("curie-demo-");
       try {
@@ -58,15 +58,23 @@ final class DemoCommand extends BaseCommand {
           Polling.sleep(Duration.ofDays(Integer.MAX_VALUE));
         }
       } finally {
-        // The cleanup's waits would fail at once on an interrupted thread.
-        Thread.interrupted();
+        beginCleanup();
       }
     }
   }
 
-  private static void cancel(Thread demoThread, CountDownLatch cleanedUp) {
-    if (cleanedUp.getCount() > 0) {
-      demoThread.interrupt();
+  /** The cleanup's waits would fail at once on an interrupted thread. */
+  private synchronized void beginCleanup() {
+    isCleaningUp = true;
+    Thread.interrupted();
+  }
+
+  /** Lets {@code demoThread} clean up: doing it here would race with the starting of nodes. */
+  private void cancel(Thread demoThread) {
+    synchronized (this) {
+      if (!isCleaningUp) {
+        demoThread.interrupt();
+      }
     }
     try {
       cleanedUp.await();

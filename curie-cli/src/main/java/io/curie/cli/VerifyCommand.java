@@ -45,6 +45,7 @@ final class VerifyCommand extends BaseCommand {
   void run() throws IOException {
     Report report =
         new Verifier(listSites(), tables).verifyUntilConsistent(Duration.ofSeconds(waitSeconds));
+    report.warnings().forEach(warning -> printRemark("curie: warning: " + warning));
     if (json) {
       printResult(Json.toTree(report));
     } else {

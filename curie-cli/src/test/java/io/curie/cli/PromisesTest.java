@@ -244,8 +244,7 @@ final class PromisesTest {
 
   private void assertConvergence() throws IOException {
     var verifier =
-        new Verifier(
-            Verifier.listSites(cluster.describe(), ApiClient.DEFAULT_TIMEOUT), List.of(table));
+        new Verifier(Verifier.listSites(cluster.describe(), ApiClient.DEFAULT_TIMEOUT), List.of());
     assertThat(verifier.verifyUntilConsistent(CONVERGENCE_TIMEOUT).differences()).isEmpty();
   }
 

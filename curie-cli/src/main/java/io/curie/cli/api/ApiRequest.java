@@ -33,6 +33,11 @@ public record ApiRequest(
     return create("POST", "/v1/admin/" + operation, Json.toTree(arguments));
   }
 
+  public static ApiRequest verifyReplicas() {
+    return new ApiRequest(
+        "POST", "/v1/admin/verify", Json.createObject(), Map.of(), Duration.ofHours(12));
+  }
+
   public static ApiRequest listTables() {
     return create("GET", "/v1/tables", null);
   }

@@ -79,7 +79,8 @@ public final class DevCluster implements AutoCloseable {
                 shape.shardCount(),
                 shape.tls())
             .adminToken();
-    cluster.directory.writeState(new DevState(shape, RunOptions.getDefault(shape), token, nodes, Set.of()));
+    cluster.directory.writeState(
+        new DevState(shape, RunOptions.getDefault(shape), token, nodes, Set.of()));
     return cluster;
   }
 

@@ -6,9 +6,15 @@ import java.util.List;
  * The result of a verification.
  *
  * @param recordCount the number of keys that at least one site holds
+ * @param warnings the checks that were impossible
  */
 public record Report(
-    int siteCount, int tableCount, int indexCount, long recordCount, List<Difference> differences) {
+    int siteCount,
+    int tableCount,
+    int indexCount,
+    long recordCount,
+    List<Difference> differences,
+    List<String> warnings) {
   public boolean isConsistent() {
     return differences.isEmpty();
   }

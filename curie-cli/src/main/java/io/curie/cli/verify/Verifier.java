@@ -1,9 +1,12 @@
 package io.curie.cli.verify;
 
+import static java.util.Collections.synchronizedList;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
+import io.curie.cli.api.Parallel;
 import io.curie.cli.api.Polling;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,7 +34,9 @@ public final class Verifier {
   private final List<Site> sites;
   private final List<String> selectedTables;
 
-  /** Creates a verifier for {@code selectedTables}, or for all tables if that is empty. */
+  /**
+   * Creates a verifier for {@code selectedTables}, or for all tables and replicas if that is empty.
+   */
   public Verifier(List<Site> sites, List<String> selectedTables) {
     this.sites = List.copyOf(sites);
     this.selectedTables = List.copyOf(selectedTables);
@@ -91,7 +96,12 @@ public final class Verifier {
       indexCount += definition.fieldsByIndex().size();
       recordCount += verifier.getRecordCount();
     }
-    return new Report(sites.size(), tables.size(), indexCount, recordCount, differences);
+    List<String> warnings = new ArrayList<>();
+    if (selectedTables.isEmpty() && differences.isEmpty()) {
+      var verifier = new ReplicaVerifier(synchronizedList(differences), synchronizedList(warnings));
+      Parallel.runForEachIndex(sites, site -> verifier.verifySite(sites.get(site)));
+    }
+    return new Report(sites.size(), tables.size(), indexCount, recordCount, differences, warnings);
   }
 
   private static TableDefinition findDefinition(

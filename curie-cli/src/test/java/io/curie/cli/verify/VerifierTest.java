@@ -17,12 +17,14 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Plants faults in a mock site, because a real one does not have them. */
 final class VerifierTest {
   private final List<HttpServer> servers = new ArrayList<>();
+  private String replicaReport = "{}";
 
   @AfterEach
   void stopServers() {
@@ -58,6 +60,21 @@ final class VerifierTest {
             expectedKeys.isEmpty() ? new String[0] : expectedKeys.split(" "));
   }
 
+  @Test
+  void reportsTheFindingsOfEachSiteAboutItsReplicas() throws IOException {
+    replicaReport =
+        """
+        {"diverged_partitions": [7], "unverified_partitions": [1, 2],
+         "index_mismatches": [{"node": 2, "table": "cases", "index": "i", "keys": ["a"]}]}""";
+    Report report = new Verifier(List.of(startSite("a=x", "a=x", 0)), List.of()).verifyOnce();
+    assertThat(report.differences())
+        .map(Difference::toString)
+        .contains(
+            "the replicas of partition 7 differ in site1",
+            "cases/a: index i on node 2 of site1 disagrees with the node's records");
+    assertThat(report.warnings()).singleElement().asString().startsWith("2 partitions of site1");
+  }
+
   private Verifier.Site startSite(String records, String postings, int countError)
       throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -77,9 +94,10 @@ final class VerifierTest {
     return new Verifier.Site("site" + servers.size(), client);
   }
 
-  private static Object createResponse(
+  private Object createResponse(
       HttpExchange exchange, String records, String postings, int countError) throws IOException {
     return switch (exchange.getRequestURI().getPath().replaceAll(".*/", "")) {
+      case "verify" -> Json.parse(replicaReport);
       case "tables" -> Map.of("tables", List.of(Map.of("name", "cases")));
       case "indexes" ->
           Map.of("indexes", List.of(Map.of("name", "i", "fields", List.of("status"))));
