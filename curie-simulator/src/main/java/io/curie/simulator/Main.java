@@ -31,7 +31,11 @@ public final class Main {
     long[] numbers = Arrays.stream(arguments).mapToLong(Long::parseLong).toArray();
     if (numbers.length == 1) {
       var simulation = new Simulation(numbers[0]);
-      simulation.getCluster().setLog(System.out);
+      SimulatedCluster cluster = simulation.getCluster();
+cluster.setLog(System.out);
+if (Boolean.getBoolean("logMessages")) {
+cluster.getNetwork().setObserver((from, to, message) -> cluster.log(() -> from + " to " + to + " " + message));
+}
       simulation.run();
     } else {
       int threadCount = Math.clamp(numbers[2], 1, 1024);

@@ -19,6 +19,11 @@ final class SimulatedNetwork {
     void receive(Address source, Address destination, byte[] message);
   }
 
+  /** Sees each message from one shard to another, before any fault affects it. */
+  interface Observer {
+    void observeMessage(Address source, Address destination, Message message);
+  }
+
   /**
    * Affects the messages for whose source and destination {@code filter} holds. A delayed message
    * arrives up to {@code maxDelayNanos} late, and others may pass it.
@@ -43,7 +48,7 @@ final class SimulatedNetwork {
   /** Per site and origin, the origin's last instant from which a chain of messages has arrived. */
   private final long[][] heardNanos;
 
-  private BiConsumer<Address, Message> observer = (_, _) -> {};
+  private Observer observer = (_, _, _) -> {};
   private long traceHash;
 
   SimulatedNetwork(
@@ -70,8 +75,7 @@ final class SimulatedNetwork {
     faults.clear();
   }
 
-  /** Passes the source of each message that leaves a shard, and the message, to the observer. */
-  void setObserver(BiConsumer<Address, Message> newObserver) {
+  void setObserver(Observer newObserver) {
     observer = newObserver;
   }
 
@@ -95,7 +99,7 @@ final class SimulatedNetwork {
       events.schedule(0, () -> receiver.receive(source, destination, bytes));
       return;
     }
-    observer.accept(source, message);
+    observer.observeMessage(source, destination, message);
     long extraNanos = 0;
     for (LinkFault fault : faults) {
       if (fault.filter().test(source, destination)) {
