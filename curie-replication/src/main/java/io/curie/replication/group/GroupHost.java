@@ -105,6 +105,14 @@ public final class GroupHost {
     driver.requestRun();
   }
 
+  /**
+   * Names the founding of the site that the groups belong to. Batches with another id are ignored:
+   * a node that outlived its site's rebuild would otherwise report that every new disk lost data.
+   */
+  public void setSiteId(int siteId) {
+    peers.setSiteId(siteId);
+  }
+
   /** Returns the local replica of a group, or null if there is none. */
   public @Nullable Group<?> getGroup(int groupId) {
     return replicasById.get(groupId);
@@ -192,6 +200,9 @@ public final class GroupHost {
   }
 
   private void receiveBatch(int node, Batch batch) {
+    if (batch.siteId() != peers.getSiteId()) {
+      return;
+    }
     if (!log.state.lineage.covers(batch.witnessedMark())) {
       LOGGER.error(
           "The disk of {} was wiped or rolled back: node={} witnessed {}",

@@ -25,6 +25,7 @@ public sealed interface GroupMessage extends Message {
   /**
    * All Raft messages of one event loop iteration for one peer.
    *
+   * @param siteId see {@link GroupHost#setSiteId}
    * @param senderMark the sender's durable mark; position 0 until it has checked the receiver's
    *     {@code witnessedMark}
    * @param receiverGeneration the receiver's generation as the sender knows it. If it is current,
@@ -32,11 +33,15 @@ public sealed interface GroupMessage extends Message {
    * @param witnessedMark the highest mark that the sender has seen from the receiver
    */
   record Batch(
-      LogMark senderMark, long receiverGeneration, LogMark witnessedMark, List<Envelope> envelopes)
+      int siteId,
+      LogMark senderMark,
+      long receiverGeneration,
+      LogMark witnessedMark,
+      List<Envelope> envelopes)
       implements GroupMessage {
     @Override
     public void encode(ByteWriter writer) {
-      senderMark.encode(writer.writeByte(0));
+      senderMark.encode(writer.writeByte(0).writeInt(siteId));
       witnessedMark.encode(writer.writeLong(receiverGeneration));
       writer.writeList(envelopes, Envelope::encode);
     }
@@ -101,6 +106,7 @@ public sealed interface GroupMessage extends Message {
     return switch (tag) {
       case 0 ->
           new Batch(
+              reader.readInt(),
               LogMark.decode(reader),
               reader.readLong(),
               LogMark.decode(reader),

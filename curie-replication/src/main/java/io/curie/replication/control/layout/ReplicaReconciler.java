@@ -154,6 +154,7 @@ public final class ReplicaReconciler {
 
   private void reconcileReplicas(SiteLayout layout) {
     durableLayout = layout;
+    host.setSiteId(layout.actor());
     SiteLayout founding =
         isFounding ? Placement.createLayout(environment.cluster(), layout.actor()) : null;
     for (int groupId : groupIds) {
