@@ -125,7 +125,10 @@ public final class ChangeIndex {
 
   /** Records that the catch-up {@code catchUpId} changed {@code key} within {@code sequences}. */
   void recordJoin(RecordKey key, long catchUpId, VersionVector sequences) {
-    put(startRow(partition, key).writeLong(catchUpId), sequences);
+    // Every site may have acknowledged the rows before they are applied, and no pruning follows.
+    if (!horizon.covers(sequences)) {
+      put(startRow(partition, key).writeLong(catchUpId), sequences);
+    }
   }
 
   /** Gives up the changes that {@code sequences} covers. */
