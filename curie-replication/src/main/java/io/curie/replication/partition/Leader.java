@@ -272,7 +272,7 @@ final class Leader implements CatchUpReceiver.Proposer {
     boolean hasWork =
         state.getLastWriteEpoch() >= latestEpoch.number()
             || !watchers.isEmpty()
-            || state.getDeltas().hasStagedWithin(admissibleEpochs);
+            || streams.isAwaitingAdmission();
     return new PartitionProgress(
         group.getId(),
         latestEpoch.number(),

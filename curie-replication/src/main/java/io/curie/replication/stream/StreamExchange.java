@@ -126,6 +126,16 @@ public final class StreamExchange {
     return collect(StreamReceiver::getAdmissibleEpoch);
   }
 
+  /** Returns whether a new epoch is likely to admit staged deltas. */
+  public boolean isAwaitingAdmission() {
+    for (StreamReceiver receiver : receivers.values()) {
+      if (receiver.isAwaitingAdmission()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns a site that has applied deltas which no stream can supply any more, or -1. */
   public int findCatchUpSource() {
     for (StreamReceiver receiver : receivers.values()) {

@@ -4,6 +4,7 @@ import io.curie.replication.runtime.Environment;
 import io.curie.replication.stream.StreamMessage.Batch;
 import io.curie.replication.stream.StreamMessage.Status;
 import io.curie.replication.stream.StreamMessage.Unavailable;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -18,6 +19,9 @@ final class StreamReceiver {
   private static final int ADMISSION_DELTA_COUNT = 64;
 
   private static final int ADMISSION_EPOCH_COUNT = 4;
+
+  /** Deltas that stay staged this long wait for something else than a new epoch. */
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Environment environment;
   private final int actor;
@@ -34,6 +38,9 @@ final class StreamReceiver {
   private long pendingEpoch;
 
   private long pendingSequence;
+
+  private long waitingSequence;
+  private long waitingSinceNanos;
 
   StreamReceiver(Environment environment, int actor, DeltaLog deltas, Consumer<DeltaRun> stager) {
     this.environment = environment;
@@ -85,6 +92,24 @@ final class StreamReceiver {
             deltas.getEpoch(actor, nextSequence + ADMISSION_DELTA_COUNT),
             deltas.getEpoch(actor, nextSequence) + ADMISSION_EPOCH_COUNT);
     return Math.min(getSealedEpoch(), endEpoch - 1);
+  }
+
+  /**
+   * Returns whether admissible deltas should make the site start an epoch early. Those of a site
+   * that went away before all partitions had their epoch could otherwise do so forever.
+   */
+  boolean isAwaitingAdmission() {
+    long nextSequence = deltas.getAppliedSequences().get(actor) + 1;
+    if (deltas.getStagedSequence(actor) < nextSequence
+        || deltas.getEpoch(actor, nextSequence) > getSealedEpoch()) {
+      return false;
+    }
+    long nowNanos = environment.clock().getMonotonicNanos();
+    if (nextSequence != waitingSequence) {
+      waitingSequence = nextSequence;
+      waitingSinceNanos = nowNanos;
+    }
+    return nowNanos - waitingSinceNanos < STALL_TIMEOUT_NANOS;
   }
 
   /** Records that the site has admitted {@code epoch}, so that this partition holds all of it. */
