@@ -30,15 +30,20 @@ import org.jspecify.annotations.Nullable;
 final class ConvergenceChecker {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final long MIN_IDLE_EPOCH_NANOS = Duration.ofMillis(100).toNanos();
   private static final Value NO_ARGUMENTS = Value.from(Map.of());
 
   private final SimulatedCluster cluster;
   private final int siteCount;
+  private final long[] lastEpochs;
+  private final long[] lastStatusNanos;
   private final List<List<RecordData>> siteRecords = new ArrayList<>();
 
   ConvergenceChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
     siteCount = cluster.getSettings().siteCount();
+    lastEpochs = new long[siteCount];
+    lastStatusNanos = new long[siteCount];
   }
 
   /**
@@ -95,10 +100,20 @@ final class ConvergenceChecker {
     if (!getMember(status, "state").asString().equals("healthy")) {
       return "state=" + getMember(status, "state").asString();
     }
-    for (String name : List.of("partitions.moving_count", "partitions.backlog_bytes")) {
-      if (getMember(status, name).asLong() != 0) {
-        return name + " is not 0";
-      }
+    if (getMember(status, "partitions.moving_count").asLong() != 0) {
+      return "replicas are moving";
+    }
+    if (getMember(status, "partitions.backlog_bytes").asLong() != 0 && !hasWipedSite()) {
+      return "the backlog is not empty";
+    }
+    long epoch = getMember(status, "epoch").asLong();
+    long nowNanos = cluster.getEvents().getNowNanos();
+    boolean isIdle =
+        (epoch - lastEpochs[site]) * MIN_IDLE_EPOCH_NANOS <= nowNanos - lastStatusNanos[site];
+    lastEpochs[site] = epoch;
+    lastStatusNanos[site] = nowNanos;
+    if (!isIdle) {
+      return "epochs start without work";
     }
     for (Value peer : getMember(status, "peers").asList()) {
       if (!getMember(peer, "link").asString().equals("up")
@@ -111,9 +126,7 @@ final class ConvergenceChecker {
   }
 
   private @Nullable String checkStores(int site) {
-    // A wiped site never reports that it has seen the floors of its former runs.
-    boolean keepsFloors =
-        IntStream.range(0, siteCount).anyMatch(other -> cluster.getWipeCount(other) > 0);
+
     for (SimulatedNode node : cluster.getNodes(site)) {
       if (!node.isReady()) {
         return "a node is not ready: " + node;
@@ -126,12 +139,17 @@ final class ConvergenceChecker {
             }
           }
         }
-        if (!keepsFloors && hasOrphanFloors(store)) {
+        if (!hasWipedSite() && hasOrphanFloors(store)) {
           return "floors remain on " + node;
         }
       }
     }
     return null;
+  }
+
+  /** A destroyed incarnation leaves the floors of its runs, and the deltas of incomplete epochs. */
+  private boolean hasWipedSite() {
+    return IntStream.range(0, siteCount).anyMatch(site -> cluster.getWipeCount(site) > 0);
   }
 
   private boolean hasOrphanFloors(Store store) {

@@ -32,10 +32,13 @@ public final class Main {
     if (numbers.length == 1) {
       var simulation = new Simulation(numbers[0]);
       SimulatedCluster cluster = simulation.getCluster();
-cluster.setLog(System.out);
-if (Boolean.getBoolean("logMessages")) {
-cluster.getNetwork().setObserver((from, to, message) -> cluster.log(() -> from + " to " + to + " " + message));
-}
+      cluster.setLog(System.out);
+      if (Boolean.getBoolean("logMessages")) {
+        cluster
+            .getNetwork()
+            .setObserver(
+                (from, to, message) -> cluster.log(() -> from + " to " + to + " " + message));
+      }
       simulation.run();
     } else {
       int threadCount = Math.clamp(numbers[2], 1, 1024);

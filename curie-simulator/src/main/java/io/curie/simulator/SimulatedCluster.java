@@ -127,8 +127,16 @@ final class SimulatedCluster {
 
   /** Runs the simulation until a node of {@code site} has answered {@code request}. */
   Response call(int site, Request request) {
+    return awaitResponse(callback -> submit(site, request, callback));
+  }
+
+  Response call(SimulatedNode node, Request request) {
+    return awaitResponse(callback -> submit(node, request, callback));
+  }
+
+  private Response awaitResponse(Consumer<Consumer<Response>> submission) {
     List<Response> responses = new ArrayList<>();
-    submit(site, request, responses::add);
+    submission.accept(responses::add);
     events.runUntil(() -> !responses.isEmpty(), REQUEST_TIMEOUT);
     return responses.getFirst();
   }

@@ -19,9 +19,14 @@ final class Simulation {
   private final Workload workload;
   private final Map<Integer, FeedConsumer> feeds = new TreeMap<>();
 
+  /** Creates the simulation that {@code seed} determines, settings included. */
   Simulation(long seed) {
-    random = new RandomSource(seed);
-    cluster = new SimulatedCluster(random.nextLong(), ClusterSettings.draw(random));
+    this(new SimulatedCluster(seed, ClusterSettings.draw(new RandomSource(~seed))));
+  }
+
+  Simulation(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    random = cluster.splitRandom();
     history = new History(cluster);
     membership = new MembershipChanges(cluster);
     faults = new FaultInjector(cluster, membership, this::recordWipe);
@@ -34,26 +39,37 @@ final class Simulation {
 
   /** Runs the simulation, and throws {@link Violation} at the first broken invariant. */
   void run() {
-    cluster.log(() -> cluster.getSettings().toString());
-    Schema.createTable(cluster);
-    for (int site = 0; site < cluster.getSettings().siteCount(); site++) {
-      startFeed(site);
-    }
+    start();
     do {
-      runRound(random.nextMillis(5000, 20_000));
+      Duration duration = random.nextMillis(5000, 20_000);
+      faults.start(duration);
+      // Writes continue after the faults, so that healing overlaps with them.
+      runWorkload(duration.plus(random.nextMillis(100, 4000)));
+      checkConvergence();
     } while (random.nextBoolean(0.15));
   }
 
-  private void runRound(Duration duration) {
-    faults.start(duration);
-    // Writes continue after the faults, so that healing overlaps with them.
-    Duration loadDuration = duration.plus(random.nextMillis(100, 4000));
-    workload.start(loadDuration);
-    cluster.getEvents().runFor(loadDuration);
-    new ConvergenceChecker(cluster).awaitConvergence(this::findPendingWork);
+  void start() {
+    cluster.log(() -> cluster.getSettings().toString());
+    Schema.createTable(cluster, random.nextBoolean(0.2));
+    for (int site = 0; site < cluster.getSettings().siteCount(); site++) {
+      startFeed(site);
+    }
+  }
+
+  void runWorkload(Duration duration) {
+    workload.start(duration);
+    cluster.getEvents().runFor(duration);
+  }
+
+  /** Waits until every site holds all that any client has seen, and returns the records. */
+  Map<String, RecordBody> checkConvergence() {
+    Map<String, RecordBody> records =
+        new ConvergenceChecker(cluster).awaitConvergence(this::findPendingWork);
     for (int site = 0; site < cluster.getSettings().siteCount(); site++) {
       checkDurability(site);
     }
+    return records;
   }
 
   private @Nullable String findPendingWork(Map<String, RecordBody> records) {

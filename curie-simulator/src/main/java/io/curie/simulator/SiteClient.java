@@ -46,14 +46,14 @@ final class SiteClient {
   }
 
   private void checkFailure(Request request, Response.Failure failure, long startNanos) {
+    boolean isHealthy =
+        faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
     boolean isAllowed =
         switch (failure.code()) {
           case NOT_FOUND, ERASED, PRECONDITION_FAILED, CURSOR_EXPIRED, SITE_BEHIND -> true;
           case UNKNOWN_TABLE, UNKNOWN_INDEX, INDEX_BUILDING ->
-              cluster.getWipeCount(site) > 0
-                  || !faults.isHealthySince(site, startNanos - RECOVERY_TIME.toNanos());
-          case NO_QUORUM, OUTCOME_UNKNOWN, OVERLOADED, DISK_FULL ->
-              !faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
+              request instanceof Request.DropIndex || cluster.getWipeCount(site) > 0 || !isHealthy;
+          case NO_QUORUM, OUTCOME_UNKNOWN, OVERLOADED, DISK_FULL -> !isHealthy;
           default -> false;
         };
     if (!isAllowed) {

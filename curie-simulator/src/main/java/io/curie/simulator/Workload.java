@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class Workload {
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final int RECENT_COUNT = 8;
+  private static final String SECOND_INDEX = "by_symptom";
 
   /** A write that succeeded, with the version that carries it to another site. */
   private record Acknowledgment(Write write, byte[] version) {}
@@ -82,8 +83,9 @@ final class Workload {
     switch (random.nextInt(20)) {
       case 0 -> queries.startQuery(client);
       case 1 -> queries.startScanOrCount(client);
-      case 2, 3, 4 -> startMultiGet(client, key);
-      case 5, 6, 7, 8, 9 -> startGet(client, key);
+      case 2 -> changeSecondIndex(client, key);
+      case 3, 4, 5 -> startMultiGet(client, key);
+      case 6, 7, 8, 9 -> startGet(client, key);
       default -> startWrite(client, key);
     }
   }
@@ -92,6 +94,19 @@ final class Workload {
   private void continueSession(SiteClient client, String key) {
     if (cluster.getEvents().getNowNanos() < endNanos && random.nextBoolean(0.6)) {
       startRequest(client, random.nextBoolean() ? key : drawKey());
+    }
+  }
+
+  /** Builds run under faults, and the final verification compares their result with a scan. */
+  private void changeSecondIndex(SiteClient client, String key) {
+    if (random.nextBoolean(0.9)) {
+      startGet(client, key);
+    } else if (random.nextBoolean(0.7)) {
+      client.submit(
+          new Request.PutIndex(Schema.TABLE, SECOND_INDEX, List.of(Schema.SYMPTOMS, Schema.VISITS)),
+          _ -> {});
+    } else {
+      client.submit(new Request.DropIndex(Schema.TABLE, SECOND_INDEX), _ -> {});
     }
   }
 

@@ -64,6 +64,8 @@ final class CoordinationTest {
     sites.isolate(0);
     writeEverywhere(5);
     sites.runSeconds(2500);
+    // These writes are admitted only after all earlier epochs.
+    writeEverywhere(1);
     sites.heal();
     verifyWrites();
     assertThat(operators.get(0).getStatus("peers", 0, "lag_ms").asLong()).isLessThan(4000);

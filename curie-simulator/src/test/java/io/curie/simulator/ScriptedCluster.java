@@ -20,8 +20,8 @@ import java.util.TreeMap;
 
 /** Blocking requests to a simulated cluster that has one table and one index, for scenarios. */
 final class ScriptedCluster {
-  static final String TABLE = "cases";
-  static final String INDEX = "by_status";
+  static final String TABLE = Schema.TABLE;
+  static final String INDEX = Schema.INDEX;
 
   /** Bounds so low that a few dozen writes overflow the backlog and span several chunks. */
   static final Tuning SMALL_BOUNDS =
@@ -100,6 +100,11 @@ final class ScriptedCluster {
     Map<String, RecordBody> records = new TreeMap<>();
     page.records().forEach(record -> records.put(record.key(), record.decodeBody()));
     return records;
+  }
+
+  /** Waits until all nodes and replicas are healthy, equal and pruned; returns the records. */
+  Map<String, RecordBody> awaitQuiescence() {
+    return new ConvergenceChecker(cluster).awaitConvergence(_ -> null);
   }
 
   /** Waits until all sites hold the same records, checks their indexes, and returns the records. */
