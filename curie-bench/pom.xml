@@ -15,6 +15,12 @@
       <artifactId>curie-client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- For its JSON codec of values, and for Netty. -->
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>

@@ -7,6 +7,12 @@ import io.curie.bench.measure.PhaseResult;
 import io.curie.bench.run.Run;
 import io.curie.bench.run.Testbed;
 import io.curie.bench.run.Workload;
+import io.curie.bench.trace.TraceWorkload;
+import io.curie.bench.workload.HealWorkload;
+import io.curie.bench.workload.HotRecordWorkload;
+import io.curie.bench.workload.HotTermWorkload;
+import io.curie.bench.workload.LargeSetWorkload;
+import io.curie.bench.workload.MassDeleteWorkload;
 import io.curie.bench.workload.RegistryWorkload;
 import io.curie.bench.workload.WorkloadOptions;
 import java.io.IOException;
@@ -34,7 +40,7 @@ public final class Benchmark {
   private final BenchOptions options;
   private final Workload workload;
 
-  /** Throws {@link IllegalArgumentException} if the options or the trace are invalid. */
+  /** Throws {@link IllegalArgumentException} if the options are invalid. */
   public Benchmark(BenchOptions options) {
     this.options = options;
     options.workloadOptions.validate();
@@ -70,6 +76,7 @@ public final class Benchmark {
           output.accept(result.describe());
         };
     try (var run = new Run(testbed, settings, progress, resultListener)) {
+      workload.checkPreconditions(run);
       run.start();
       workload.execute(run);
       if (run.getWrongResultCount() > 0) {
@@ -85,8 +92,16 @@ public final class Benchmark {
       throw new IllegalArgumentException("set either --workload or --trace");
     }
     WorkloadOptions workloadOptions = options.workloadOptions;
+    if (options.traceFile != null) {
+      return new TraceWorkload(options.traceFile, workloadOptions.getRate());
+    }
     return switch (Objects.requireNonNull(options.workloadName)) {
       case "registry" -> new RegistryWorkload(workloadOptions);
+      case "heal" -> new HealWorkload(workloadOptions);
+      case "hot-term" -> new HotTermWorkload(workloadOptions);
+      case "mass-delete" -> new MassDeleteWorkload(workloadOptions);
+      case "hot-record" -> new HotRecordWorkload(workloadOptions);
+      case "large-set" -> new LargeSetWorkload(workloadOptions);
       default ->
           throw new IllegalArgumentException(
               "--workload is %s, but must be registry, heal, hot-term, mass-delete, hot-record or large-set"

@@ -35,6 +35,8 @@ public final class Phase {
   private final Map<OperationClass, Histogram> totals = new EnumMap<>(OperationClass.class);
   private final List<PhaseResult.Window> windows = new ArrayList<>();
   private final Map<String, Object> figures = new LinkedHashMap<>();
+  private double excludedSeconds;
+  private double excludedCpuSeconds;
   private long windowStartNanos;
   private long operationCountBeforeWindow;
   private long errorCountBeforeWindow;
@@ -78,6 +80,12 @@ public final class Phase {
     figures.put(figure, value);
   }
 
+  /** Leaves time and server CPU that did not serve the operations out of the result. */
+  public synchronized void excludeWork(double seconds, double cpuSeconds) {
+    excludedSeconds += seconds;
+    excludedCpuSeconds += cpuSeconds;
+  }
+
   /** Ends the current window if it is 10 s old. To be called several times a second. */
   public synchronized void advanceWindow() {
     if (Clock.getNanos() - windowStartNanos >= WINDOW_NANOS) {
@@ -101,8 +109,8 @@ public final class Phase {
 
   /** Ends the phase. Later recordings are ignored. */
   public synchronized PhaseResult finish() {
-    double seconds = Clock.getSecondsSince(startNanos);
-    double cpuSeconds = cpu.readTotalSeconds() - startCpuSeconds;
+    double seconds = Clock.getSecondsSince(startNanos) - excludedSeconds;
+    double cpuSeconds = cpu.readTotalSeconds() - startCpuSeconds - excludedCpuSeconds;
     closeWindow();
     Map<OperationClass, Double> p99Millis = new EnumMap<>(OperationClass.class);
     Map<OperationClass, Latency> latencies = new EnumMap<>(OperationClass.class);

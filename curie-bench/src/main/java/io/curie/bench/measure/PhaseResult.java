@@ -43,14 +43,16 @@ public record PhaseResult(
   /** Returns the result as lines of text. */
   public String describe() {
     var text = new StringBuilder();
-    text.append(format("%s: %.1f s", name, seconds));
+    text.append(String.format(Locale.ROOT, "%s: %.1f s", name, seconds));
     if (operationCount > 0) {
       text.append(
-          format(
+          String.format(
+              Locale.ROOT,
               ", %,.0f operations/s, %,.1f µs of server CPU each",
-              operationsPerSecond, serverCpuMicrosPerOperation));
+              operationsPerSecond,
+              serverCpuMicrosPerOperation));
     }
-    text.append(format(", %d wrong, %d errors", wrongResultCount, errorCount));
+    text.append(String.format(Locale.ROOT, ", %d wrong, %d errors", wrongResultCount, errorCount));
     text.append(errorCount > 0 ? " " + errorCountByCode : "");
     latencyMs.forEach((type, latency) -> text.append(describeLatency(type.toString(), latency)));
     if (operationCount > 0 && remoteVisibilityMs.count() > 0) {
@@ -59,17 +61,21 @@ public record PhaseResult(
     figures.forEach(
         (figure, value) ->
             text.append(
-                format(value instanceof Double ? "%n  %s: %.2f" : "%n  %s: %s", figure, value)));
+                value instanceof Double number
+                    ? String.format(Locale.ROOT, "%n  %s: %.2f", figure, number)
+                    : String.format(Locale.ROOT, "%n  %s: %s", figure, value)));
     return text.toString();
   }
 
   private static String describeLatency(String label, Latency latency) {
-    return format(
+    return String.format(
+        Locale.ROOT,
         "%n  %-10s %,11d   p50 %8.2f   p99 %8.2f   p99.9 %8.2f   max %8.2f ms",
-        label, latency.count(), latency.p50(), latency.p99(), latency.p999(), latency.max());
-  }
-
-  private static String format(String pattern, Object... arguments) {
-    return String.format(Locale.ROOT, pattern, arguments);
+        label,
+        latency.count(),
+        latency.p50(),
+        latency.p99(),
+        latency.p999(),
+        latency.max());
   }
 }

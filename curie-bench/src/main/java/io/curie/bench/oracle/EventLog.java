@@ -149,9 +149,9 @@ final class EventLog {
     Map<Integer, Event> sums = new HashMap<>();
     List<Event> unmerged = new ArrayList<>();
     for (Event event : events) {
-      // Sums of amounts that fit in 48 bits cannot overflow here.
-      boolean isSmall = event.operand() == event.operand() << 16 >> 16;
-      if (isSmall && events.size() < 1 << 15 && event.write().isAcknowledgedBefore(settledNanos)) {
+      // Sums of amounts that fit in 32 bits cannot overflow here.
+      boolean isSmall = event.operand() == (int) event.operand();
+      if (isSmall && event.write().isAcknowledgedBefore(settledNanos)) {
         int group = 2 * event.write().getSite() + (event.operand() < 0 ? 1 : 0);
         sums.merge(group, event, EventLog::addIncrements);
       } else {

@@ -57,10 +57,6 @@ final class FieldModel {
     type = Type.MIXED;
   }
 
-  boolean isMixed() {
-    return type == Type.MIXED;
-  }
-
   void forEachWrite(Consumer<Write> action) {
     log.getEvents().forEach(event -> action.accept(event.write()));
     for (EventLog elementLog : logsByElement.values()) {

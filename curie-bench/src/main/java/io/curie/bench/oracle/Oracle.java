@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * every outcome of concurrent writes and of writes whose outcome is unknown.
  */
 public final class Oracle {
+  private static final int NO_SITE = -1;
   private static final int MAX_SHARED_SLOT_LISTS = 4096;
   private static final Edits NO_EDITS = new Edits(List.of(), new long[0]);
   private static final RecordBody ABSENT =
@@ -38,6 +39,7 @@ public final class Oracle {
   private final Consumer<String> faultListener;
   private final Map<String, RecordModel> models = new ConcurrentHashMap<>();
   private final Map<List<Edits.Slot>, List<Edits.Slot>> sharedSlotLists = new ConcurrentHashMap<>();
+  private volatile int wipedSite = NO_SITE;
 
   /**
    * Creates an oracle that gives {@code faultListener} a description of each wrong answer.
@@ -76,15 +78,20 @@ public final class Oracle {
   }
 
   public void endWrite(Write write, Response response) {
-    if (!(response instanceof Response.Failure failure)) {
+    if (response instanceof Response.Failure failure) {
+      if (!failure.code().isOutcomeUnknown()) {
+        write.reject();
+      }
+    } else if (write.getSite() != wipedSite) {
       write.acknowledge(Clock.getNanos(), visibility.getUnreachableSinceNanos(write.getSite()));
-    } else if (!failure.code().isOutcomeUnknown()) {
-      write.reject();
     }
   }
 
-  /** Accepts the loss of what only {@code site} held. To be called before its disks are wiped. */
-  public void forgetSite(int site) {
+  /**
+   * Accepts the loss of what only {@code site} holds, and of what it gets until {@link #endWipe}.
+   */
+  public void beginWipe(int site) {
+    wipedSite = site;
     long horizonNanos = visibility.getCommonHorizonNanos();
     visibility.resetHorizons(site);
     for (RecordModel model : models.values()) {
@@ -95,6 +102,11 @@ public final class Oracle {
             }
           });
     }
+  }
+
+  public void endWipe() {
+    visibility.resetHorizons(wipedSite);
+    wipedSite = NO_SITE;
   }
 
   /** Checks the answer to a read, query or count that was sent after {@code view} was opened. */

@@ -74,14 +74,15 @@ public final class Run implements AutoCloseable {
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer").daemon().factory());
   private volatile Phase phase;
   private volatile boolean isPhaseOpen;
-  private boolean hasCutLinks;
+  private volatile boolean hasCutLinks;
 
   /** Creates a run that reports status lines to {@code progress}, from any thread. */
   public Run(
       Testbed testbed,
       Settings settings,
       Consumer<String> progress,
-      Consumer<PhaseResult> resultListener) {
+      Consumer<PhaseResult> resultListener)
+      throws IOException {
     this.testbed = testbed;
     this.settings = settings;
     this.progress = progress;
@@ -91,9 +92,10 @@ public final class Run implements AutoCloseable {
     cpu = new CpuAccount(testbed.cpuMeter());
     phase = new Phase("setup", false, cpu);
     oracle = new Oracle(visibility, settings.checkedHitsPerPage(), this::reportWrongResult);
-    probe =
-        new VisibilityProbe(
-            getProbeTable(), connectToSites(testbed, setupConnections), visibility, this::getPhase);
+    for (int site = 0; site < testbed.siteCount(); site++) {
+      setupConnections.add(testbed.setupDriver().connect(site));
+    }
+    probe = new VisibilityProbe(getProbeTable(), setupConnections, visibility, this::getPhase);
   }
 
   /** Declares the table in all sites, and starts probing and reporting progress. */
@@ -132,6 +134,14 @@ public final class Run implements AutoCloseable {
 
   public Phase getPhase() {
     return phase;
+  }
+
+  public boolean isPhaseOpen() {
+    return isPhaseOpen;
+  }
+
+  public boolean hasCutLinks() {
+    return hasCutLinks;
   }
 
   public long getWrongResultCount() {
@@ -219,9 +229,13 @@ public final class Run implements AutoCloseable {
       throws IOException {
     // A killed process takes its CPU time with it.
     cpu.readTotalSeconds();
+    boolean isSiteWipe = fault == FaultInjector.NodeFault.WIPE && node == null;
+    if (isSiteWipe) {
+      oracle.beginWipe(site);
+    }
     getFaultInjector().injectFault(fault, site, node);
-    if (fault == FaultInjector.NodeFault.WIPE && node == null) {
-      oracle.forgetSite(site);
+    if (isSiteWipe) {
+      oracle.endWipe();
     }
   }
 
@@ -265,6 +279,15 @@ public final class Run implements AutoCloseable {
     }
   }
 
+  /** Waits for convergence and verifies, without charging the current phase for either. */
+  public void verifyUnmeasured() throws IOException, InterruptedException {
+    long startNanos = Clock.getNanos();
+    double startCpuSeconds = cpu.readTotalSeconds();
+    awaitConvergence();
+    verify();
+    phase.excludeWork(Clock.getSecondsSince(startNanos), cpu.readTotalSeconds() - startCpuSeconds);
+  }
+
   /** Ends the current phase, closes the connections and restores the links that this run cut. */
   @Override
   public void close() throws IOException {
@@ -280,7 +303,7 @@ public final class Run implements AutoCloseable {
   }
 
   /** Counts a wrong answer, and prints it if it is among the first. */
-  public void reportWrongResult(String description) {
+  private void reportWrongResult(String description) {
     phase.recordWrongResult();
     if (wrongResultCount.incrementAndGet() <= MAX_PRINTED_FAULTS) {
       progress.accept("wrong result: " + description);
@@ -300,18 +323,6 @@ public final class Run implements AutoCloseable {
 
   Oracle getOracle() {
     return oracle;
-  }
-
-  private static List<Driver.Connection> connectToSites(
-      Testbed testbed, List<Driver.Connection> connections) {
-    try {
-      for (int site = 0; site < testbed.siteCount(); site++) {
-        connections.add(testbed.setupDriver().connect(site));
-      }
-      return connections;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
-    }
   }
 
   private String getProbeTable() {

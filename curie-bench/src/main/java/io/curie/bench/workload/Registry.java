@@ -23,9 +23,8 @@ import java.util.stream.Stream;
 
 /** Generates the records and requests of a synthetic case registry. Thread-safe. */
 final class Registry {
-  static final FieldPath POSTCODE = FieldPath.of("postcode");
-  static final FieldPath STATUS = FieldPath.of("status");
-
+  private static final FieldPath POSTCODE = FieldPath.of("postcode");
+  private static final FieldPath STATUS = FieldPath.of("status");
   private static final FieldPath DISEASE = FieldPath.of("disease");
   private static final FieldPath PATIENT_ID = FieldPath.of("patient_id");
   private static final FieldPath ONSET_DATE = FieldPath.of("onset_date");
@@ -34,7 +33,7 @@ final class Registry {
   private static final FieldPath NOTES = FieldPath.of("notes");
 
   /** The short texts, then the notes. */
-  static final List<FieldPath> TEXT_FIELDS =
+  private static final List<FieldPath> TEXT_FIELDS =
       FieldPath.parseAll(
           List.of(
               "given_name",
@@ -112,8 +111,8 @@ final class Registry {
       case CREATE -> createCase(population.allocateCase(), random);
       case DELETE ->
           new Request.DeleteRecord(table, getKey(population.drawDeletedCase(random)), null, null);
-      case INDEXED_EDIT -> editIndexedField(population.drawAccessedCase(random), random);
-      case EDIT -> createUpdate(population.drawAccessedCase(random), drawEdits(random));
+      case INDEXED_EDIT -> editIndexedField(drawCase(random), random);
+      case EDIT -> createUpdate(drawCase(random), drawEdits(random));
       case READ -> new Request.Get(table, drawKey(random), null);
       case POSTCODE_PAGE ->
           createQuery(
@@ -123,9 +122,7 @@ final class Registry {
               Order.ANY);
       case PATIENT_PAGE ->
           createQuery(
-              PATIENT_INDEX,
-              matchValue(PATIENT_ID, getPatientId(population.drawAccessedCase(random))),
-              Order.ANY);
+              PATIENT_INDEX, matchValue(PATIENT_ID, getPatientId(drawCase(random))), Order.ANY);
       case COUNT ->
           random.nextBoolean()
               ? new Request.Count(
@@ -157,11 +154,11 @@ final class Registry {
         table, getKey(id), new Update(edits, false, null, Requirement.NONE), null);
   }
 
-  FieldEdit editStatus(int id, RandomGenerator random) {
+  FieldEdit.SetValue editStatus(int id, RandomGenerator random) {
     return new FieldEdit.SetValue(STATUS, getStatus(population.drawNextStatus(id, random)));
   }
 
-  FieldEdit editText(FieldPath field, RandomGenerator random) {
+  private FieldEdit editText(FieldPath field, RandomGenerator random) {
     int length = field.equals(NOTES) ? notesLength : SHORT_TEXT_LENGTH;
     return new FieldEdit.SetValue(field, Value.of(Text.generate(length, random)));
   }
@@ -177,7 +174,12 @@ final class Registry {
     return createUpdate(id, List.of(edit));
   }
 
-  private List<FieldEdit> drawEdits(RandomGenerator random) {
+  int drawCase(RandomGenerator random) {
+    return population.drawAccessedCase(random);
+  }
+
+  /** Draws edits of one to three texts, of the set or of the counter. */
+  List<FieldEdit> drawEdits(RandomGenerator random) {
     return switch (random.nextInt(5)) {
       case 0 -> List.of(new FieldEdit.Increment(CONTACT_COUNT, random.nextInt(1, 4)));
       case 1 -> {
@@ -206,7 +208,7 @@ final class Registry {
   }
 
   private String drawKey(RandomGenerator random) {
-    return getKey(population.drawAccessedCase(random));
+    return getKey(drawCase(random));
   }
 
   private Value drawPostcode(RandomGenerator random) {

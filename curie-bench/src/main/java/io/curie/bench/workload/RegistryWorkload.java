@@ -22,10 +22,8 @@ public final class RegistryWorkload implements Workload {
     Load.Source source = Steps.loadRegistry(run, options)::createRequest;
     Steps.runWarmup(run, source, options);
     Pacing pacing = options.findsRate ? findPacing(run, source) : options.getPacing();
-    run.beginPhase("steady", true);
-    Steps.applyLoad(run, source, pacing, options.durationSeconds);
-    PhaseResult steady = run.endPhase();
-    run.awaitConvergence();
+    PhaseResult steady =
+        Steps.runTimedPhase(run, "steady", source, pacing, options.durationSeconds);
     if (options.splitSeconds > 0 && Steps.canSplit(run)) {
       // A closed loop would leave the heal no capacity, and would hide its effect on latency.
       double halfRate = Math.max(1, steady.operationsPerSecond() / 2);

@@ -8,8 +8,11 @@ import io.curie.bench.run.Load;
 import io.curie.bench.run.Pacing;
 import io.curie.bench.run.Run;
 import io.curie.protocol.Request;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +56,7 @@ final class Steps {
     sendBulks(run, createBulkSource(run, writeCount, writeBytes, factory));
     phase.addFigure("acknowledged_seconds", Clock.getSecondsSince(phase.getStartNanos()));
     run.awaitConvergence();
+    recordDiskBytes(run);
     PhaseResult result = run.endPhase();
     if (result.errorCount() > writeCount / 100) {
       throw new IOException(
@@ -108,6 +112,32 @@ final class Steps {
       throws InterruptedException {
     try (Load _ = run.startLoad(source, pacing)) {
       Thread.sleep(Duration.ofSeconds(seconds));
+    }
+  }
+
+  /** Adds the size of the local nodes' data directories to the current phase. */
+  static void recordDiskBytes(Run run) {
+    List<Path> directories = run.getTestbed().dataDirectories();
+    if (!directories.isEmpty()) {
+      run.getPhase()
+          .addFigure(
+              "disk_bytes",
+              directories.stream().mapToLong(directory -> sumFileBytes(directory.toFile())).sum());
+    }
+  }
+
+  /** Unlike {@code Files.walk}, this skips files that a compaction deletes meanwhile. */
+  private static long sumFileBytes(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Arrays.stream(children).mapToLong(Steps::sumFileBytes).sum();
+  }
+
+  static void checkCanSplit(Run run) {
+    if (!canSplit(run)) {
+      throw new IllegalArgumentException(
+          "this workload needs two or more sites that `curie dev up` started");
     }
   }
 

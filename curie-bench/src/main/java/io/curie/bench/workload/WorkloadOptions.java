@@ -91,8 +91,13 @@ public final class WorkloadOptions {
   int elementCount = 100_000;
 
   /** Returns the pacing of measured phases. */
-  public Pacing getPacing() {
+  Pacing getPacing() {
     return rate > 0 ? Pacing.createOpenLoop(rate) : Pacing.createClosedLoop(concurrency);
+  }
+
+  /** Returns the rate of an open loop, or 0 for a closed loop. */
+  public double getRate() {
+    return rate;
   }
 
   /** Throws {@link IllegalArgumentException} if an option is out of range. */

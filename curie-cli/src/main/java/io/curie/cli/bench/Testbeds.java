@@ -2,6 +2,7 @@ package io.curie.cli.bench;
 
 import io.curie.bench.BenchOptions;
 import io.curie.bench.driver.Endpoints;
+import io.curie.bench.driver.HttpDriver;
 import io.curie.bench.driver.JavaClientDriver;
 import io.curie.bench.run.Testbed;
 import io.curie.cli.api.ClusterFile;
@@ -35,7 +36,7 @@ public final class Testbeds {
     boolean isLocal = DevCluster.exists(directory);
     return new Testbed(
         cluster.sites().size(),
-        javaDriver,
+        clientInterface == BenchOptions.Interface.HTTP ? new HttpDriver(endpoints) : javaDriver,
         javaDriver,
         isLocal ? new ProcessCpuMeter(directory) : new MetricsCpuMeter(cluster),
         table -> findDifferences(cluster, table),
