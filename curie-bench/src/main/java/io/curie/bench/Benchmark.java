@@ -15,6 +15,7 @@ import io.curie.bench.workload.LargeSetWorkload;
 import io.curie.bench.workload.MassDeleteWorkload;
 import io.curie.bench.workload.RegistryWorkload;
 import io.curie.bench.workload.WorkloadOptions;
+import io.curie.protocol.FieldPath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -69,7 +70,8 @@ public final class Benchmark {
             options.seed,
             options.sessionsPerSite,
             options.traceFile == null ? SAMPLED_HITS_PER_PAGE : Integer.MAX_VALUE,
-            Duration.ofSeconds(options.timeoutSeconds));
+            Duration.ofSeconds(options.timeoutSeconds),
+            FieldPath.parseAll(options.routedFields));
     Consumer<PhaseResult> resultListener =
         result -> {
           report.phases().add(result);

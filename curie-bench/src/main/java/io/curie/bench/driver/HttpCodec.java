@@ -80,7 +80,7 @@ final class HttpCodec {
 
   static Response decodeResponse(Request request, FullHttpResponse message) {
     Value body = JsonValues.parse(message.content().nioBuffer());
-    if (body.asMap().get("error") instanceof Value error) {
+    if (body.asMap().get("error") instanceof Value.ObjectValue error) {
       return new Response.Failure(
           ErrorCode.fromWireName(getMember(error, "code").asString()),
           getMember(error, "message").asString());

@@ -111,8 +111,9 @@ public final class HttpDriver implements Driver {
           .headers()
           .set(HttpHeaderNames.HOST, node.url().getAuthority())
           .set(HttpHeaderNames.AUTHORIZATION, authorization);
-      Future<?> timeout =
-          eventLoop.schedule(() -> channel.close(), TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      Runnable closeChannel =
+          () -> channel.close().addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+      Future<?> timeout = eventLoop.schedule(closeChannel, TIMEOUT_SECONDS, TimeUnit.SECONDS);
       channel
           .pipeline()
           .get(ResponseHandler.class)

@@ -54,7 +54,12 @@ public final class Run implements AutoCloseable {
    * @param timeout for index builds and for convergence
    */
   public record Settings(
-      String table, long seed, int sessionsPerSite, int checkedHitsPerPage, Duration timeout) {}
+      String table,
+      long seed,
+      int sessionsPerSite,
+      int checkedHitsPerPage,
+      Duration timeout,
+      List<FieldPath> routedFields) {}
 
   private final Testbed testbed;
   private final Settings settings;
@@ -105,7 +110,7 @@ public final class Run implements AutoCloseable {
     }
     for (String table : List.of(getTable(), getProbeTable())) {
       for (int site = 0; site < getSiteCount(); site++) {
-        call(site, new Request.PutTable(table, false));
+        call(site, new Request.PutTable(table, false, settings.routedFields()));
         if (scanTable(site, table).hasNext()) {
           throw new IllegalArgumentException("table " + table + " is not empty");
         }

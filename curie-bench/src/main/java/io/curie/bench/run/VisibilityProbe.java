@@ -123,11 +123,13 @@ final class VisibilityProbe {
         .send(new Request.MultiGet(table, keys, null))
         .thenAccept(
             response -> {
-              for (int source = 0; source < keys.size(); source++) {
-                if (response instanceof Response.Records records
-                    && records.records().get(source) instanceof RecordData record
-                    && record.decodeBody().fields().get(TIME_FIELD) instanceof Value time) {
-                  removeMarkers(source, target, time.asLong());
+              if (response instanceof Response.Records records) {
+                for (RecordData record : records.records()) {
+                  if (record != null
+                      && record.decodeBody().fields().get(TIME_FIELD)
+                          instanceof Value.NumberValue time) {
+                    removeMarkers(keys.indexOf(record.key()), target, time.asLong());
+                  }
                 }
               }
             });

@@ -255,7 +255,8 @@ final class Replay implements AutoCloseable {
   }
 
   private void checkNoFailure() throws IOException {
-    if (failure.get() instanceof IOException exception) {
+    IOException exception = failure.get();
+    if (exception != null) {
       throw exception;
     }
   }
