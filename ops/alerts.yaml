@@ -56,6 +56,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its data disk left."
+      - alert: CurieScrubFoundMismatch
+        expr: max by (site) (curie_scrub_replica_mismatches + curie_scrub_index_mismatches) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The scrub found a wrong replica or index in {{ $labels.site }}; see the nodes' error logs."
       - alert: CurieAuditEventsLost
         expr: increase(curie_audit_lost_events_total[10m]) > 0
         labels: {severity: critical}

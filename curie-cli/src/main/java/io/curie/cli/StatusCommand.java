@@ -34,6 +34,15 @@ final class StatusCommand extends SiteCommand {
                 getText(partitions, "count"),
                 getText(partitions, "moving_count"),
                 formatBytes(partitions.path("backlog_bytes"))));
+    JsonNode scrub = status.path("scrub");
+    if (scrub.path("replica_mismatch_count").asInt() + scrub.path("index_mismatch_count").asInt()
+        > 0) {
+      sections.add(
+          "Scrub: %s replica and %s index mismatches in the last 24 hours"
+              .formatted(
+                  getText(scrub, "replica_mismatch_count"),
+                  getText(scrub, "index_mismatch_count")));
+    }
     sections.add(tabulateNodes(status).toString());
     if (!status.path("peers").isEmpty()) {
       sections.add(tabulatePeers(status).toString());

@@ -6,6 +6,7 @@ import io.curie.protocol.MalformedDataException;
 import io.curie.replication.catchup.CatchUpMessage;
 import io.curie.replication.control.ControlMessage;
 import io.curie.replication.group.GroupMessage;
+import io.curie.replication.partition.ScrubDigest;
 import io.curie.replication.request.RequestMessage;
 import io.curie.replication.runtime.Message;
 import io.curie.replication.stream.StreamMessage;
@@ -17,6 +18,7 @@ public final class MessageCodec {
   private static final int STREAM = 2;
   private static final int CATCH_UP = 3;
   private static final int REQUEST = 4;
+  private static final int SCRUB = 5;
 
   private MessageCodec() {}
 
@@ -28,6 +30,7 @@ public final class MessageCodec {
           case StreamMessage _ -> STREAM;
           case CatchUpMessage _ -> CATCH_UP;
           case RequestMessage _ -> REQUEST;
+          case ScrubDigest _ -> SCRUB;
           default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
         });
     message.encode(writer);
@@ -41,6 +44,7 @@ public final class MessageCodec {
       case STREAM -> StreamMessage.decode(reader);
       case CATCH_UP -> CatchUpMessage.decode(reader);
       case REQUEST -> RequestMessage.decode(reader);
+      case SCRUB -> ScrubDigest.decode(reader);
       default -> throw new MalformedDataException("message has an unknown protocol");
     };
   }

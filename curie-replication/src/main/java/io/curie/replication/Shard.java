@@ -12,6 +12,9 @@ import io.curie.replication.group.GroupHost;
 import io.curie.replication.group.GroupMessage;
 import io.curie.replication.group.StateMachine;
 import io.curie.replication.partition.Replicas;
+import io.curie.replication.partition.ScrubDigest;
+import io.curie.replication.partition.ScrubFindings;
+import io.curie.replication.partition.Scrubber;
 import io.curie.replication.partition.ShardServices;
 import io.curie.replication.request.Catalog;
 import io.curie.replication.request.RequestMessage;
@@ -36,6 +39,7 @@ public final class Shard {
   private final Replicas replicas;
   private final RequestRouter router;
   private final GroupHost groups;
+  private final Scrubber scrubber;
 
   /** Creates a shard on its log and store; {@code recordCacheBytes} bounds its cached records. */
   public Shard(Environment environment, WriteAheadLog log, Store store, long recordCacheBytes) {
@@ -46,7 +50,13 @@ public final class Shard {
     replicas =
         new Replicas(
             new ShardServices(
-                environment, store, records, epochs, directory, new BackgroundQueue(environment)));
+                environment,
+                store,
+                records,
+                epochs,
+                directory,
+                new BackgroundQueue(environment),
+                new ScrubForwarder()));
     router =
         new RequestRouter(
             environment,
@@ -58,6 +68,8 @@ public final class Shard {
             (request, callback) ->
                 control.handleAdmin(request.operation(), request.arguments(), callback));
     groups = new GroupHost(environment, log, store, this::createStateMachine);
+    scrubber =
+        new Scrubber(environment, replicas, groups, records.getIndexes(), router::rebuildIndex);
   }
 
   /** Recovers from the log and the store, and starts the timers. */
@@ -66,6 +78,7 @@ public final class Shard {
     groups.start();
     control.start(groups);
     router.start();
+    scrubber.start(control::reportScrub);
   }
 
   /** Handles a message from the authenticated shard {@code sender}. */
@@ -75,6 +88,7 @@ public final class Shard {
       case ControlMessage controlMessage -> control.receive(sender, controlMessage);
       case RequestMessage requestMessage -> router.receive(sender, requestMessage);
       case PartitionMessage partitionMessage -> replicas.receive(sender, partitionMessage);
+      case ScrubDigest digest -> replicas.receive(sender, digest);
       default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
     }
   }
@@ -107,5 +121,18 @@ public final class Shard {
     return group.getId() == GroupHost.CONTROL_GROUP
         ? control.createStateMachine(group)
         : replicas.createStateMachine(group);
+  }
+
+  /** Lets the replicas reach the scrubber, which is created after them. */
+  private final class ScrubForwarder implements ScrubFindings {
+    @Override
+    public void onWrongReplica(Group<?> replica) {
+      scrubber.repairReplica(replica);
+    }
+
+    @Override
+    public void onUnresolvedMismatch(int partition) {
+      scrubber.reportMismatch(partition);
+    }
   }
 }

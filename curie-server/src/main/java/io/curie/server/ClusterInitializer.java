@@ -68,6 +68,7 @@ public final class ClusterInitializer {
             null,
             NodeConfig.DEFAULT_CACHE_MEBIBYTES,
             NodeConfig.DEFAULT_AUDIT_MEBIBYTES,
+            NodeConfig.DEFAULT_SCRUB_PERIOD_MINUTES,
             List.of());
     CertificateAuthority authority = useTls ? CertificateAuthority.create(directory) : null;
     List<NodeFile> nodes = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.curie.server;
 
 import io.curie.replication.runtime.ClusterConfig;
+import io.curie.replication.runtime.Tuning;
 import io.curie.server.net.Endpoint;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param tls null for plain text, which is allowed on loopback only
  * @param cacheMebibytes native memory for the storage engine, shared by the shards
  * @param auditMebibytes disk space for the audit log; 0 disables it
+ * @param scrubPeriodMinutes the time between two passes of the background scrub
  */
 public record NodeConfig(
     int site,
@@ -28,9 +30,12 @@ public record NodeConfig(
     @Nullable Tls tls,
     int cacheMebibytes,
     int auditMebibytes,
+    int scrubPeriodMinutes,
     List<DialOverride> dialOverrides) {
   public static final int DEFAULT_CACHE_MEBIBYTES = 256;
   public static final int DEFAULT_AUDIT_MEBIBYTES = 1024;
+  public static final int DEFAULT_SCRUB_PERIOD_MINUTES =
+      (int) Tuning.DEFAULT.scrubPeriod().toMinutes();
 
   /** The PEM files that secure both listeners and all outgoing connections. */
   public record Tls(Path caCertificate, Path certificate, Path privateKey) {}
@@ -64,6 +69,7 @@ public record NodeConfig(
         tls,
         cacheMebibytes,
         auditMebibytes,
+        scrubPeriodMinutes,
         dialOverrides);
   }
 
@@ -78,6 +84,7 @@ public record NodeConfig(
         newTls,
         cacheMebibytes,
         auditMebibytes,
+        scrubPeriodMinutes,
         dialOverrides);
   }
 
@@ -92,6 +99,7 @@ public record NodeConfig(
         tls,
         newCacheMebibytes,
         newAuditMebibytes,
+        scrubPeriodMinutes,
         dialOverrides);
   }
 
@@ -106,6 +114,7 @@ public record NodeConfig(
         tls,
         cacheMebibytes,
         auditMebibytes,
+        scrubPeriodMinutes,
         List.copyOf(newOverrides));
   }
 

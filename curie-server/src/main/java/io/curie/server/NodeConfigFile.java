@@ -64,6 +64,9 @@ final class NodeConfigFile {
         section.has("audit_mebibytes")
             ? section.readInt("audit_mebibytes", 0, Integer.MAX_VALUE)
             : NodeConfig.DEFAULT_AUDIT_MEBIBYTES,
+        section.has("scrub_period_minutes")
+            ? section.readInt("scrub_period_minutes", 1, 1_000_000)
+            : NodeConfig.DEFAULT_SCRUB_PERIOD_MINUTES,
         section.has("dial_overrides")
             ? section.readSections("dial_overrides", item -> readDialOverride(item, cluster))
             : List.of());
@@ -143,6 +146,7 @@ final class NodeConfigFile {
     tree.put("listen_host", config.listenHost());
     tree.put("cache_mebibytes", config.cacheMebibytes());
     tree.put("audit_mebibytes", config.auditMebibytes());
+    tree.put("scrub_period_minutes", config.scrubPeriodMinutes());
     tree.put("admin_token_sha256", config.adminTokenSha256());
     Tls tls = config.tls();
     if (tls != null) {

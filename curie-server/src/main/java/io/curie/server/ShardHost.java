@@ -50,7 +50,7 @@ final class ShardHost implements Backend {
         new Environment(
             network.getAddress(),
             config.cluster(),
-            Tuning.DEFAULT,
+            Tuning.DEFAULT.withScrubPeriod(Duration.ofMinutes(config.scrubPeriodMinutes())),
             loop,
             loop.getScheduler(),
             random,

@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.replication.runtime.Tuning;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,7 +42,8 @@ record ClusterSettings(
             random.nextLogUniform(2, 2000),
             random.nextLogUniform(64, 64 << 10),
             (int) random.nextLogUniform(64, 4 << 10),
-            (int) random.nextLogUniform(64, 4000));
+            (int) random.nextLogUniform(64, 4000),
+            random.nextBoolean(0.3) ? Duration.ofSeconds(2) : Duration.ofDays(1));
     return new ClusterSettings(
         random.chooseElement(List.of(2, 2, 2, 3, 3, 3, 3, 3, 4, 5)),
         random.chooseElement(List.of(3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6, 7)),

@@ -223,6 +223,15 @@ final class ConvergenceChecker {
     if (!getMember(result, "unverified_partitions").asList().isEmpty()) {
       return "replicas are unverified";
     }
+    // The scrub may have repaired a divergence before verify could see it.
+    if (cluster.call(site, new Request.Admin("status", NO_ARGUMENTS))
+            instanceof Response.Admin(Value status)
+        && getMember(status, "scrub") instanceof Value.ObjectValue scrub
+        && getMember(scrub, "replica_mismatch_count").asLong()
+                + getMember(scrub, "index_mismatch_count").asLong()
+            > 0) {
+      throw new Violation("replicas", "site=" + site + " scrub=" + scrub);
+    }
     for (SimulatedNode node : cluster.getNodes(site)) {
       var request = new Request.Admin("node.ok_to_stop", Value.from(Map.of("id", node.getId())));
       if (!(cluster.call(site, request) instanceof Response.Admin(Value answer))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.Value;
 import io.curie.replication.runtime.Tuning;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class CoordinationTest {
   /** Keeps every delta, but the epoch summaries of only a short split. */
   private static final Tuning SHORT_HISTORY =
-      new Tuning(32 << 10, 16 << 10, 1 << 20, 1 << 20, 64 << 10, 256, 50);
+      new Tuning(32 << 10, 16 << 10, 1 << 20, 1 << 20, 64 << 10, 256, 50, Duration.ofDays(1));
 
   private ScriptedCluster sites;
   private List<SiteOperator> operators;

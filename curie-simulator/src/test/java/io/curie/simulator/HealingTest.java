@@ -6,6 +6,7 @@ import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.replication.runtime.Tuning;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,8 @@ final class HealingTest {
   @Test
   void sitePastTheHorizonHealsByFullSync() {
     var sites =
-        new ScriptedCluster(3, 3, new Tuning(32 << 10, 16 << 10, 512, 10, 64 << 10, 256, 2000));
+        new ScriptedCluster(
+            3, 3, new Tuning(32 << 10, 16 << 10, 512, 10, 64 << 10, 256, 2000, Duration.ofDays(1)));
     editOnBothSides(sites, 0, 2, 0);
     sites.heal();
     verifyMergedRecords(sites);

@@ -10,18 +10,21 @@ import java.util.Queue;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /**
- * Compares an index with a full scan of some partitions, in bounded steps on a snapshot. It finds
- * each missing and each stale posting, and compares all counters through a checksum.
+ * Compares an index with a full scan of some partitions, in bounded steps. It finds each missing
+ * and each stale posting. On a snapshot it also compares all counters through a checksum. On the
+ * live store, which may change between steps, only {@link #getMismatchedKeys} is meaningful.
  */
 public final class IndexCheck implements AutoCloseable {
   private static final int MAX_REPORTED_KEY_COUNT = 100;
 
   private record Scan(StoreTable table, byte[] prefix, BiConsumer<byte[], byte[]> rowChecker) {}
 
-  private final StoreSnapshot snapshot;
+  private final StoreReader reader;
+  private final Supplier<StepBudget> budgetFactory;
   private final IndexLayout layout;
   private final BitSet partitions;
   private final Queue<Scan> scans = new ArrayDeque<>();
@@ -31,8 +34,13 @@ public final class IndexCheck implements AutoCloseable {
   /** Weighted sum of the counters that the records imply, minus that of the stored counters. */
   private long counterChecksum;
 
-  IndexCheck(StoreSnapshot snapshot, IndexLayout layout, BitSet partitions) {
-    this.snapshot = snapshot;
+  IndexCheck(
+      StoreReader reader,
+      IndexLayout layout,
+      BitSet partitions,
+      Supplier<StepBudget> budgetFactory) {
+    this.reader = reader;
+    this.budgetFactory = budgetFactory;
     this.layout = layout;
     this.partitions = (BitSet) partitions.clone();
     for (int partition : partitions.stream().toArray()) {
@@ -49,9 +57,9 @@ public final class IndexCheck implements AutoCloseable {
     if (scan == null) {
       return true;
     }
-    var budget = new StepBudget();
+    StepBudget budget = budgetFactory.get();
     KeyRange range = KeyRange.ofPrefix(scan.prefix()).startAfter(lastKey);
-    try (StoreCursor cursor = range.openCursor(snapshot, scan.table(), false)) {
+    try (StoreCursor cursor = range.openCursor(reader, scan.table(), false)) {
       while (!budget.isExhausted() && cursor.next()) {
         lastKey = cursor.getKey();
         byte[] value = cursor.getValue();
@@ -79,7 +87,13 @@ public final class IndexCheck implements AutoCloseable {
 
   @Override
   public void close() {
-    snapshot.close();
+    if (reader instanceof StoreSnapshot snapshot) {
+      snapshot.close();
+    }
+  }
+
+  IndexLayout getLayout() {
+    return layout;
   }
 
   private void checkRecord(byte[] storeKey, byte[] value) {
@@ -99,12 +113,12 @@ public final class IndexCheck implements AutoCloseable {
 
   private boolean isStored(byte[] term, Posting expected) {
     byte[] rowKey = layout.encodeRowKey(layout.getTermLevel(), term);
-    if (TermRow.decode(snapshot.get(StoreTable.TERM_COUNTS, rowKey))
+    if (TermRow.decode(reader.get(StoreTable.TERM_COUNTS, rowKey))
         instanceof InlinePostings inline) {
       return inline.listPostings().stream()
           .anyMatch(posting -> Arrays.equals(posting.address(), expected.address()));
     }
-    byte[] value = snapshot.get(StoreTable.POSTINGS, layout.encodePostingKey(term, expected));
+    byte[] value = reader.get(StoreTable.POSTINGS, layout.encodePostingKey(term, expected));
     return Arrays.equals(value, expected.encodeRowValue());
   }
 
@@ -134,7 +148,7 @@ public final class IndexCheck implements AutoCloseable {
 
   private void checkHit(IndexHit hit) {
     if (partitions.get(hit.partition())) {
-      CrdtRecord record = RecordStore.read(snapshot, hit.partition(), hit.key());
+      CrdtRecord record = RecordStore.read(reader, hit.partition(), hit.key());
       if (layout.getTerms().extract(record).stream()
           .noneMatch(term -> Arrays.equals(term, hit.term()))) {
         report(hit.key());

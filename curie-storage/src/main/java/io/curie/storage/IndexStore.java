@@ -99,7 +99,27 @@ public final class IndexStore {
    */
   public IndexCheck startCheck(IndexDefinition definition, BitSet partitions) {
     IndexLayout layout = getReadyLayout(definition);
-    return new IndexCheck(store.openSnapshot(), layout, partitions);
+    return new IndexCheck(store.openSnapshot(), layout, partitions, StepBudget::new);
+  }
+
+  /**
+   * Like {@link #startCheck}, but for a slow check: it takes smaller steps, and holds no snapshot
+   * that would keep overwritten data on disk. It may step only while it {@link #isCurrent}.
+   */
+  public IndexCheck startLiveCheck(IndexDefinition definition, BitSet partitions) {
+    return new IndexCheck(store, getReadyLayout(definition), partitions, StepBudget::createSmall);
+  }
+
+  /** Returns whether the index of {@code check} has been neither dropped nor reset since. */
+  public boolean isCurrent(IndexCheck check) {
+    return writers.stream().anyMatch(writer -> writer.getLayout().equals(check.getLayout()));
+  }
+
+  /** Empties the index, if it is defined, so that {@link #buildStep} builds it again. */
+  public void reset(IndexDefinition definition) {
+    List<IndexDefinition> definitions = getDefinitions();
+    setDefinitions(definitions.stream().filter(other -> !other.equals(definition)).toList());
+    setDefinitions(definitions);
   }
 
   void update(byte[] storeKey, CrdtRecord before, CrdtRecord after) {

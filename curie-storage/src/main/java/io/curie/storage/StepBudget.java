@@ -4,7 +4,16 @@ package io.curie.storage;
 final class StepBudget {
   private static final int ROW_COST_BYTES = 8 << 10;
 
-  private long remainingBytes = 1 << 20;
+  private static final int DEFAULT_BYTES = 1 << 20;
+
+  private long remainingBytes = DEFAULT_BYTES;
+
+  /** Returns a budget of 32 small rows, for work that requests should not notice. */
+  static StepBudget createSmall() {
+    var budget = new StepBudget();
+    budget.remainingBytes = DEFAULT_BYTES / 4;
+    return budget;
+  }
 
   boolean isExhausted() {
     return remainingBytes <= 0;

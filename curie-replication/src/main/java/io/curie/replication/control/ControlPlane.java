@@ -109,6 +109,11 @@ public final class ControlPlane implements EpochService {
     adminClient.submit(operation, arguments, callback);
   }
 
+  /** Makes {@code status} part of the site's status document. */
+  public void reportScrub(ScrubStatus status) {
+    coordinatorClient.reportScrub(status);
+  }
+
   /** Gives up this shard's leaderships before a stop; runs {@code onDone} within about 2 s. */
   public void handOffLeaderships(Runnable onDone) {
     getGroups().leaderBalancer().handOffLeaderships(onDone);

@@ -11,6 +11,7 @@ import io.curie.replication.catchup.ChangeIndex;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.stream.DeltaRun;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of a partition's Raft log: a tag byte, then the components in order. */
 sealed interface Command {
@@ -41,6 +42,12 @@ sealed interface Command {
   /** Starts a new generation of idempotency records, and drops the one before the last. */
   record RotateIdempotency() implements Command {}
 
+  /** Makes each replica hash the records that follow {@code after}; see {@link ReplicaScrub}. */
+  record Scrub(long stepId, int leaderNode, @Nullable RecordKey after) implements Command {}
+
+  /** Makes the replica on {@code node}, which differs from the others, discard its state. */
+  record Discard(int node) implements Command {}
+
   default byte[] toBytes() {
     var writer =
         new ByteWriter(
@@ -63,6 +70,13 @@ sealed interface Command {
         writer.writeList(keys, RecordKey::encode);
       }
       case RotateIdempotency _ -> writer.writeByte(7);
+      case Scrub(long stepId, int leaderNode, RecordKey after) ->
+          writer
+              .writeByte(16)
+              .writeLong(stepId)
+              .writeVarInt(leaderNode)
+              .writeNullable(after, RecordKey::encode);
+      case Discard(int node) -> writer.writeByte(17).writeVarInt(node);
     }
     return writer.toByteArray();
   }
@@ -80,6 +94,9 @@ sealed interface Command {
           new PruneFloors(
               reader.readInt(), VersionVector.decode(reader), reader.readList(RecordKey::decode));
       case 7 -> new RotateIdempotency();
+      case 16 ->
+          new Scrub(reader.readLong(), reader.readVarInt(), reader.readNullable(RecordKey::decode));
+      case 17 -> new Discard(reader.readVarInt());
       default -> throw new MalformedDataException("partition command has an unknown tag");
     };
   }

@@ -164,6 +164,7 @@ final class PartitionState {
       case Command.PruneBacklog prune -> changes.prune(prune.acknowledged(), prune.delivered());
       case Command.PruneFloors prune -> pruneFloors(prune);
       case Command.RotateIdempotency _ -> idempotency.rotate();
+      case Command.Scrub _, Command.Discard _ -> {}
     }
     return null;
   }

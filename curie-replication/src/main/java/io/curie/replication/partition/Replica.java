@@ -28,6 +28,7 @@ final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
   private final int partition;
   private final Runnable releaseReads;
   private final Consumer<Replica> onClosed;
+  private final ReplicaScrub scrub;
   private PartitionState state;
   private ReadGate readGate;
   private @Nullable Leader leader;
@@ -41,10 +42,15 @@ final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
     this.group = group;
     this.onClosed = onClosed;
     partition = group.getId();
+    scrub = new ReplicaScrub(services, group);
     state = new PartitionState(services, partition);
     readGate = new ReadGate(services, group, state);
     releaseReads = services.environment().scheduler().createTrigger(() -> readGate.releaseReads());
     lastRotationNanos = getNowNanos();
+  }
+
+  ReplicaScrub getScrub() {
+    return scrub;
   }
 
   void learnEpoch(Epoch epoch) {
@@ -95,6 +101,8 @@ final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
         lastRotationNanos = getNowNanos();
         state.apply(command);
       }
+      case Command.Scrub step -> scrub.applyStep(step);
+      case Command.Discard discard -> scrub.applyDiscard(discard);
       default -> result = state.apply(command);
     }
     if (leader != null) {
@@ -121,12 +129,7 @@ final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
 
   @Override
   public boolean clearStep() {
-    if (!isCleared) {
-      isCleared = true;
-      stopLeading();
-      state.close();
-      readGate.close();
-    }
+    closeState();
     return PartitionSnapshot.clearStep(services, partition);
   }
 
@@ -145,6 +148,7 @@ final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
 
   @Override
   public void close() {
+    closeState();
     onClosed.accept(this);
   }
 
@@ -227,6 +231,15 @@ final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
     return state.getFeed().read(position, limit);
   }
 
+  private void closeState() {
+    if (!isCleared) {
+      isCleared = true;
+      stopLeading();
+      state.close();
+      readGate.close();
+    }
+  }
+
   private void startLeading() {
     Epoch epoch = services.epochs().getLatestEpoch();
     if (group.isLeader() && epoch != null && services.directory().hasLayout()) {
@@ -238,6 +251,7 @@ final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
   }
 
   private void stopLeading() {
+    scrub.cancelStep();
     Leader stopped = leader;
     leader = null;
     if (stopped != null) {

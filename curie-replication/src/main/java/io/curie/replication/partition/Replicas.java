@@ -7,6 +7,8 @@ import io.curie.replication.runtime.Environment;
 import io.curie.replication.runtime.PartitionMessage;
 import io.curie.replication.stream.StreamMessage.Status;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,23 @@ public final class Replicas implements Partitions {
   @Override
   public @Nullable Partition get(int partition) {
     return replicasByPartition[partition];
+  }
+
+  Collection<Replica> getReplicas() {
+    return replicas.values();
+  }
+
+  BitSet getPartitions() {
+    var partitions = new BitSet();
+    replicas.keySet().forEach(partitions::set);
+    return partitions;
+  }
+
+  public void receive(Address sender, ScrubDigest message) {
+    Replica replica = replicas.get(message.partition());
+    if (replica != null && sender.site() == services.environment().address().site()) {
+      replica.getScrub().receive(sender.node(), message);
+    }
   }
 
   public void receive(Address sender, PartitionMessage message) {

@@ -14,4 +14,5 @@ public record ShardServices(
     RecordStore records,
     EpochService epochs,
     SiteDirectory directory,
-    BackgroundQueue background) {}
+    BackgroundQueue background,
+    ScrubFindings scrubFindings) {}

@@ -26,6 +26,15 @@ final class IndexBuilder {
   void setDefinitions(List<IndexDefinition> newDefinitions) {
     definitions = newDefinitions;
     indexes.setDefinitions(newDefinitions);
+    startBuilding();
+  }
+
+  void rebuild(IndexDefinition index) {
+    indexes.reset(index);
+    startBuilding();
+  }
+
+  private void startBuilding() {
     if (!isRunning) {
       isRunning = true;
       scheduler.schedule(Duration.ZERO, this::runStep);

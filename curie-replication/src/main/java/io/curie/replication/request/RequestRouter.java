@@ -14,6 +14,7 @@ import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.replication.runtime.Environment;
 import io.curie.replication.runtime.Scheduler;
+import io.curie.storage.IndexDefinition;
 import io.curie.storage.RecordStore;
 import io.curie.storage.Store;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class RequestRouter {
   private final Tokens tokens;
   private final VersionWaiter versionWaiter;
   private final Gateway gateway;
+  private final IndexBuilder indexBuilder;
   private final CatalogCache catalogs;
   private final ReplicaExecutor executor;
   private final CallServer callServer;
@@ -72,7 +74,7 @@ public final class RequestRouter {
     gateway =
         new Gateway(
             environment, calls, new ReplicaSelector(environment, directory, partitions, calls));
-    var indexBuilder = new IndexBuilder(scheduler, records.getIndexes());
+    indexBuilder = new IndexBuilder(scheduler, records.getIndexes());
     catalogs = new CatalogCache(gateway, directory, store, indexBuilder);
 
     List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
@@ -105,6 +107,11 @@ public final class RequestRouter {
   /** Runs {@code callback} after an attempt to bring {@link #getCatalog} up to date. */
   public void refreshCatalog(Runnable callback) {
     catalogs.refresh(_ -> callback.run());
+  }
+
+  /** Builds this shard's copy of {@code index} again. Meanwhile queries use other replicas. */
+  public void rebuildIndex(IndexDefinition index) {
+    indexBuilder.rebuild(index);
   }
 
   public void receive(Address source, RequestMessage message) {

@@ -1,16 +1,15 @@
 package io.curie.replication.request;
 
-import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ErrorCode;
 import io.curie.replication.partition.Partition;
+import io.curie.replication.partition.RangeDigest;
 import io.curie.replication.request.ShardReport.IndexMismatch;
 import io.curie.replication.request.ShardReport.ReplicaDigest;
 import io.curie.replication.runtime.Scheduler;
 import io.curie.storage.IndexCheck;
 import io.curie.storage.IndexDefinition;
 import io.curie.storage.IndexStore;
-import io.curie.storage.RecordCursor;
 import io.curie.storage.Store;
 import io.curie.storage.StoreSnapshot;
 import java.time.Duration;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Hashes this shard's replicas and compares its indexes with a full scan, on a snapshot. */
 final class ShardVerifier {
-  private static final int STEP_BYTES = 256 << 10;
+  private static final int STEP_BYTES = 512 << 10;
 
   private final Scheduler scheduler;
   private final ReadGate gate;
@@ -120,18 +119,11 @@ final class ShardVerifier {
 
     @Override
     public boolean getAsBoolean() {
-      try (var cursor = new RecordCursor(snapshot, partition, null, lastKey)) {
-        int sizeBytes = 0;
-        while (cursor.next()) {
-          RecordKey key = cursor.getKey();
-          CrdtRecord record = cursor.getRecord();
-          digest += record.getDigest() * (2L * key.hashCode() + 1);
-          lastKey = key;
-          sizeBytes += record.getSizeBytes();
-          if (sizeBytes >= STEP_BYTES) {
-            return false;
-          }
-        }
+      RangeDigest range = RangeDigest.compute(snapshot, partition, lastKey, STEP_BYTES);
+      digest += range.digest();
+      lastKey = range.lastKey();
+      if (lastKey != null) {
+        return false;
       }
       results.add(new ReplicaDigest(partition, changePosition, digest));
       return true;

@@ -1,5 +1,7 @@
 package io.curie.replication.runtime;
 
+import java.time.Duration;
+
 /**
  * Size bounds of one shard. The simulator shrinks them to reach every overflow path.
  *
@@ -12,6 +14,7 @@ package io.curie.replication.runtime;
  * @param changeFeedBytes bytes of change feed kept per partition
  * @param chunkBytes target size of a snapshot, stream or catch-up chunk
  * @param retainedEpochCount epoch vectors kept per origin for lagging sites
+ * @param scrubPeriod the time between two scrub passes over a replica or an index
  */
 public record Tuning(
     long checkpointBytes,
@@ -20,7 +23,21 @@ public record Tuning(
     long changeIndexWriteCount,
     long changeFeedBytes,
     int chunkBytes,
-    int retainedEpochCount) {
+    int retainedEpochCount,
+    Duration scrubPeriod) {
   public static final Tuning DEFAULT =
-      new Tuning(32 << 20, 32 << 20, 256 << 10, 1 << 28, 16 << 20, 64 << 10, 100_000);
+      new Tuning(
+          32 << 20, 32 << 20, 256 << 10, 1 << 28, 16 << 20, 64 << 10, 100_000, Duration.ofDays(1));
+
+  public Tuning withScrubPeriod(Duration period) {
+    return new Tuning(
+        checkpointBytes,
+        retainedLogBytes,
+        backlogBytes,
+        changeIndexWriteCount,
+        changeFeedBytes,
+        chunkBytes,
+        retainedEpochCount,
+        period);
+  }
 }

@@ -64,6 +64,24 @@ final class StatusCollector implements MultiCollector {
             noLabels,
             item -> findNumber(item, "partitions.available_count", 1)),
         createGauge(
+            "scrub_pending_checks",
+            "Replicas and indexes whose check is due or running",
+            site,
+            noLabels,
+            item -> findNumber(item, "scrub.pending_count", 1)),
+        createGauge(
+            "scrub_replica_mismatches",
+            "Mismatches between replicas in the last 24 hours",
+            site,
+            noLabels,
+            item -> findNumber(item, "scrub.replica_mismatch_count", 1)),
+        createGauge(
+            "scrub_index_mismatches",
+            "Wrong indexes in the last 24 hours",
+            site,
+            noLabels,
+            item -> findNumber(item, "scrub.index_mismatch_count", 1)),
+        createGauge(
             "replication_backlog_bytes",
             "Deltas kept for other sites",
             site,

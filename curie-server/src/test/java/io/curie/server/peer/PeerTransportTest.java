@@ -310,6 +310,7 @@ final class PeerTransportTest {
                       own.tls(),
                       8,
                       0,
+                      own.scrubPeriodMinutes(),
                       List.of());
             });
     var receiver = new TestNode(configs.get(1));

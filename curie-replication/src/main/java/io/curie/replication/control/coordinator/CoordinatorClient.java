@@ -2,6 +2,7 @@ package io.curie.replication.control.coordinator;
 
 import io.curie.replication.control.ControlMessage;
 import io.curie.replication.control.PartitionProgress;
+import io.curie.replication.control.ScrubStatus;
 import io.curie.replication.control.SiteDirectory;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.coordinator.CoordinatorMessage.ShardReport;
@@ -25,6 +26,7 @@ public final class CoordinatorClient {
 
   private List<Integer> movedGroups = List.of();
   private List<Integer> laggingNodeIds = List.of();
+  private ScrubStatus scrub = ScrubStatus.EMPTY;
   private int coordinatorNode = -1;
   private long reportNanos = -HEARTBEAT_INTERVAL_NANOS;
   private boolean isReportScheduled;
@@ -53,6 +55,11 @@ public final class CoordinatorClient {
   public void reportProgress(PartitionProgress progress) {
     unsentProgress.put(progress.partition(), progress);
     scheduleReport();
+  }
+
+  /** Sets the scrub's status for the following reports. */
+  public void reportScrub(ScrubStatus status) {
+    scrub = status;
   }
 
   /** Sets the state of the groups that this shard leads, and sends a heartbeat if one is due. */
@@ -96,7 +103,8 @@ public final class CoordinatorClient {
               layout.version(),
               List.copyOf(unsentProgress.values()),
               movedGroups,
-              laggingNodeIds));
+              laggingNodeIds,
+              scrub));
       unsentProgress.clear();
     }
   }

@@ -8,6 +8,7 @@ import io.curie.replication.control.Codecs;
 import io.curie.replication.control.ControlMessage;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.PartitionProgress;
+import io.curie.replication.control.ScrubStatus;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,7 +56,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       long layoutVersion,
       List<PartitionProgress> progress,
       List<Integer> movedGroups,
-      List<Integer> laggingNodeIds)
+      List<Integer> laggingNodeIds,
+      ScrubStatus scrub)
       implements CoordinatorMessage {
     public static final int TAG = 8;
 
@@ -65,6 +67,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       writer.writeList(progress, PartitionProgress::encode);
       Codecs.writeIds(movedGroups, writer);
       Codecs.writeIds(laggingNodeIds, writer);
+      scrub.encode(writer);
     }
 
     public static ShardReport decode(ByteReader reader) {
@@ -73,7 +76,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
           reader.readVarLong(),
           reader.readList(PartitionProgress::decode),
           Codecs.readIds(reader),
-          Codecs.readIds(reader));
+          Codecs.readIds(reader),
+          ScrubStatus.decode(reader));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.curie.replication.control.coordinator;
 
 import io.curie.replication.control.PartitionProgress;
+import io.curie.replication.control.ScrubStatus;
 import io.curie.replication.control.SiteDirectory;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.coordinator.CoordinatorMessage.ShardReport;
@@ -28,6 +29,7 @@ final class NodeTracker {
   private final Map<Address, Long> lastReportNanos = new HashMap<>();
 
   private final Map<Address, List<Integer>> laggingNodeIds = new HashMap<>();
+  private final Map<Address, ScrubStatus> scrubStatuses = new HashMap<>();
   private final int[] leaderNodes;
 
   NodeTracker(Environment environment, SiteDirectory directory) {
@@ -42,12 +44,19 @@ final class NodeTracker {
   boolean recordReport(Address source, ShardReport report) {
     lastReportNanos.put(source, environment.clock().getMonotonicNanos());
     laggingNodeIds.put(source, report.laggingNodeIds());
+    scrubStatuses.put(source, report.scrub());
     boolean hasNewLeader = false;
     for (PartitionProgress progress : report.progress()) {
       hasNewLeader |= leaderNodes[progress.partition()] != source.node();
       leaderNodes[progress.partition()] = source.node();
     }
     return hasNewLeader;
+  }
+
+  ScrubStatus getScrubStatus(SiteLayout layout) {
+    return listShards(layout).stream()
+        .map(shard -> scrubStatuses.getOrDefault(shard, ScrubStatus.EMPTY))
+        .reduce(ScrubStatus.EMPTY, ScrubStatus::add);
   }
 
   int getLeaderNode(int partition) {

@@ -4,6 +4,7 @@ import io.curie.protocol.Value;
 import io.curie.replication.control.CatchUp;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.PartitionProgress;
+import io.curie.replication.control.ScrubStatus;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.runtime.ClusterConfig.Node;
 import io.curie.replication.runtime.Environment;
@@ -57,6 +58,9 @@ final class StatusReport {
     status.put("coordinator", view == null ? null : environment.address().node());
     status.put("nodes", describeNodes());
     status.put("partitions", describePartitions());
+    status.put(
+        "scrub",
+        view == null || layout == null ? null : describeScrub(view.nodes().getScrubStatus(layout)));
     status.put(
         "peers",
         IntStream.range(0, environment.cluster().sites().size())
@@ -125,6 +129,13 @@ final class StatusReport {
             ? null
             : view.progress().stream().mapToLong(PartitionProgress::backlogBytes).sum());
     return description;
+  }
+
+  private static Map<String, Integer> describeScrub(ScrubStatus scrub) {
+    return Map.of(
+        "pending_count", scrub.pendingCount(),
+        "replica_mismatch_count", scrub.replicaMismatchCount(),
+        "index_mismatch_count", scrub.indexMismatchCount());
   }
 
   private Map<String, @Nullable Object> describePeer(int site) {

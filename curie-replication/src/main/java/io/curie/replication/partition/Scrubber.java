@@ -1,0 +1,135 @@
+package io.curie.replication.partition;
+
+import io.curie.replication.control.ScrubStatus;
+import io.curie.replication.group.Group;
+import io.curie.replication.group.GroupHost;
+import io.curie.replication.runtime.Environment;
+import io.curie.storage.IndexCheck;
+import io.curie.storage.IndexDefinition;
+import io.curie.storage.IndexStore;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A shard's background scrub. Each tick advances the comparison of one partition that the shard
+ * leads and the check of one index, by one small step each. It repairs what is wrong on this shard.
+ */
+public final class Scrubber {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final Duration MISMATCH_RETENTION = Duration.ofHours(24);
+
+  private final Environment environment;
+  private final Replicas replicas;
+  private final GroupHost groups;
+  private final IndexStore indexes;
+  private final Consumer<IndexDefinition> indexRebuilder;
+  private final ScrubSchedule indexSchedule;
+  private final Queue<IndexDefinition> pendingIndexes = new ArrayDeque<>();
+  private @Nullable IndexCheck indexCheck;
+  private int replicaMismatchCount;
+  private int indexMismatchCount;
+
+  public Scrubber(
+      Environment environment,
+      Replicas replicas,
+      GroupHost groups,
+      IndexStore indexes,
+      Consumer<IndexDefinition> indexRebuilder) {
+    this.environment = environment;
+    this.replicas = replicas;
+    this.groups = groups;
+    this.indexes = indexes;
+    this.indexRebuilder = indexRebuilder;
+    indexSchedule = new ScrubSchedule(environment);
+  }
+
+  /** Starts the timer. {@code statusListener} receives the status at each tick. */
+  public void start(Consumer<ScrubStatus> statusListener) {
+    environment
+        .scheduler()
+        .repeat(
+            TICK,
+            () -> {
+              int pendingCount = runReplicaStep() + runIndexStep();
+              statusListener.accept(
+                  new ScrubStatus(pendingCount, replicaMismatchCount, indexMismatchCount));
+            });
+  }
+
+  /** Counts and logs a mismatch between the replicas of {@code partition}. */
+  public void reportMismatch(int partition) {
+    LOGGER.error(
+        "The replicas of partition={} differ, seen by {}", partition, environment.address());
+    replicaMismatchCount++;
+    environment.scheduler().schedule(MISMATCH_RETENTION, () -> replicaMismatchCount--);
+  }
+
+  /** Replaces the wrong {@code replica} with an empty one, which its leader then fills. */
+  public void repairReplica(Group<?> replica) {
+    int partition = replica.getId();
+    reportMismatch(partition);
+    if (replica.equals(groups.getGroup(partition))) {
+      LOGGER.warn("{} copies partition={} from its peers", environment.address(), partition);
+      // Clearing a replica removes the postings that its records imply, which the indexes may lack.
+      indexes.getDefinitions().forEach(indexRebuilder);
+      groups.destroyReplica(partition);
+      groups.createEmptyReplica(partition);
+    }
+  }
+
+  /** Returns the number of replicas whose check is due. */
+  private int runReplicaStep() {
+    int pendingCount = 0;
+    boolean hasProposed = false;
+    for (Replica replica : replicas.getReplicas()) {
+      if (replica.isIntact() && replica.getScrub().isDue()) {
+        pendingCount++;
+        hasProposed = hasProposed || replica.getScrub().proposeStep();
+      }
+    }
+    return pendingCount;
+  }
+
+  /** Returns the number of indexes whose check is due. */
+  private int runIndexStep() {
+    if (pendingIndexes.isEmpty() && indexSchedule.isDue()) {
+      pendingIndexes.addAll(indexes.getDefinitions());
+      indexSchedule.finishPass();
+    }
+    IndexDefinition index = pendingIndexes.peek();
+    if (index != null && continueCheck(index)) {
+      pendingIndexes.remove();
+      indexCheck = null;
+    }
+    return pendingIndexes.size();
+  }
+
+  /** Returns whether the check of {@code index} has ended. */
+  private boolean continueCheck(IndexDefinition index) {
+    if (indexCheck == null && indexes.isReady(index)) {
+      indexCheck = indexes.startLiveCheck(index, replicas.getPartitions());
+    }
+    if (indexCheck == null || !indexes.isCurrent(indexCheck)) {
+      return true;
+    }
+    boolean isComplete = indexCheck.step();
+    if (indexCheck.getMismatchedKeys().isEmpty()) {
+      return isComplete;
+    }
+    LOGGER.error(
+        "index={} of table={} differs from the records of {}, and is rebuilt",
+        index.name(),
+        index.table(),
+        environment.address());
+    indexMismatchCount++;
+    environment.scheduler().schedule(MISMATCH_RETENTION, () -> indexMismatchCount--);
+    indexRebuilder.accept(index);
+    return true;
+  }
+}
