@@ -1,7 +1,9 @@
 package io.curie.bench.workload;
 
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
 
@@ -32,7 +34,7 @@ final class Mix {
       List.of(Operation.CREATE, Operation.DELETE, Operation.INDEXED_EDIT, Operation.EDIT);
   private static final double STANDARD_WRITE_WEIGHT = 200;
 
-  private final double[] weights = new double[OPERATIONS.length];
+  private final Map<Operation, Double> weights = new EnumMap<>(Operation.class);
   private final double totalWeight;
 
   /**
@@ -41,16 +43,16 @@ final class Mix {
    */
   Mix(List<String> terms) {
     if (terms.isEmpty()) {
-      Arrays.setAll(weights, index -> OPERATIONS[index].standardWeight);
+      for (Operation operation : OPERATIONS) { weights.put(operation, (double) operation.standardWeight); }
     }
     terms.forEach(this::addTerm);
-    totalWeight = Arrays.stream(weights).sum();
+    totalWeight = weights.values().stream().mapToDouble(Double::doubleValue).sum();
   }
 
   Operation drawOperation(RandomGenerator random) {
     double remainingWeight = random.nextDouble(totalWeight);
     for (Operation operation : OPERATIONS) {
-      remainingWeight -= weights[operation.ordinal()];
+      remainingWeight -= weights.getOrDefault(operation, 0.0);
       if (remainingWeight < 0) {
         return operation;
       }
@@ -71,9 +73,9 @@ final class Mix {
     if (parts[0].equals("WRITE")) {
       WRITES.forEach(
           write ->
-              weights[write.ordinal()] += write.standardWeight / STANDARD_WRITE_WEIGHT * weight);
+              weights.merge(write, write.standardWeight / STANDARD_WRITE_WEIGHT * weight, Double::sum));
     } else {
-      weights[names.indexOf(parts[0])] += weight;
+      weights.merge(Operation.valueOf(parts[0]), (double) weight, Double::sum);
     }
   }
 }

@@ -1,0 +1,106 @@
+package io.curie.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.cli.api.Json;
+import io.curie.cli.dev.DevCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs small benchmarks against two sites of three processes that use TLS. */
+@Timeout(300)
+final class BenchCommandTest {
+  private static final String TRACE =
+      """
+      {"control":"define_index","name":"by_status","fields":["status"]}
+      {"control":"phase","name":"split","timed":true}
+      {"control":"cut","groups":[[0],[1]]}
+      {"site":0,"client":0,"op":"update","key":"a b","set":{"status":"open","notes":{"$text":99}}}
+      {"site":1,"client":0,"op":"update","key":"a b","set":{"status":"closed"},"increment":{"n":2}}
+      {"site":1,"client":0,"op":"update","key":"c","add":{"status":["closed"]}}
+      {"site":1,"client":0,"op":"query","index":"by_status","where":{"status":"closed"},"limit":9}
+      {"site":1,"client":0,"op":"delete","key":"c","read_first":true}
+      {"control":"phase","name":"heal","timed":false}
+      {"control":"heal","at_ms":5}
+      {"control":"await_convergence","timeout_s":60}
+      {"site":0,"client":0,"op":"multi_get","keys":["a b","c"],"fields":["status"]}
+      {"site":0,"client":1,"op":"count","index":"by_status","where":{},"group_by":"status"}
+      """;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private static Path directory;
+
+  @BeforeAll
+  static void startCluster() {
+    execute(
+            "dev up --sites 2 --tls --round-trip-ms 10 --heap-mib 256 --cache-mib 32"
+                + " --jvm-option=-XX:TieredStopAtLevel=1")
+        .assertSuccess();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    DevCluster.open(directory).close();
+  }
+
+  @Test
+  void runsTheRegistryThroughASplit() throws IOException {
+    List<JsonNode> phases =
+        runBenchmark("--workload registry --records 300 --warmup 0 --duration 1 --split 1 --rate 300");
+
+    assertThat(phases)
+        .extracting(phase -> phase.path("name").asText())
+        .containsExactly("load", "steady", "split", "heal", "verify");
+    JsonNode steady = phases.get(1);
+    assertThat(steady.path("timed").asBoolean()).isTrue();
+    assertThat(steady.path("operations_per_second").asDouble()).isPositive();
+    assertThat(steady.path("server_cpu_micros_per_operation").asDouble()).isPositive();
+    assertThat(steady.path("p99_ms").path("write").asDouble()).isPositive();
+    assertThat(phases.get(3).path("convergence_seconds").asDouble()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"java", "http"})
+  void replaysATrace(String clientInterface) throws IOException {
+    Path trace = Files.writeString(directory.resolve("trace.jsonl"), TRACE);
+
+    assertThat(runBenchmark("--interface " + clientInterface + " --trace " + trace))
+        .extracting(phase -> phase.path("name").asText() + "=" + phase.path("operation_count"))
+        .containsExactly("split=6", "heal=2");
+  }
+
+  @Test
+  void rejectsInvalidInput() throws IOException {
+    Path trace = Files.writeString(directory.resolve("invalid.jsonl"), TRACE + "{\"op\":1}");
+
+    execute("bench --trace " + trace).assertFailure(2, "line 14: site is missing");
+    execute("bench").assertFailure(2, "set either --workload or --trace");
+    execute("bench --workload registry --records 0").assertFailure(2, "--records is 0");
+  }
+
+  private static List<JsonNode> runBenchmark(String options) throws IOException {
+    Path report = directory.resolve("report.json");
+    execute("bench " + options + " --json " + report).assertSuccess();
+    List<JsonNode> phases = Json.parse(Files.readString(report)).path("phases").valueStream().toList();
+    for (JsonNode phase : phases) {
+      assertThat(phase.get("wrong_result_count")).hasToString("0");
+      assertThat(phase.get("error_count")).hasToString("0");
+    }
+    return phases;
+  }
+
+  private static CommandResult execute(String commandLine) {
+    return CommandResult.execute(commandLine + " --directory " + directory);
+  }
+}
