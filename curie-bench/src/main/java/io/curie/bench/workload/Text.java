@@ -35,7 +35,7 @@ public final class Text {
 
   private static void writeCharacters(long bits, byte[] text, int offset) {
     for (int index = 0; index < PHRASE_LENGTH / 2; index++) {
-      text[offset + index] = ALPHABET[(int) (bits >>> 6 * index) & 63];
+      text[offset + index] = ALPHABET[(int) (bits >>> (6 * index)) & 63];
     }
   }
 }
