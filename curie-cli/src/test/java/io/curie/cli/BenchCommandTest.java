@@ -57,7 +57,8 @@ final class BenchCommandTest {
   @Test
   void runsTheRegistryThroughASplit() throws IOException {
     List<JsonNode> phases =
-        runBenchmark("--workload registry --records 300 --warmup 0 --duration 1 --split 1 --rate 300");
+        runBenchmark(
+            "--workload registry --records 300 --warmup 0 --duration 1 --split 1 --rate 300");
 
     assertThat(phases)
         .extracting(phase -> phase.path("name").asText())
@@ -92,7 +93,8 @@ final class BenchCommandTest {
   private static List<JsonNode> runBenchmark(String options) throws IOException {
     Path report = directory.resolve("report.json");
     execute("bench " + options + " --json " + report).assertSuccess();
-    List<JsonNode> phases = Json.parse(Files.readString(report)).path("phases").valueStream().toList();
+    List<JsonNode> phases =
+        Json.parse(Files.readString(report)).path("phases").valueStream().toList();
     for (JsonNode phase : phases) {
       assertThat(phase.get("wrong_result_count")).hasToString("0");
       assertThat(phase.get("error_count")).hasToString("0");

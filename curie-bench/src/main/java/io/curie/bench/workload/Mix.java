@@ -3,8 +3,8 @@ package io.curie.bench.workload;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Locale;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** The relative frequencies of the registry's operations. */
@@ -43,7 +43,9 @@ final class Mix {
    */
   Mix(List<String> terms) {
     if (terms.isEmpty()) {
-      for (Operation operation : OPERATIONS) { weights.put(operation, (double) operation.standardWeight); }
+      for (Operation operation : OPERATIONS) {
+        weights.put(operation, (double) operation.standardWeight);
+      }
     }
     terms.forEach(this::addTerm);
     totalWeight = weights.values().stream().mapToDouble(Double::doubleValue).sum();
@@ -73,7 +75,8 @@ final class Mix {
     if (parts[0].equals("WRITE")) {
       WRITES.forEach(
           write ->
-              weights.merge(write, write.standardWeight / STANDARD_WRITE_WEIGHT * weight, Double::sum));
+              weights.merge(
+                  write, write.standardWeight / STANDARD_WRITE_WEIGHT * weight, Double::sum));
     } else {
       weights.merge(Operation.valueOf(parts[0]), (double) weight, Double::sum);
     }
