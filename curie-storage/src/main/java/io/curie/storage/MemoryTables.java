@@ -70,9 +70,7 @@ final class MemoryTables implements StoreSnapshot {
     for (KeyRange range : buffer.getDeletedRanges().getRanges()) {
       range.select(rows).clear();
     }
-    for (TableBuffer.Entry entry : buffer.getSortedEntries()) {
-      rows.compute(entry.getKey(), (_, _) -> entry.getValue());
-    }
+    buffer.forEach((key, value) -> rows.compute(key, (_, _) -> value));
   }
 
   private static final class RowCursor implements StoreCursor {

@@ -2,7 +2,6 @@ package io.curie.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
@@ -14,12 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class OverlayCursor implements StoreCursor {
   private final TableBuffer buffer;
-  private final KeyRange range;
+  private final EntryOrder.Cursor entries;
   private final boolean reverse;
   private final Function<KeyRange, StoreCursor> olderCursorFactory;
   private final Iterator<KeyRange> gaps;
 
-  private TableBuffer.@Nullable Entry entry;
+  private int entry;
   private @Nullable StoreCursor olderCursor;
 
   // The sources that are positioned at the current key. They advance only in the following call to
@@ -33,7 +32,7 @@ final class OverlayCursor implements StoreCursor {
       boolean reverse,
       Function<KeyRange, StoreCursor> olderCursorFactory) {
     this.buffer = buffer;
-    this.range = range;
+    entries = buffer.openCursor(range, reverse);
     this.reverse = reverse;
     this.olderCursorFactory = olderCursorFactory;
     List<KeyRange> ascendingGaps =
@@ -45,32 +44,32 @@ final class OverlayCursor implements StoreCursor {
   public boolean next() {
     do {
       if (isAtEntry) {
-        entry = buffer.findNext(range, entry, reverse);
+        entry = entries.next();
       }
       if (isAtOlderKey) {
         advanceOlderCursor();
       }
-      if (entry == null || olderCursor == null) {
-        isAtEntry = entry != null;
+      if (entry == EntryTable.NO_ENTRY || olderCursor == null) {
+        isAtEntry = entry != EntryTable.NO_ENTRY;
         isAtOlderKey = olderCursor != null;
       } else {
-        int order = Arrays.compareUnsigned(entry.getKey(), olderCursor.getKey());
+        int order = buffer.compareKey(entry, olderCursor.getKey());
         isAtEntry = order == 0 || (order < 0) != reverse;
         isAtOlderKey = order == 0 || !isAtEntry;
       }
-    } while (isAtEntry && requireNonNull(entry).isDeletion());
+    } while (isAtEntry && buffer.isDeletion(entry));
     return isAtEntry || isAtOlderKey;
   }
 
   @Override
   public byte[] getKey() {
-    return isAtEntry ? requireNonNull(entry).getKey() : requireNonNull(olderCursor).getKey();
+    return isAtEntry ? buffer.getKey(entry) : requireNonNull(olderCursor).getKey();
   }
 
   @Override
   public byte[] getValue() {
     return isAtEntry
-        ? requireNonNull(requireNonNull(entry).getValue(), "the current key was deleted")
+        ? requireNonNull(buffer.getValue(entry), "the current key was deleted")
         : requireNonNull(olderCursor).getValue();
   }
 

@@ -7,12 +7,12 @@ import org.jspecify.annotations.Nullable;
 record OverlayReader(List<WriteBuffer> buffers, StoreReader base) implements StoreReader {
   @Override
   public byte @Nullable [] get(StoreTable table, byte[] key) {
-    var hashKey = new ByteKey(key);
+    long hash = KeyHash.compute(key);
     for (int index = buffers.size() - 1; index >= 0; index--) {
       TableBuffer buffer = buffers.get(index).getTable(table);
-      TableBuffer.Entry entry = buffer.find(hashKey);
-      if (entry != null) {
-        return entry.getValue();
+      int entry = buffer.find(key, hash);
+      if (entry != EntryTable.NO_ENTRY) {
+        return buffer.getValue(entry);
       }
       if (buffer.getDeletedRanges().contains(key)) {
         return null;

@@ -16,7 +16,7 @@ public final class RecordStore {
   private static final int ORPHAN_FLOOR_LIST_ID = 1;
 
   private final Store store;
-  private final LruCache<RecordKey, CrdtRecord> cache;
+  private final RecordCache cache;
   private final IndexStore indexes;
   private final RecordList conflictList;
   private final RecordList orphanFloorList;
@@ -25,7 +25,7 @@ public final class RecordStore {
   public RecordStore(Store store, long cacheBytes) {
     long termCacheBytes = cacheBytes / 4;
     this.store = store;
-    cache = new LruCache<>(cacheBytes - termCacheBytes);
+    cache = new RecordCache(cacheBytes - termCacheBytes);
     indexes = new IndexStore(store, termCacheBytes);
     conflictList = new RecordList(store, CONFLICT_LIST_ID, CrdtRecord::hasConflicts);
     orphanFloorList = new RecordList(store, ORPHAN_FLOOR_LIST_ID, CrdtRecord::hasOrphanFloors);
@@ -46,24 +46,26 @@ public final class RecordStore {
     CrdtRecord record = cache.get(key);
     if (record == null) {
       record = read(store, partition, key);
-      addToCache(key, record);
+      cache.put(key, record);
     }
     return record;
   }
 
   /**
-   * Replaces {@code before}, which must be what {@link #get} returns, with {@code after}. The
+   * Replaces {@code before}, which must be what {@link #get} returns, with {@code after}. A large
    * record is encoded only when it is checkpointed, on the checkpoint's thread.
    */
   public void put(int partition, RecordKey key, CrdtRecord before, CrdtRecord after) {
     byte[] storeKey = RecordKeys.encode(partition, key);
-    if (!after.isEmpty()) {
+    if (RecordCache.isLarge(after)) {
       store.putDeferred(
           StoreTable.RECORDS, storeKey, after::toBytes, after.getSizeBytes(), before.isEmpty());
+    } else if (!after.isEmpty()) {
+      store.put(StoreTable.RECORDS, storeKey, after.toBytes(), before.isEmpty());
     } else if (!before.isEmpty()) {
       store.delete(StoreTable.RECORDS, storeKey);
     }
-    addToCache(key, after);
+    cache.put(key, after);
     updateDerivedData(storeKey, before, after);
   }
 
@@ -116,10 +118,6 @@ public final class RecordStore {
     // The next step skips a deleted range in one seek; it would rescan single deletions.
     store.deleteRange(StoreTable.RECORDS, prefix, clearedEnd);
     return !budget.isExhausted();
-  }
-
-  private void addToCache(RecordKey key, CrdtRecord record) {
-    cache.put(key, record, key.toBytes().length + record.getSizeBytes());
   }
 
   private void updateDerivedData(byte[] storeKey, CrdtRecord before, CrdtRecord after) {

@@ -251,14 +251,14 @@ final class RocksEngine implements Engine {
       }
       batch.deleteRange(family, range.from(), end);
     }
-    for (TableBuffer.Entry entry : buffer.getSortedEntries()) {
-      byte[] value = entry.getValue();
-      if (value == null) {
-        batch.delete(family, entry.getKey());
-      } else {
-        batch.put(family, entry.getKey(), value);
-      }
-    }
+    buffer.forEach(
+        (key, value) -> {
+          if (value == null) {
+            batch.delete(family, key);
+          } else {
+            batch.put(family, key, value);
+          }
+        });
   }
 
   private void writeDurably(WriteBatch batch) throws RocksDBException {

@@ -48,7 +48,12 @@ public final class Store implements StoreReader, AutoCloseable {
   }
 
   public void put(StoreTable table, byte[] key, byte[] value) {
-    activeBuffer.getTable(table).put(key, value, false);
+    put(table, key, value, false);
+  }
+
+  /** Acts as {@link #insert} if {@code isAbsent}. */
+  void put(StoreTable table, byte[] key, byte[] value, boolean isAbsent) {
+    activeBuffer.getTable(table).put(key, value, isAbsent);
   }
 
   /**
@@ -56,7 +61,7 @@ public final class Store implements StoreReader, AutoCloseable {
    * before the next checkpoint, neither write reaches the disk.
    */
   public void insert(StoreTable table, byte[] key, byte[] value) {
-    activeBuffer.getTable(table).put(key, value, true);
+    put(table, key, value, true);
   }
 
   /**

@@ -1,77 +1,78 @@
 package io.curie.storage;
 
-import java.util.Arrays;
-import java.util.Collection;
+import static io.curie.storage.EntryTable.NO_ENTRY;
+
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The net effect of consecutive writes to one table: first the deleted ranges, which apply only to
- * older data, then one entry per key.
+ * older data, then one entry per key. Entries are named by their locations in an {@link
+ * EntryTable}.
  */
 final class TableBuffer {
-  /** Approximate heap size of an entry, its two map nodes and its array headers. */
-  private static final int ENTRY_OVERHEAD_BYTES = 176;
+  private static final int RANGE_BYTES = 176;
+  private static final byte[] NO_BYTES = {};
 
-  /** The latest write to one key. */
-  static final class Entry {
-    private final byte[] key;
-    private final boolean isAbsentFromOlderData;
-    private byte @Nullable [] value;
-    private @Nullable Supplier<byte[]> encoder;
-    private int sizeBytes;
+  // An entry's state is one of these kinds, plus IS_NEW if older data lacks its key.
+  private static final int VALUE = 0;
+  private static final int DELETION = 1;
+  private static final int DEFERRED = 2;
 
-    private Entry(byte[] key, boolean isAbsentFromOlderData) {
-      this.key = key;
-      this.isAbsentFromOlderData = isAbsentFromOlderData;
-    }
+  /** The entry was canceled, and counts as absent from this buffer. */
+  private static final int CANCELED = 3;
 
-    byte[] getKey() {
-      return key;
-    }
+  private static final int KIND_MASK = 3;
+  private static final int IS_NEW = 4;
 
-    boolean isDeletion() {
-      return value == null && encoder == null;
-    }
+  private record DeferredValue(Supplier<byte[]> encoder, int byteCount) {}
 
-    /** Returns the value, or null for a deletion. */
-    byte @Nullable [] getValue() {
-      return encoder == null ? value : encoder.get();
-    }
-  }
-
-  // Lookups and overwrites use only the hash map; a key enters the tree once per buffer.
-  private final Map<ByteKey, Entry> entries = new HashMap<>();
-  private final TreeMap<byte[], Entry> sortedEntries = new TreeMap<>(Arrays::compareUnsigned);
+  private final EntryTable entries = new EntryTable();
+  private final EntryOrder order = new EntryOrder(entries);
+  private final Map<Integer, DeferredValue> deferredValues = new HashMap<>();
   private final RangeSet deletedRanges = new RangeSet();
-  private long sizeBytes;
+  private long otherBytes;
 
-  @Nullable Entry find(ByteKey key) {
-    return entries.get(key);
+  /** Returns the entry of {@code key}, whose {@link KeyHash} is {@code hash}, or NO_ENTRY. */
+  int find(byte[] key, long hash) {
+    int entry = entries.find(key, hash);
+    return entry == NO_ENTRY || getKind(entry) == CANCELED ? NO_ENTRY : entry;
   }
 
-  /** Returns the first entry of {@code range} that follows {@code previous} in the direction. */
-  @Nullable Entry findNext(KeyRange range, @Nullable Entry previous, boolean reverse) {
-    byte[] end = range.toExclusive();
-    Map.Entry<byte[], Entry> next;
-    if (previous != null) {
-      next =
-          reverse
-              ? sortedEntries.lowerEntry(previous.key)
-              : sortedEntries.higherEntry(previous.key);
-    } else if (reverse) {
-      next = end == null ? sortedEntries.lastEntry() : sortedEntries.lowerEntry(end);
-    } else {
-      next = sortedEntries.ceilingEntry(range.from());
+  EntryOrder.Cursor openCursor(KeyRange range, boolean reverse) {
+    return order.openCursor(range, reverse);
+  }
+
+  /** Visits each key in ascending order, with its value or null for a deletion. */
+  <E extends Exception> void forEach(Visitor<E> visitor) throws E {
+    EntryOrder.Cursor cursor = openCursor(new KeyRange(NO_BYTES, null), false);
+    for (int entry = cursor.next(); entry != NO_ENTRY; entry = cursor.next()) {
+      visitor.visit(getKey(entry), getValue(entry));
     }
-    return next != null && range.contains(next.getKey()) ? next.getValue() : null;
   }
 
-  Collection<Entry> getSortedEntries() {
-    return sortedEntries.values();
+  byte[] getKey(int entry) {
+    return entries.copyKey(entry);
+  }
+
+  int compareKey(int entry, byte[] key) {
+    return entries.compareKey(entry, key);
+  }
+
+  boolean isDeletion(int entry) {
+    return getKind(entry) == DELETION || getKind(entry) == CANCELED;
+  }
+
+  /** Returns the value, or null for a deletion. */
+  byte @Nullable [] getValue(int entry) {
+    return switch (getKind(entry)) {
+      case VALUE -> entries.copyValue(entry);
+      case DEFERRED -> Objects.requireNonNull(deferredValues.get(entry)).encoder().get();
+      default -> null;
+    };
   }
 
   RangeSet getDeletedRanges() {
@@ -79,57 +80,72 @@ final class TableBuffer {
   }
 
   long getSizeBytes() {
-    return sizeBytes;
+    return entries.getSizeBytes() + otherBytes;
   }
 
   void put(byte[] key, byte[] value, boolean isAbsent) {
-    assign(findOrAdd(key, isAbsent), value, null, value.length);
+    write(key, KeyHash.compute(key), value, VALUE, isAbsent);
   }
 
   void putDeferred(byte[] key, Supplier<byte[]> encoder, int valueBytes, boolean isAbsent) {
-    assign(findOrAdd(key, isAbsent), null, encoder, valueBytes);
+    int entry = write(key, KeyHash.compute(key), NO_BYTES, DEFERRED, isAbsent);
+    deferredValues.put(entry, new DeferredValue(encoder, valueBytes));
+    otherBytes += valueBytes;
   }
 
   void delete(byte[] key) {
-    Entry entry = findOrAdd(key, false);
-    if (entry.isAbsentFromOlderData) {
-      sortedEntries.remove(key);
-      release(entry);
+    long hash = KeyHash.compute(key);
+    int entry = find(key, hash);
+    if (entry != NO_ENTRY && (entries.getState(entry) & IS_NEW) != 0) {
+      cancel(entry);
     } else {
-      assign(entry, null, null, 0);
+      write(key, hash, NO_BYTES, DELETION, false);
     }
   }
 
   void deleteRange(KeyRange range) {
-    Map<byte[], Entry> covered = range.select(sortedEntries);
-    covered.values().forEach(this::release);
-    covered.clear();
+    EntryOrder.Cursor cursor = openCursor(range, false);
+    for (int entry = cursor.next(); entry != NO_ENTRY; entry = cursor.next()) {
+      cancel(entry);
+    }
     deletedRanges.add(range);
-    sizeBytes += ENTRY_OVERHEAD_BYTES;
+    otherBytes += RANGE_BYTES;
   }
 
-  private Entry findOrAdd(byte[] key, boolean isAbsent) {
-    var hashKey = new ByteKey(key);
-    Entry entry = entries.get(hashKey);
-    if (entry == null) {
-      entry = new Entry(key, isAbsent);
-      entries.put(hashKey, entry);
-      sortedEntries.put(key, entry);
+  private int write(byte[] key, long hash, byte[] value, int kind, boolean isAbsent) {
+    int previous = find(key, hash);
+    if (previous == NO_ENTRY) {
+      int entry = entries.put(key, hash, value, kind | (isAbsent ? IS_NEW : 0));
+      order.add(key, entry);
+      return entry;
+    }
+    releaseDeferredValue(previous);
+    int entry = entries.put(key, hash, value, kind | (entries.getState(previous) & IS_NEW));
+    if (entry != previous) {
+      order.move(key, entry);
     }
     return entry;
   }
 
-  private void assign(
-      Entry entry, byte @Nullable [] value, @Nullable Supplier<byte[]> encoder, int valueBytes) {
-    sizeBytes -= entry.sizeBytes;
-    entry.value = value;
-    entry.encoder = encoder;
-    entry.sizeBytes = ENTRY_OVERHEAD_BYTES + entry.key.length + valueBytes;
-    sizeBytes += entry.sizeBytes;
+  private void cancel(int entry) {
+    releaseDeferredValue(entry);
+    entries.setState(entry, CANCELED);
+    order.remove(getKey(entry));
   }
 
-  private void release(Entry entry) {
-    entries.remove(new ByteKey(entry.key));
-    sizeBytes -= entry.sizeBytes;
+  private void releaseDeferredValue(int entry) {
+    if (getKind(entry) == DEFERRED) {
+      otherBytes -= Objects.requireNonNull(deferredValues.remove(entry)).byteCount();
+      entries.setState(entry, DELETION | (entries.getState(entry) & IS_NEW));
+    }
+  }
+
+  private int getKind(int entry) {
+    return entries.getState(entry) & KIND_MASK;
+  }
+
+  /** Receives the entries of a buffer. */
+  interface Visitor<E extends Exception> {
+    void visit(byte[] key, byte @Nullable [] value) throws E;
   }
 }

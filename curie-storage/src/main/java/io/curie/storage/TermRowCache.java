@@ -7,20 +7,23 @@ import org.jspecify.annotations.Nullable;
  * invalidation, because index ids are never reused.
  */
 final class TermRowCache implements StoreReader {
+  private static final int EXPECTED_ENTRY_BYTES = 64;
+
   private final Store store;
-  private final LruCache<ByteKey, TermRow> rows;
+  private final ValueCache rows;
 
   TermRowCache(Store store, long capacityBytes) {
     this.store = store;
-    this.rows = new LruCache<>(capacityBytes);
+    this.rows = new ValueCache(capacityBytes, EXPECTED_ENTRY_BYTES);
   }
 
   TermRow getRow(byte[] key) {
-    TermRow row = rows.get(new ByteKey(key));
-    if (row == null) {
-      row = TermRow.decode(store.get(StoreTable.TERM_COUNTS, key));
-      addToCache(key, row);
+    byte[] cached = rows.get(key);
+    if (cached != null) {
+      return TermRow.decode(cached);
     }
+    TermRow row = TermRow.decode(store.get(StoreTable.TERM_COUNTS, key));
+    addToCache(key, row);
     return row;
   }
 
@@ -30,11 +33,7 @@ final class TermRowCache implements StoreReader {
       addToCache(key, InlinePostings.EMPTY);
       return;
     }
-    if (before.isEmpty()) {
-      store.insert(StoreTable.TERM_COUNTS, key, after.bytes());
-    } else {
-      store.put(StoreTable.TERM_COUNTS, key, after.bytes());
-    }
+    store.put(StoreTable.TERM_COUNTS, key, after.bytes(), before.isEmpty());
     addToCache(key, after);
   }
 
@@ -54,6 +53,6 @@ final class TermRowCache implements StoreReader {
   }
 
   private void addToCache(byte[] key, TermRow row) {
-    rows.put(new ByteKey(key), row, key.length + row.bytes().length);
+    rows.put(key, row.bytes());
   }
 }

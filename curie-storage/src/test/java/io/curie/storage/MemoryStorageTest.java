@@ -3,6 +3,8 @@ package io.curie.storage;
 import static io.curie.storage.StoreTable.METADATA;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -42,10 +44,13 @@ final class MemoryStorageTest {
 
   @Test
   void deleteCancelsBufferedInsert() {
-    store.insert(METADATA, KEY, new byte[] {1});
-    store.put(METADATA, KEY, new byte[] {2});
-    store.delete(METADATA, KEY);
+    var buffer = new TableBuffer();
+    buffer.put(KEY, new byte[] {1}, true);
+    buffer.put(KEY, new byte[] {2}, false);
+    buffer.delete(KEY);
 
-    assertThat(store.getBufferedBytes()).isZero();
+    List<byte[]> writtenKeys = new ArrayList<>();
+    buffer.forEach((key, _) -> writtenKeys.add(key));
+    assertThat(writtenKeys).isEmpty();
   }
 }

@@ -1,0 +1,136 @@
+package io.curie.storage;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cache of byte arrays that creates no long-lived objects. Entries are appended to a ring of
+ * slabs, and the oldest slab is overwritten. A hit on an entry that is about to be overwritten
+ * appends it again, which approximates least-recently-used eviction. Not thread-safe.
+ *
+ * <p>The index is set-associative, and forgets the oldest entry of a full set. A slot holds 16 bits
+ * of the key's hash and the entry's position, which counts all bytes ever appended; so overwriting
+ * a slab invalidates its slots without visiting them.
+ */
+final class ValueCache {
+  private static final int SET_SIZE = 8;
+  private static final int MIN_SLAB_COUNT = 8;
+  private static final int TAG_BITS = 16;
+  private static final long TAG_MASK = (1 << TAG_BITS) - 1;
+
+  private final long[] slots;
+  private final byte[][] slabs;
+  private final int slabBytes;
+
+  /** The number of the slab that receives appends. It starts high enough for 0 to be invalid. */
+  private long slabNumber;
+
+  private int appendOffset;
+
+  /** Creates a cache that is full with entries of about {@code expectedEntryBytes}. */
+  ValueCache(long capacityBytes, int expectedEntryBytes) {
+    slabBytes = Math.clamp(capacityBytes / MIN_SLAB_COUNT, 1, Slab.MAX_BYTES);
+    slabs = new byte[(int) Math.max(MIN_SLAB_COUNT, capacityBytes / slabBytes)][];
+    slots =
+        new long
+            [Math.clamp(2 * capacityBytes / expectedEntryBytes / SET_SIZE, 1, 1 << 26) * SET_SIZE];
+    slabNumber = slabs.length;
+    slabs[0] = new byte[slabBytes];
+  }
+
+  /** Returns a copy of the value of {@code key}, or null if it is not cached. */
+  byte @Nullable [] get(byte[] key) {
+    long hash = KeyHash.compute(key);
+    int index = findSlot(key, hash);
+    if (index < 0) {
+      return null;
+    }
+    long slot = slots[index];
+    byte[] value = Slab.copyValue(getSlab(slot), getOffset(slot));
+    if (getAge(slot) >= slabs.length - slabs.length / 4) {
+      append(index, hash, key, value);
+    }
+    return value;
+  }
+
+  /** Caches a copy of {@code value}, unless it is too large. The old value is gone either way. */
+  void put(byte[] key, byte[] value) {
+    long hash = KeyHash.compute(key);
+    int index = findSlot(key, hash);
+    if (index < 0) {
+      append(findOldestSlot(hash), hash, key, value);
+    } else if (!Slab.replaceValue(getSlab(slots[index]), getOffset(slots[index]), value)) {
+      append(index, hash, key, value);
+    }
+  }
+
+  void remove(byte[] key) {
+    int index = findSlot(key, KeyHash.compute(key));
+    if (index >= 0) {
+      slots[index] = 0;
+    }
+  }
+
+  private void append(int index, long hash, byte[] key, byte[] value) {
+    int entryBytes = Slab.getEntryBytes(key, value);
+    if (entryBytes > slabBytes) {
+      slots[index] = 0;
+      return;
+    }
+    if (entryBytes > slabBytes - appendOffset) {
+      appendOffset = 0;
+      int slabIndex = (int) (++slabNumber % slabs.length);
+      if (slabs[slabIndex] == null) {
+        slabs[slabIndex] = new byte[slabBytes];
+      }
+    }
+    // When the slab number outgrows its bits, after some 100 TB of appends, the cache starts empty.
+    if (slabNumber >>> (Long.SIZE - 1 - TAG_BITS - Slab.OFFSET_BITS) != 0) {
+      Arrays.fill(slots, 0);
+      slabNumber = slabNumber % slabs.length + slabs.length;
+    }
+    long slot = (slabNumber << Slab.OFFSET_BITS | appendOffset) << TAG_BITS | (hash & TAG_MASK);
+    Slab.writeEntry(getSlab(slot), appendOffset, key, value);
+    slots[index] = slot;
+    appendOffset += entryBytes;
+  }
+
+  private int findSlot(byte[] key, long hash) {
+    int start = getSetStart(hash);
+    for (int index = start; index < start + SET_SIZE; index++) {
+      long slot = slots[index];
+      if (((slot ^ hash) & TAG_MASK) == 0
+          && getAge(slot) < slabs.length
+          && Slab.compareKey(getSlab(slot), getOffset(slot), key) == 0) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private int findOldestSlot(long hash) {
+    int start = getSetStart(hash);
+    int oldest = start;
+    for (int index = start + 1; index < start + SET_SIZE; index++) {
+      oldest = slots[index] < slots[oldest] ? index : oldest;
+    }
+    return oldest;
+  }
+
+  private int getSetStart(long hash) {
+    return (int) Math.unsignedMultiplyHigh(hash, slots.length / SET_SIZE) * SET_SIZE;
+  }
+
+  /** Returns how many slabs were started after the slot's own. */
+  private long getAge(long slot) {
+    return slabNumber - (slot >>> (TAG_BITS + Slab.OFFSET_BITS));
+  }
+
+  private byte[] getSlab(long slot) {
+    return slabs[(int) ((slot >>> (TAG_BITS + Slab.OFFSET_BITS)) % slabs.length)];
+  }
+
+  private static int getOffset(long slot) {
+    return (int) (slot >>> TAG_BITS) & ((1 << Slab.OFFSET_BITS) - 1);
+  }
+}

@@ -1,0 +1,58 @@
+package io.curie.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ByteWriter;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+final class ValueCacheTest {
+  @Test
+  void neverReturnsAStaleValue() {
+    for (int seed = 0; seed < 30; seed++) {
+      var random = new Random(seed);
+      var cache = new ValueCache(random.nextInt(1, 20_000), random.nextInt(16, 512));
+      Map<Integer, byte[]> expected = new HashMap<>();
+      for (int step = 0; step < 20_000; step++) {
+        int keyIndex = random.nextInt(1 + random.nextInt(300));
+        byte[] key = getKey(keyIndex);
+        switch (random.nextInt(8)) {
+          case 0 -> {
+            cache.remove(key);
+            expected.remove(keyIndex);
+          }
+          case 1, 2, 3 -> {
+            var value = new byte[random.nextInt(1 + random.nextInt(600))];
+            random.nextBytes(value);
+            cache.put(key, value);
+            expected.put(keyIndex, value);
+          }
+          default -> {
+            byte[] value = cache.get(key);
+            if (value != null) {
+              assertThat(value).as("seed=%d step=%d", seed, step).isEqualTo(expected.get(keyIndex));
+            }
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void keepsAFrequentlyReadKeyWhileOthersAreEvicted() {
+    var cache = new ValueCache(64 << 10, 32);
+    cache.put(getKey(0), new byte[] {7});
+    for (int keyIndex = 1; keyIndex < 10_000; keyIndex++) {
+      cache.put(getKey(keyIndex), new byte[100]);
+      assertThat(cache.get(getKey(0))).containsExactly(7);
+    }
+    assertThat(cache.get(getKey(1))).isNull();
+    assertThat(cache.get(getKey(9_900))).hasSize(100);
+  }
+
+  private static byte[] getKey(int keyIndex) {
+    return new ByteWriter().writeInt(keyIndex).toByteArray();
+  }
+}
