@@ -48,11 +48,13 @@ final class DemoCommand extends BaseCommand {
           printResult(
               """
 
-              Console: %s/ (the token is in %s/cluster.json)
-              Try: curie get --directory %2$s --site 2 %s case-0
+              Console: %s/console/
+              Token: %s
+              Try: curie get --directory %s --site 2 %s case-0
               Press Ctrl-C to stop the cluster and delete its data."""
                   .formatted(
                       cluster.describe().sites().getFirst().nodes().getFirst().http(),
+                      cluster.describe().token(),
                       directory,
                       Demo.TABLE));
           Polling.sleep(Duration.ofDays(Integer.MAX_VALUE));

@@ -34,11 +34,11 @@ public final class PublicPages {
           "json",
           "application/json",
           "svg",
-          "image/svg+xml",
-          "png",
-          "image/png",
-          "ico",
-          "image/x-icon");
+          "image/svg+xml");
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'; trusted-types 'none'";
   private static final Response HEALTHY = new Response.Admin(Value.from(Map.of("status", "ok")));
   private static final Response NOT_READY =
       new Response.Failure(ErrorCode.NO_QUORUM, "the node is not ready to serve");
@@ -98,9 +98,8 @@ public final class PublicPages {
               input.readAllBytes());
       reply
           .headers()
-          .set(
-              HttpHeaderNames.CONTENT_SECURITY_POLICY,
-              "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'")
+          .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
+          .set("referrer-policy", "no-referrer")
           .set("x-content-type-options", "nosniff");
       return reply;
     } catch (IOException e) {

@@ -1,0 +1,154 @@
+/** The HTTP API of the node that served the page. Keys travel in bodies only, never in URLs. */
+
+import { parseExactJson } from "./exact-json.js";
+
+/**
+ * @typedef {{id: number, zone: string, endpoint: string, state: string, drained: boolean,
+ *   replica_count: number, leader_count: number | null}} NodeStatus
+ * @typedef {{state: string, bytes?: number, percent?: number, remaining_s?: number | null}} CatchUp
+ * @typedef {{site: string, link: string, lag_ms: number | null, sending_catch_up: boolean,
+ *   catch_up: CatchUp | null}} PeerStatus
+ * @typedef {{site: string, state: string, coordinator: number | null, nodes: NodeStatus[],
+ *   peers: PeerStatus[],
+ *   partitions: {count: number, available_count: number | null, moving_count: number,
+ *     backlog_bytes: number | null},
+ *   scrub: {replica_mismatch_count: number, index_mismatch_count: number} | null}} Status
+ * @typedef {{value: unknown, site: string, time: string}} ConflictValue
+ * @typedef {{key: string, fields: Record<string, unknown>,
+ *   conflicts: Record<string, ConflictValue[]>, deleted_concurrently: boolean,
+ *   context: string}} CurieRecord
+ * @typedef {{name: string, fields: string[], state: string}} Index
+ * @typedef {{keys: string[], cursor: string | null}} KeyPage
+ */
+
+const TOKEN_KEY = "curie-token";
+const TIMEOUT_MILLIS = 15_000;
+const PAGE_SIZE = 50;
+
+export class ApiError extends Error {
+  /** @param {{code: string, message: string}} error */
+  constructor({ code, message }) {
+    super(`${message} (${code})`);
+    this.code = code;
+  }
+}
+
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN_KEY) !== null;
+}
+
+/** @param {string} token */
+export function saveToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+export function clearToken() {
+  sessionStorage.removeItem(TOKEN_KEY);
+}
+
+/**
+ * Returns the text of a successful response.
+ * @param {string} path
+ * @param {RequestInit} options
+ */
+async function fetchText(path, options = {}) {
+  const signal = AbortSignal.timeout(TIMEOUT_MILLIS);
+  const response = await fetch(path, { ...options, signal }).catch(() => {
+    throw new Error(`${location.host} did not respond`);
+  });
+  const text = await response.text();
+  if (!response.ok) {
+    throw new ApiError(JSON.parse(text).error);
+  }
+  return text;
+}
+
+/**
+ * Sends a GET, or a POST if there is a `body`.
+ * @param {string} path
+ * @param {object} [body]
+ */
+function fetchAuthorized(path, body) {
+  const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
+  if (!/^[!-~]+$/.test(token)) {
+    throw new ApiError({ code: "unauthenticated", message: "the token is malformed" });
+  }
+  const headers = { Authorization: `Bearer ${token}` };
+  return fetchText(
+    path,
+    body ? { method: "POST", headers, body: JSON.stringify(body) } : { headers },
+  );
+}
+
+/**
+ * @param {string} table
+ * @param {string} path
+ * @param {object} [body]
+ */
+async function callTable(table, path, body) {
+  return parseExactJson(await fetchAuthorized(`/v1/tables/${table}${path}`, body));
+}
+
+/** @param {string | null} cursor */
+function formatPageQuery(cursor) {
+  return `?limit=${PAGE_SIZE}${cursor === null ? "" : `&cursor=${cursor}`}`;
+}
+
+export function fetchMetrics() {
+  return fetchText("/metrics");
+}
+
+/** @returns {Promise<Status>} */
+export async function fetchStatus() {
+  return JSON.parse(await fetchAuthorized("/v1/status"));
+}
+
+export async function listTables() {
+  /** @type {{tables: {name: string}[]}} */
+  const { tables } = JSON.parse(await fetchAuthorized("/v1/tables"));
+  return tables.map((table) => table.name);
+}
+
+/** @type {(table: string) => Promise<Index[]>} */
+export const listIndexes = async (table) => (await callTable(table, "/indexes")).indexes;
+
+/** @type {(table: string, cursor: string | null) => Promise<KeyPage>} */
+export const listConflicts = (table, cursor) =>
+  callTable(table, `/conflicts${formatPageQuery(cursor)}`);
+
+/**
+ * @param {string} table
+ * @param {string | null} cursor
+ * @returns {Promise<KeyPage>}
+ */
+export async function scanKeys(table, cursor) {
+  /** @type {{records: CurieRecord[], cursor: string | null}} */
+  const page = await callTable(table, `/records${formatPageQuery(cursor)}`);
+  return { keys: page.records.map((record) => record.key), cursor: page.cursor };
+}
+
+/** @type {(table: string, index: string, where: object, cursor: string | null) => Promise<KeyPage>} */
+export const queryKeys = (table, index, where, cursor) =>
+  callTable(table, `/indexes/${index}/query`, { where, limit: PAGE_SIZE, cursor });
+
+/** @type {(table: string, index: string, where: object) => Promise<string>} */
+export const countMatches = async (table, index, where) =>
+  JSON.stringify((await callTable(table, `/indexes/${index}/count`, { where })).count);
+
+/** @type {(table: string, key: string) => Promise<CurieRecord | null>} */
+export const fetchRecord = async (table, key) =>
+  (await callTable(table, "/multi-get", { keys: [key] })).records[0];
+
+/**
+ * Applies `operation` with the context of `record`, so it replaces only what that read saw.
+ * @param {string} table
+ * @param {CurieRecord} record
+ * @param {object} operation
+ */
+export async function writeRecord(table, { key, context }, operation) {
+  const operations = [{ key, context, ...operation }];
+  const [result] = (await callTable(table, "/bulk", { operations })).results;
+  if (result.error) {
+    throw new ApiError(result.error);
+  }
+}

@@ -1,0 +1,119 @@
+/** Builds DOM nodes. Strings always become text nodes; nothing here parses markup. */
+
+/** @typedef {Node | string} Child */
+/** @typedef {Record<string, string | number>} Attributes */
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Attributes} attributes
+ * @param {Child[]} children
+ */
+export function createElement(tag, attributes = {}, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+/**
+ * @param {keyof SVGElementTagNameMap} tag
+ * @param {Attributes} attributes
+ * @param {Child[]} children
+ */
+export function createSvgElement(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  return fillElement(element, attributes, children);
+}
+
+/**
+ * @template {Element} Type
+ * @param {Type} element
+ * @param {Attributes} attributes
+ * @param {Child[]} children
+ */
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    element.setAttribute(name, String(value));
+  }
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Returns an element of index.html.
+ * @param {string} selector
+ */
+export function getElement(selector) {
+  return /** @type {HTMLElement} */ (document.querySelector(selector));
+}
+
+/**
+ * Makes `content` the only child of `parent`. An equal child stays, and so keeps the focus.
+ * @param {Element} parent
+ * @param {Node} content
+ */
+export function setContent(parent, content) {
+  if (!parent.firstChild?.isEqualNode(content)) {
+    parent.replaceChildren(content);
+  }
+}
+
+/**
+ * @param {string} title
+ * @param {Child[]} children
+ */
+export function createCard(title, ...children) {
+  return createElement("section", { class: "card" }, createElement("h2", {}, title), ...children);
+}
+
+/**
+ * @param {string[]} headings
+ * @param {Child[][]} rows
+ */
+export function createTable(headings, rows) {
+  /** @type {(tag: "th" | "td", cells: Child[]) => Node} */
+  const createRow = (tag, cells) =>
+    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, createRow("th", headings)),
+    createElement("tbody", {}, ...rows.map((row) => createRow("td", row))),
+  );
+}
+
+/** @param {string} text */
+export function createCode(text) {
+  return createElement("code", {}, text);
+}
+
+/**
+ * @param {string} text
+ * @param {HTMLElement} control
+ */
+export function createLabel(text, control) {
+  return createElement("label", {}, createElement("span", {}, text), control);
+}
+
+/**
+ * @param {Child} label
+ * @param {() => Promise<void>} action
+ */
+export function createButton(label, action) {
+  const button = createElement("button", { type: "button" }, label);
+  button.addEventListener("click", () => runAction(action));
+  return button;
+}
+
+/**
+ * Runs a user's action, and shows its failure at the top of the page.
+ * @param {() => Promise<void>} action
+ */
+export async function runAction(action) {
+  const banner = getElement("#error");
+  banner.textContent = "";
+  try {
+    await action();
+  } catch (error) {
+    banner.textContent = error instanceof Error ? error.message : String(error);
+    banner.scrollIntoView({ block: "nearest" });
+  }
+}

@@ -1,0 +1,111 @@
+/** The page that shows the site's health, its links and this node's traffic. */
+
+import { createCard, createElement, createTable, setContent } from "./dom.js";
+import { createBadge, formatBytes, formatDuration, UNKNOWN } from "./format.js";
+import { createPlot } from "./plot.js";
+import { createSiteMap } from "./site-map.js";
+
+/** @typedef {import("./api.js").Status} Status */
+
+export class Overview {
+  #summary = createElement("div", { class: "card" });
+  #map = createElement("div");
+  #links = createElement("div");
+  #nodes = createElement("div");
+  #throughput = createElement("div");
+  #latency = createElement("div");
+
+  element = createElement(
+    "div",
+    { class: "stack" },
+    this.#summary,
+    createElement(
+      "div",
+      { class: "grid" },
+      createCard("Sites and replication lag", this.#map),
+      createElement(
+        "div",
+        { class: "stack" },
+        createCard("Links", this.#links),
+        createCard("Nodes", this.#nodes),
+      ),
+    ),
+    createElement(
+      "div",
+      { class: "grid" },
+      createCard("Requests to this node", this.#throughput),
+      createCard("Latency on this node", this.#latency),
+    ),
+  );
+
+  /**
+   * @param {Status} status
+   * @param {import("./traffic.js").Sample[]} samples
+   */
+  update(status, samples) {
+    setContent(this.#summary, createSummary(status));
+    setContent(this.#map, createSiteMap(status));
+    setContent(this.#links, createLinkTable(status));
+    setContent(this.#nodes, createNodeTable(status));
+    setContent(this.#throughput, createPlot(samples, ["reads", "writes"], "/s"));
+    setContent(this.#latency, createPlot(samples, ["p50", "p99"], " ms"));
+  }
+}
+
+/** @param {Status} status */
+function createSummary({ nodes, peers, partitions, scrub }) {
+  const figures = {
+    "Nodes up": `${nodes.filter((node) => node.state === "up").length} of ${nodes.length}`,
+    "Partitions available": `${partitions.available_count ?? UNKNOWN} of ${partitions.count}`,
+    "Replicas moving": partitions.moving_count,
+    "Links up": `${peers.filter((peer) => peer.link === "up").length} of ${peers.length}`,
+    "Backlog for other sites": formatBytes(partitions.backlog_bytes),
+    "Scrub mismatches": scrub ? scrub.replica_mismatch_count + scrub.index_mismatch_count : UNKNOWN,
+  };
+  const entries = Object.entries(figures).map(([name, value]) =>
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, `${value}`)),
+  );
+  return createElement("dl", {}, ...entries);
+}
+
+/** @param {Status} status */
+function createLinkTable({ peers }) {
+  return createTable(
+    ["Site", "Link", "Lag", "Catch-up"],
+    peers.map((peer) => [
+      peer.site,
+      createBadge(peer.link),
+      formatDuration(peer.lag_ms),
+      describeCatchUp(peer),
+    ]),
+  );
+}
+
+/** @param {import("./api.js").PeerStatus} peer */
+function describeCatchUp({ site, catch_up: catchUp, sending_catch_up: isSending }) {
+  if (catchUp === null) {
+    return isSending ? "sending" : UNKNOWN;
+  }
+  const { state, percent = 0, bytes = 0, remaining_s: seconds } = catchUp;
+  const parts = [`${state} ${percent}%`, formatBytes(bytes)];
+  if (seconds) {
+    parts.push(`${formatDuration(1000 * seconds)} left`);
+  }
+  const attributes = { max: 100, value: percent, "aria-label": `Catch-up from ${site}` };
+  return createElement("div", {}, parts.join(", "), createElement("progress", attributes));
+}
+
+/** @param {Status} status */
+function createNodeTable({ nodes, coordinator }) {
+  return createTable(
+    ["Node", "State", "Address", "Zone", "Replicas", "Leaders"],
+    nodes.map((node) => [
+      `${node.id}${node.id === coordinator ? ", coordinator" : ""}${node.drained ? ", drained" : ""}`,
+      createBadge(node.state),
+      createElement("a", { href: `//${node.endpoint}/console/` }, node.endpoint),
+      node.zone,
+      `${node.replica_count}`,
+      `${node.leader_count ?? UNKNOWN}`,
+    ]),
+  );
+}

@@ -1,0 +1,65 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+const LAUNCHER = fileURLToPath(new URL("../../../../bin/curie", import.meta.url));
+
+/** A local cluster of real processes in a temporary directory. */
+export class DevCluster {
+  #directory = mkdtempSync(join(tmpdir(), "curie-console-"));
+
+  /** @returns {{token: string, sites: {nodes: {http: string}[]}[]}} */
+  describe() {
+    return JSON.parse(readFileSync(join(this.#directory, "cluster.json"), "utf8"));
+  }
+
+  /** @param {string} command the arguments of `curie dev`, separated by spaces */
+  async run(command) {
+    const commandArguments = ["dev", ...command.split(" "), "--directory", this.#directory];
+    await promisify(execFile)(LAUNCHER, commandArguments);
+  }
+
+  async close() {
+    await this.run("down");
+    rmSync(this.#directory, { recursive: true });
+  }
+
+  /**
+   * Sends a request to the first node of `site`, and returns the text of the response.
+   * @param {number} site
+   * @param {string} method
+   * @param {string} path
+   * @param {string} [body]
+   */
+  async send(site, method, path, body) {
+    const { token, sites } = this.describe();
+    const headers = { Authorization: `Bearer ${token}` };
+    const response = await fetch(sites[site].nodes[0].http + path, { method, headers, body });
+    const text = await response.text();
+    assert.equal(response.status, 200, `${method} ${path}: ${text}`);
+    return text;
+  }
+}
+
+/**
+ * Repeats `assertion` until it passes, for up to 30 s.
+ * @param {() => Promise<void>} assertion
+ */
+export async function waitUntil(assertion) {
+  const deadlineMillis = Date.now() + 30_000;
+  for (;;) {
+    try {
+      return await assertion();
+    } catch (error) {
+      if (Date.now() > deadlineMillis) {
+        throw error;
+      }
+      await sleep(100);
+    }
+  }
+}
