@@ -71,7 +71,7 @@ async function assertAccessible() {
 }
 
 before(async () => {
-  await cluster.run("up --sites 2 --round-trip-ms 10 --heap-mib 256 --cache-mib 32");
+  await cluster.run("dev up --sites 2 --round-trip-ms 10 --heap-mib 256 --cache-mib 32");
   await cluster.send(0, "PUT", TABLE, "{}");
   await cluster.send(0, "PUT", `${TABLE}/indexes/by_area`, '{"fields": ["postcode", "age"]}');
   const operations = Array.from({ length: 60 }, (_, age) => ({
@@ -141,7 +141,7 @@ test("records are found by scan, key and index", async () => {
 
 test("the overview shows a split and its heal", async () => {
   await openPage("Overview");
-  await cluster.run("cut 0 1");
+  await cluster.run("dev cut 0 1");
   await updateRecord(
     0,
     MARKUP_KEY,
@@ -161,7 +161,7 @@ test("the overview shows a split and its heal", async () => {
     await updateRecord(1, key, '{"set": {"status": "closed"}}');
   }
   await waitForRow(/^site1 down/);
-  await cluster.run("heal");
+  await cluster.run("dev heal");
   await waitForRow(/^site1 up/);
   await waitUntil(async () => {
     assert.equal(JSON.parse(await cluster.send(0, "GET", `${TABLE}/conflicts`)).keys.length, 5);
@@ -219,14 +219,11 @@ test("a concurrently deleted record is kept or deleted", async () => {
 });
 
 test("a limited token gets a clear error, and its revocation signs the user out", async () => {
-  const credential = '{"name": "dashboard", "role": "count"}';
-  const { token } = JSON.parse(
-    await cluster.send(0, "POST", "/v1/admin/credential.create", credential),
-  );
+  const token = await cluster.run("token create dashboard --role count");
   await clickButton("Sign out");
   await signIn(token);
   await waitForText(/\(forbidden\)$/);
-  await cluster.send(0, "POST", "/v1/admin/credential.revoke", '{"name": "dashboard"}');
+  await cluster.run("token revoke dashboard");
   await page.getByLabel("Token").waitFor();
   assert.equal(await page.evaluate("sessionStorage.length"), 0);
 });
@@ -234,10 +231,10 @@ test("a limited token gets a clear error, and its revocation signs the user out"
 test("the overview shows a failed node, and says when it is out of date", async () => {
   await signIn(cluster.describe().token);
   await openPage("Overview");
-  await cluster.run("kill --site 0 --node 2");
+  await cluster.run("dev kill --site 0 --node 2");
   await waitForRow(/^2 down/);
   await waitForText("degraded");
-  await cluster.run("kill --site 0 --node 0");
+  await cluster.run("dev kill --site 0 --node 0");
   await waitForText(/^The status is out of date/);
 });
 

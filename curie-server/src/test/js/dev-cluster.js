@@ -18,14 +18,14 @@ export class DevCluster {
     return JSON.parse(readFileSync(join(this.#directory, "cluster.json"), "utf8"));
   }
 
-  /** @param {string} command the arguments of `curie dev`, separated by spaces */
+  /** @param {string} command the arguments of `curie`, separated by spaces */
   async run(command) {
-    const commandArguments = ["dev", ...command.split(" "), "--directory", this.#directory];
-    await promisify(execFile)(LAUNCHER, commandArguments);
+    const commandArguments = [...command.split(" "), "--directory", this.#directory];
+    return (await promisify(execFile)(LAUNCHER, commandArguments)).stdout.trim();
   }
 
   async close() {
-    await this.run("down");
+    await this.run("dev down");
     rmSync(this.#directory, { recursive: true });
   }
 
@@ -42,7 +42,7 @@ export class DevCluster {
     const response = await fetch(sites[site].nodes[0].http + path, { method, headers, body });
     const text = await response.text();
     assert.equal(response.status, 200, `${method} ${path}: ${text}`);
-    return text;
+    return text.trim();
   }
 }
 
