@@ -2,6 +2,8 @@ package io.curie.cli;
 
 import io.curie.cli.api.ApiRequest;
 import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,9 +21,19 @@ final class TableCommand {
     @Option(names = "--require-context", description = "Refuse overwrites without a context.")
     private boolean requireContext;
 
+    @Option(
+        names = "--routed-fields",
+        paramLabel = "FIELD",
+        split = ",",
+        description =
+            "Selective fields whose lookups ask only the partitions that hold the value. They cannot change later.")
+    private @Nullable List<String> routedFields;
+
     @Override
     void run() throws IOException {
-      printResponse(ApiRequest.createTable(table, requireContext));
+      printResponse(
+          ApiRequest.createTable(table, requireContext)
+              .withParameter("routed_fields", routedFields));
     }
   }
 

@@ -41,9 +41,25 @@ public final class Table {
     return client.await(() -> createAsync(requireContext));
   }
 
+  /**
+   * Declares the table with {@code routedFields}: a lookup by one of them asks only the partitions
+   * that may hold the value, and writing one costs a second write. The first declaration fixes
+   * them.
+   */
+  public Response.Done create(boolean requireContext, List<String> routedFields) {
+    return client.await(() -> createAsync(requireContext, routedFields));
+  }
+
   public CompletableFuture<Response.Done> createAsync(boolean requireContext) {
+    return createAsync(requireContext, List.of());
+  }
+
+  public CompletableFuture<Response.Done> createAsync(
+      boolean requireContext, List<String> routedFields) {
     return client.submit(
-        new Request.PutTable(name, requireContext), Response.Done.class, done -> done);
+        new Request.PutTable(name, requireContext, FieldPath.parseAll(routedFields)),
+        Response.Done.class,
+        done -> done);
   }
 
   /** Reads the whole record. */

@@ -22,7 +22,7 @@ final class DeltaBuilder {
   private final CrdtRecord record;
   private final EntryReader reader;
   private final @Nullable ReadContext context;
-  private final Stamp stamp;
+  private Stamp stamp;
 
   private final List<byte[]> clearedPrefixes = new ArrayList<>();
   private final List<Entry> added = new ArrayList<>();
@@ -62,6 +62,10 @@ final class DeltaBuilder {
     checkRequirement(mutation.require());
     // A context comes from a read that found the record, so its update follows a concurrent delete.
     boolean mayCreate = context == null || mutation.require() == Requirement.ABSENT;
+    if (FieldEdit.Put.areAllConcurrent(mutation.edits())) {
+      mayCreate = false;
+      advanceTimestamp();
+    }
     if (mutation.keep() || (mayCreate && !record.isPresent())) {
       clear(EntryKey.EXISTENCE_KEY);
       add(EntryKey.EXISTENCE_KEY, NO_VALUE);
@@ -76,6 +80,7 @@ final class DeltaBuilder {
         }
         case FieldEdit.EditElements elements -> editElements(resolvePath(edit), elements);
         case FieldEdit.Increment increment -> incrementCounter(resolvePath(edit), increment);
+        case FieldEdit.Put put -> putValue(put);
       }
     }
     // The encoded size is an upper bound of the data size, and cheaper to get.
@@ -116,6 +121,37 @@ final class DeltaBuilder {
     return path;
   }
 
+  /** Makes this write the displayed one, even if the record has values from a faster clock. */
+  private void advanceTimestamp() {
+    for (Entry entry : reader.listAll()) {
+      if (entry.stamp().compareTo(stamp) > 0) {
+        long timestampMillis = Math.min(entry.stamp().timestampMillis() + 1, Segment.MAX_TIMESTAMP);
+        stamp = new Stamp(stamp.dot(), timestampMillis);
+      }
+    }
+  }
+
+  private void putValue(FieldEdit.Put put) {
+    byte[] path = put.isConcurrent() ? EntryKey.encodePath(put.path()) : resolvePath(put);
+    if (!put.isConcurrent()) {
+      clear(path);
+    }
+    Value value = put.value().value();
+    switch (put.value().type()) {
+      case PLAIN -> addValue(path, value);
+      case SET -> {
+        byte[] prefix = EntryKey.appendKind(path, EntryKey.ELEMENT);
+        for (Value element : value.asList()) {
+          addElement(EntryKey.concatenate(prefix, TermCodec.encode(element)), element);
+        }
+      }
+      case COUNTER -> {
+        var amount = new BigInteger(((Value.NumberValue) value).text());
+        add(Counters.createTotalKey(path, stamp.dot()), amount.toByteArray());
+      }
+    }
+  }
+
   private void addValue(byte[] path, Value value) {
     if (value instanceof Value.ObjectValue object) {
       add(EntryKey.appendKind(path, EntryKey.MARKER), NO_VALUE);
@@ -137,9 +173,13 @@ final class DeltaBuilder {
     for (Value element : edit.added()) {
       byte[] key = EntryKey.concatenate(prefix, TermCodec.encode(element));
       clear(key);
-      // The key identifies a number by value, so its exact text is stored too.
-      add(key, element instanceof Value.NumberValue ? element.toBytes() : NO_VALUE);
+      addElement(key, element);
     }
+  }
+
+  private void addElement(byte[] key, Value element) {
+    // The key identifies a number by value, so its exact text is stored too.
+    add(key, element instanceof Value.NumberValue ? element.toBytes() : NO_VALUE);
   }
 
   private void incrementCounter(byte[] path, FieldEdit.Increment edit) {

@@ -4,7 +4,6 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBodyWriter;
-import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -111,8 +110,7 @@ final class Renderer {
   private static void writeValue(Field value, RecordBodyWriter writer) {
     switch (value.getKind()) {
       case EntryKey.REGISTER -> writeStoredValue(value.entries().getFirst(), writer);
-      case EntryKey.COUNTER ->
-          writer.writeValue(new Value.NumberValue(Counters.getValue(value.entries()).toString()));
+      case EntryKey.COUNTER -> writer.writeCounter(Counters.getValue(value.entries()));
       case EntryKey.ELEMENT -> writeElements(value.entries(), writer);
       default -> {
         writer.beginObject();
@@ -123,7 +121,7 @@ final class Renderer {
   }
 
   private static void writeElements(List<Entry> entries, RecordBodyWriter writer) {
-    writer.beginArray();
+    writer.beginSet();
     var string = new ByteWriter();
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);

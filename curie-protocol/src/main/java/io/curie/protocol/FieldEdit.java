@@ -19,6 +19,7 @@ public sealed interface FieldEdit {
           new EditElements(
               path, reader.readList(Value::readFrom), reader.readList(Value::readFrom));
       case Increment.TAG -> new Increment(path, reader.readSignedVarLong());
+      case Put.TAG -> Put.readFrom(path, reader);
       default -> throw new MalformedDataException("field edit has an unknown tag");
     };
   }
@@ -98,6 +99,45 @@ public sealed interface FieldEdit {
     public void writeTo(ByteWriter writer) {
       path.writeTo(writer.writeByte(TAG));
       writer.writeSignedVarLong(amount);
+    }
+  }
+
+  /**
+   * Writes a whole value of any type, as a copy of a record does; see {@link RecordContent}.
+   *
+   * @param isConcurrent whether the write observed nothing: it replaces no value, and is displayed
+   *     before the field's other values of its type. Otherwise it replaces the field.
+   */
+  record Put(FieldPath path, TypedValue value, boolean isConcurrent) implements FieldEdit {
+    private static final int TAG = 5;
+
+    public Put {
+      if (value.type() == TypedValue.Type.PLAIN) {
+        SetValue.checkDepth(value.value(), path.segments().size());
+      }
+    }
+
+    /** Returns whether {@code edits} is not empty and replaces nothing. */
+    public static boolean areAllConcurrent(List<FieldEdit> edits) {
+      for (FieldEdit edit : edits) {
+        if (!(edit instanceof Put put && put.isConcurrent)) {
+          return false;
+        }
+      }
+      return !edits.isEmpty();
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      path.writeTo(writer.writeByte(TAG));
+      Codecs.writeEnum(value.type(), writer);
+      value.value().writeTo(writer);
+      writer.writeBoolean(isConcurrent);
+    }
+
+    private static Put readFrom(FieldPath path, ByteReader reader) {
+      TypedValue.Type type = Codecs.readEnum(TypedValue.Type.values(), reader);
+      return new Put(path, new TypedValue(type, Value.readFrom(reader)), reader.readBoolean());
     }
   }
 }

@@ -2,6 +2,8 @@ package io.curie.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigInteger;
+
 /**
  * Writes an encoded {@link RecordBody} in one pass, copying stored names and values without
  * decoding them. Not thread-safe. The calls must follow this grammar:
@@ -9,7 +11,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  * <pre>
  * body     = (writeName value)* endFields conflict* finish
  * conflict = beginConflict (beginCandidate value)* endConflict
- * value    = writeValue | writeEncodedValue | beginArray value* end | beginObject (writeName value)* end
+ * value    = writeValue | writeEncodedValue | writeCounter | beginSet value* end
+ *          | beginObject (writeName value)* end
  * </pre>
  */
 public final class RecordBodyWriter {
@@ -42,11 +45,15 @@ public final class RecordBodyWriter {
     writer.writeByte(ValueCodec.OBJECT);
   }
 
-  public void beginArray() {
-    writer.writeByte(ValueCodec.ARRAY);
+  public void beginSet() {
+    writer.writeByte(ValueCodec.SET);
   }
 
-  /** Ends the innermost object or array. */
+  public void writeCounter(BigInteger value) {
+    writer.writeByte(ValueCodec.COUNTER).writeString(value.toString());
+  }
+
+  /** Ends the innermost object or set. */
   public void end() {
     writer.writeByte(ValueCodec.END);
   }

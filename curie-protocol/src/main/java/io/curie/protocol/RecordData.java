@@ -13,6 +13,11 @@ public record RecordData(String key, byte[] body, byte[] context, byte[] version
     return RecordBody.fromBytes(body);
   }
 
+  /** Decodes the body with the types of its fields. */
+  public RecordContent decodeContent() {
+    return RecordContent.fromBody(body);
+  }
+
   public void writeTo(ByteWriter writer) {
     writer.writeString(key).writeBytes(body).writeBytes(context).writeBytes(version);
   }

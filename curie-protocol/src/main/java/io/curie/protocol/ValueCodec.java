@@ -27,6 +27,14 @@ public final class ValueCodec {
   public static final int ARRAY = 6;
   public static final int OBJECT = 7;
 
+  /**
+   * In a {@link RecordBody}, an array that is a set. Only {@link RecordContent} tells them apart.
+   */
+  public static final int SET = 8;
+
+  /** In a {@link RecordBody}, a number that is a counter. */
+  public static final int COUNTER = 9;
+
   /** Bounds recursion. A record's fields and its sets each add a level to what an update wrote. */
   private static final int MAX_DEPTH = Limits.MAX_NESTING_DEPTH + 2;
 
@@ -77,9 +85,9 @@ public final class ValueCodec {
       case NULL -> Value.NULL;
       case FALSE -> Value.FALSE;
       case TRUE -> Value.TRUE;
-      case NUMBER -> new Value.NumberValue(reader.readString());
+      case NUMBER, COUNTER -> new Value.NumberValue(reader.readString());
       case STRING -> new Value.StringValue(Utf8.readString(reader));
-      case ARRAY -> readArray(reader, depth + 1);
+      case ARRAY, SET -> readArray(reader, depth + 1);
       case OBJECT -> readObject(reader, depth + 1);
       default -> throw new MalformedDataException("value has an unknown tag");
     };

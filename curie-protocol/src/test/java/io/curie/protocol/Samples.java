@@ -104,7 +104,7 @@ final class Samples {
     writer.writeName("lab");
     writer.beginObject();
     writer.writeName("tags");
-    writer.beginArray();
+    writer.beginSet();
     writer.writeValue(Value.of(1));
     writer.end();
     writer.end();

@@ -123,6 +123,7 @@ final class FieldChecker {
           case FieldEdit.SetValue _, FieldEdit.Unset _ -> true;
           case FieldEdit.EditElements elements -> elements.removed().contains(value);
           case FieldEdit.Increment _ -> false;
+          case FieldEdit.Put put -> !put.isConcurrent();
         };
   }
 
@@ -135,6 +136,7 @@ final class FieldChecker {
           case FieldEdit.EditElements elements ->
               elements.added().isEmpty() ? null : elements.added().getFirst();
           case FieldEdit.Unset _ -> null;
+          case FieldEdit.Put put -> put.value().value();
         };
       }
     }

@@ -39,6 +39,7 @@ final class RequestSizes {
       case FieldEdit.SetValue set -> OBJECT_BYTES + estimateBytes(set.value());
       case FieldEdit.EditElements elements ->
           estimateBytes(elements.added()) + estimateBytes(elements.removed());
+      case FieldEdit.Put put -> OBJECT_BYTES + estimateBytes(put.value().value());
       case FieldEdit.Unset _, FieldEdit.Increment _ -> OBJECT_BYTES;
     };
   }

@@ -10,6 +10,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Response.Failure;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
@@ -141,9 +142,18 @@ final class TermDirectory {
         };
       }
       case FieldEdit.EditElements elements when field.equals(edit.path()) -> elements.added();
-      case FieldEdit.Increment _ when field.equals(edit.path()) ->
-          throw CurieException.invalidRequest("routed field " + field + " cannot be a counter");
+      case FieldEdit.Increment _ when field.equals(edit.path()) -> throw createCounterError(field);
+      case FieldEdit.Put(FieldPath path, TypedValue value, _) when field.startsWith(path) -> {
+        if (value.type() == TypedValue.Type.COUNTER && field.equals(path)) {
+          throw createCounterError(field);
+        }
+        yield listWrittenValues(field, new FieldEdit.SetValue(path, value.value()));
+      }
       default -> List.of();
     };
+  }
+
+  private static CurieException createCounterError(FieldPath field) {
+    return CurieException.invalidRequest("routed field " + field + " cannot be a counter");
   }
 }

@@ -8,9 +8,11 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldEdit;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
+import io.curie.protocol.Update;
 import io.curie.replication.partition.WriteCommand;
 import io.curie.replication.request.ReplicaRequest.PartitionKey;
 import java.util.ArrayList;
@@ -150,8 +152,12 @@ final class WriteService {
   /** A creation has no earlier read and replaces nothing, and an erasure ignores all contexts. */
   private static boolean needsContext(Request.RecordWrite operation) {
     return operation instanceof Request.UpdateRecord update
-        ? update.update().require() != Requirement.ABSENT
+        ? update.update().require() != Requirement.ABSENT && !replacesNothing(update.update())
         : operation instanceof Request.DeleteRecord;
+  }
+
+  private static boolean replacesNothing(Update update) {
+    return !update.keep() && FieldEdit.Put.areAllConcurrent(update.edits());
   }
 
   private static Mutation toMutation(Request.RecordWrite operation) {

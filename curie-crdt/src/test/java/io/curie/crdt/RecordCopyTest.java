@@ -1,0 +1,64 @@
+package io.curie.crdt;
+
+import static io.curie.protocol.Update.builder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import org.junit.jupiter.api.Test;
+
+/** Copies records through {@link RecordContent}. */
+final class RecordCopyTest {
+  @Test
+  void copyEqualsSourceAndIsIdempotent() {
+    Seeds.runEach(
+        500,
+        seed -> {
+          var history = new RandomHistory(seed);
+          for (int step = 0; step < 60; step++) {
+            Replica source = history.chooseReplica();
+            history.runStep(source);
+            if (source.record.isPresent()) {
+              RecordContent expected = readContent(source);
+              var copy = new Replica(0);
+              writeContent(expected, copy);
+              assertThat(readContent(copy)).isEqualTo(expected);
+              writeContent(expected, copy);
+              assertThat(readContent(copy).fields()).isEqualTo(expected.fields());
+            }
+          }
+        });
+  }
+
+  @Test
+  void overwrittenCounterKeepsConcurrentIncrements() {
+    var source = new Replica(0);
+    source.update(builder().increment("count", 100));
+    var east = new Replica(1);
+    var west = new Replica(2);
+    east.update(builder().increment("count", 7));
+    west.join(east);
+
+    writeContent(readContent(source), east);
+    east.update(builder().increment("count", 1));
+    west.update(builder().increment("count", 20));
+    Replica.converge(east, west);
+
+    assertThat(west.read().fields().get(FieldPath.of("count"))).isEqualTo(Value.of(121));
+  }
+
+  private static RecordContent readContent(Replica replica) {
+    return RecordContent.fromBody(replica.record.render(null, Replica.SITE_NAMES));
+  }
+
+  private static void writeContent(RecordContent content, Replica target) {
+    ReadContext context = target.record.isPresent() ? target.record.getContext() : null;
+    for (Update update : content.toUpdates(context == null ? null : new byte[1])) {
+      // The displayed value must not depend on the clock.
+      target.clockMillis -= 1000;
+      target.write(Mutation.of(update), update.context() == null ? null : context);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.curie.protocol;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record's values with their types and conflicts, but without causal metadata: what is needed to
+ * copy it to another table or cluster.
+ *
+ * @param fields the values of each displayed leaf and of each field in conflict, the displayed one
+ *     first. Only a conflict that displays an object is followed by descendants.
+ */
+public record RecordContent(
+    SortedMap<FieldPath, List<TypedValue>> fields, boolean deletedConcurrently) {
+
+  public RecordContent {
+    fields = Collections.unmodifiableSortedMap(new TreeMap<>(fields));
+  }
+
+  /** Decodes an encoded {@link RecordBody}. */
+  public static RecordContent fromBody(byte[] body) {
+    var reader = new ByteReader(body);
+    SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>();
+    reader.skip(1);
+    readMembers(reader, List.of(), fields);
+    while (reader.readBoolean()) {
+      FieldPath path = FieldPath.readFrom(reader);
+      List<TypedValue> values = new ArrayList<>();
+      while (reader.readBoolean()) {
+        reader.readString();
+        reader.readVarLong();
+        values.add(readTypedValue(reader));
+      }
+      fields.put(path, values);
+    }
+    return new RecordContent(fields, reader.readBoolean());
+  }
+
+  /** Adds {@code value} to {@code fields}; an object with members is added as its leaves. */
+  public static void addLeaves(
+      FieldPath path, TypedValue value, Map<FieldPath, List<TypedValue>> fields) {
+    if (value.value() instanceof Value.ObjectValue object && !object.members().isEmpty()) {
+      object
+          .members()
+          .forEach(
+              (name, member) ->
+                  addLeaves(getChild(path.segments(), name), TypedValue.plain(member), fields));
+    } else {
+      fields.put(path, List.of(value));
+    }
+  }
+
+  /**
+   * Returns updates that write this content, leaving other fields alone. Apply them in order, each
+   * only after its predecessor succeeded. There is one unless a field is in conflict, because a
+   * write creates only one value per field. Repeating them all, in the same site, changes nothing.
+   *
+   * @param context from a read of the record to overwrite; null requires that the record is absent
+   */
+  public List<Update> toUpdates(byte @Nullable [] context) {
+    // Concurrent values alone create a record that is marked as deleted concurrently.
+    boolean isConcurrent = deletedConcurrently && context == null;
+    List<List<FieldEdit>> steps = new ArrayList<>();
+    steps.add(new ArrayList<>());
+    FieldPath conflictRoot = null;
+    for (Map.Entry<FieldPath, List<TypedValue>> field : fields.entrySet()) {
+      FieldPath path = field.getKey();
+      if (conflictRoot != null && path.startsWith(conflictRoot)) {
+        continue;
+      }
+      if (field.getValue().size() == 1) {
+        steps.get(0).add(new FieldEdit.Put(path, field.getValue().get(0), isConcurrent));
+        continue;
+      }
+      conflictRoot = path;
+      List<FieldEdit> edits = listConflictEdits(path);
+      if (!isConcurrent) {
+        edits.add(0, new FieldEdit.Unset(path));
+      }
+      for (int index = 0; index < edits.size(); index++) {
+        if (index == steps.size()) {
+          steps.add(new ArrayList<>());
+        }
+        steps.get(index).add(edits.get(index));
+      }
+    }
+    List<Update> updates = new ArrayList<>();
+    Requirement requirement = context == null ? Requirement.ABSENT : Requirement.NONE;
+    updates.add(new Update(steps.get(0), false, context, requirement));
+    for (List<FieldEdit> edits : steps.subList(1, steps.size())) {
+      updates.add(new Update(edits, false, null, Requirement.NONE));
+    }
+    return updates;
+  }
+
+  /**
+   * Returns the values of the conflict at {@code root} and of those nested in it. The latest value
+   * of a type is displayed, so hidden values come first, and nested ones before their objects.
+   */
+  private List<FieldEdit> listConflictEdits(FieldPath root) {
+    List<FieldEdit> edits = new ArrayList<>();
+    for (Map.Entry<FieldPath, List<TypedValue>> field : fields.tailMap(root).entrySet()) {
+      FieldPath path = field.getKey();
+      if (!path.startsWith(root)) {
+        break;
+      }
+      List<TypedValue> values = field.getValue();
+      // A nested field's displayed register or map is written with the root's object.
+      boolean isInRoot = !path.equals(root) && values.get(0).type() == TypedValue.Type.PLAIN;
+      for (TypedValue value : values.subList(isInRoot ? 1 : 0, values.size())) {
+        Value written = removeSetsAndCounters(path, value.value());
+        edits.add(new FieldEdit.Put(path, new TypedValue(value.type(), written), true));
+      }
+    }
+    Collections.reverse(edits);
+    return edits;
+  }
+
+  /** Sets and counters belong to all objects of a conflict, so they are written separately. */
+  private Value removeSetsAndCounters(FieldPath path, Value value) {
+    if (!(value instanceof Value.ObjectValue object)) {
+      return value;
+    }
+    Map<String, Value> members = new HashMap<>();
+    object
+        .members()
+        .forEach(
+            (name, member) -> {
+              FieldPath child = getChild(path.segments(), name);
+              if (fields.getOrDefault(child, List.of()).stream()
+                  .noneMatch(
+                      other ->
+                          other.type() != TypedValue.Type.PLAIN && other.value().equals(member))) {
+                members.put(name, removeSetsAndCounters(child, member));
+              }
+            });
+    return new Value.ObjectValue(members);
+  }
+
+  private static void readMembers(
+      ByteReader reader, List<String> parent, Map<FieldPath, List<TypedValue>> fields) {
+    for (int prefix = reader.readVarInt(); prefix != ValueCodec.END; prefix = reader.readVarInt()) {
+      FieldPath path = getChild(parent, Utf8.readRaw(reader, prefix - 1));
+      if (peekByte(reader, 0) == ValueCodec.OBJECT && peekByte(reader, 1) != ValueCodec.END) {
+        reader.skip(1);
+        readMembers(reader, path.segments(), fields);
+      } else {
+        fields.put(path, List.of(readTypedValue(reader)));
+      }
+    }
+  }
+
+  private static TypedValue readTypedValue(ByteReader reader) {
+    TypedValue.Type type =
+        switch (peekByte(reader, 0)) {
+          case ValueCodec.SET -> TypedValue.Type.SET;
+          case ValueCodec.COUNTER -> TypedValue.Type.COUNTER;
+          default -> TypedValue.Type.PLAIN;
+        };
+    return new TypedValue(type, Value.readFrom(reader));
+  }
+
+  private static int peekByte(ByteReader reader, int distance) {
+    if (distance >= reader.remaining()) {
+      throw new MalformedDataException("record body is truncated");
+    }
+    return reader.array()[reader.position() + distance];
+  }
+
+  private static FieldPath getChild(List<String> parent, String name) {
+    List<String> segments = new ArrayList<>(parent);
+    segments.add(name);
+    return new FieldPath(segments);
+  }
+}
