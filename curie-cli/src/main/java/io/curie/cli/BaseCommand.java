@@ -22,14 +22,22 @@ abstract class BaseCommand implements Callable<Integer> {
 
   /** Prints a line, and ends the command if the reader of a pipe has gone. */
   final void printResult(Object line) {
+    printText(line + System.lineSeparator());
+  }
+
+  final void printText(String text) {
     PrintWriter out = spec.commandLine().getOut();
-    out.println(line);
+    out.print(text);
     if (out.checkError()) {
       throw new UncheckedIOException("standard output is closed", new IOException());
     }
   }
 
   final void printRemark(String line) {
-    spec.commandLine().getErr().println(line);
+    getErrorWriter().println(line);
+  }
+
+  final PrintWriter getErrorWriter() {
+    return spec.commandLine().getErr();
   }
 }

@@ -37,6 +37,8 @@ public final class Main {
           ListCommands.Scan.class,
           ListCommands.Conflicts.class,
           ListCommands.Changes.class,
+          TransferCommands.Import.class,
+          TransferCommands.Export.class,
           StatusCommand.class,
           VerifyCommand.class,
           BenchCommand.class,

@@ -2,6 +2,8 @@ package io.curie.cli;
 
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ClusterFile;
+import io.curie.client.CurieClient;
+import io.curie.client.CurieClientBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,12 +88,31 @@ final class Target {
 
   ApiClient connectToSite(@Nullable String site) throws IOException {
     ClusterFile cluster = describeCluster();
+    return cluster.connect(listSiteUrls(cluster, site), getTimeout());
+  }
+
+  /** Opens a client of the binary protocol, which the caller must close. */
+  CurieClient openClient(@Nullable String site) throws IOException {
+    ClusterFile cluster = describeCluster();
+    CurieClientBuilder builder =
+        CurieClient.builder(listSiteUrls(cluster, site))
+            .token(cluster.token())
+            .requestTimeout(getTimeout());
+    if (cluster.caCertificate() != null) {
+      builder.trustedCertificates(Path.of(cluster.caCertificate()));
+    }
+    return builder.build();
+  }
+
+  private List<String> listSiteUrls(ClusterFile cluster, @Nullable String site) {
     if (getUrls().isEmpty()) {
-      return cluster.connectToSite(cluster.findSite(site), getTimeout());
+      return cluster.sites().get(cluster.findSite(site)).nodes().stream()
+          .map(ClusterFile.Node::http)
+          .toList();
     }
     if (site != null) {
       throw new IllegalArgumentException("--site cannot be combined with --url");
     }
-    return cluster.connect(getUrls(), getTimeout());
+    return getUrls();
   }
 }

@@ -13,7 +13,7 @@ public final class ApiException extends IOException {
   private final int status;
   private final String code;
 
-  ApiException(int status, String code, String message) {
+  public ApiException(int status, String code, String message) {
     super(code + ": " + message);
     this.status = status;
     this.code = code;

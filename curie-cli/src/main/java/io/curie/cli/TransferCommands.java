@@ -1,0 +1,187 @@
+package io.curie.cli;
+
+import io.curie.cli.transfer.ContentWriter.Status;
+import io.curie.cli.transfer.Exporter;
+import io.curie.cli.transfer.Format;
+import io.curie.cli.transfer.ImportOptions;
+import io.curie.cli.transfer.Importer;
+import io.curie.cli.transfer.Progress;
+import io.curie.client.CurieClient;
+import io.curie.protocol.FieldPath;
+import java.io.Console;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that copy a table from and to a file. */
+final class TransferCommands {
+  private TransferCommands() {}
+
+  abstract static class TransferCommand extends SiteCommand {
+    @Parameters(index = "0", paramLabel = "TABLE")
+    String table;
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "A file, or - for a pipe.")
+    Path file;
+
+    @Option(
+        names = "--format",
+        paramLabel = "csv|jsonl",
+        description = "The file's format (default: by its extension).")
+    @Nullable Format format;
+
+    abstract void transfer(CurieClient client, Format fileFormat, Progress progress)
+        throws IOException;
+
+    final boolean isPipe() {
+      return file.toString().equals("-");
+    }
+
+    @Override
+    @SuppressWarnings("SystemConsoleNull") // Java 25 returns null again without a terminal.
+    final void run() throws IOException {
+      Format fileFormat = format == null ? Format.fromFileName(file.toString()) : format;
+      Console console = System.console();
+      var progress = new Progress(getErrorWriter(), console != null && console.isTerminal());
+      try (CurieClient client = target.openClient(site)) {
+        transfer(client, fileFormat, progress);
+      } finally {
+        progress.eraseBar();
+      }
+    }
+  }
+
+  @Command(
+      name = "import",
+      description = "Write the rows of a CSV or JSON Lines file to a table.",
+      footer = {
+        "%nA TYPE is string (the default in CSV), number, number(.), number(,), boolean, date,"
+            + " date(PATTERN), set, set(SEPARATOR), counter or json.",
+        "Repeat an interrupted command to resume it.",
+        "Example: curie import cases cases.csv --key case_id -t age=number -t 'onset=date(d/M/yyyy)'"
+      })
+  static final class Import extends TransferCommand {
+    private static final int MAX_PARALLELISM = 64;
+
+    @Option(
+        names = "--key",
+        paramLabel = "NAME",
+        description = "The column or member that holds the key (default: key).")
+    private @Nullable String keyName;
+
+    @Option(
+        names = {"-t", "--type"},
+        paramLabel = "NAME=TYPE",
+        description = "Declare a column's type, and the spelling of its field.")
+    private List<String> typeDeclarations = new ArrayList<>();
+
+    @Option(
+        names = "--encoding",
+        paramLabel = "NAME",
+        defaultValue = "UTF-8",
+        description = "The file's encoding (default: ${DEFAULT-VALUE}).")
+    private Charset encoding;
+
+    @Option(
+        names = "--overwrite",
+        description = "Replace fields of existing records, instead of rejecting rows that differ.")
+    private boolean overwrite;
+
+    @Option(names = "--dry-run", description = "Check and count the rows, but write none.")
+    private boolean isDryRun;
+
+    @Option(
+        names = "--rejects",
+        paramLabel = "FILE",
+        description = "The output for rejected rows (default: FILE.rejected.csv or .jsonl).")
+    private @Nullable Path rejectsFile;
+
+    @Option(
+        names = "--checkpoint",
+        paramLabel = "FILE",
+        description = "The position of an unfinished import (default: FILE.checkpoint).")
+    private @Nullable Path checkpointFile;
+
+    @Option(
+        names = "--parallel",
+        paramLabel = "N",
+        defaultValue = "8",
+        description = "Batches of 500 rows in flight (default: ${DEFAULT-VALUE}).")
+    private int parallelism;
+
+    @Override
+    void transfer(CurieClient client, Format fileFormat, Progress progress) throws IOException {
+      if (parallelism < 1 || parallelism > MAX_PARALLELISM) {
+        throw new IllegalArgumentException("--parallel must be 1 to " + MAX_PARALLELISM);
+      }
+      var options =
+          new ImportOptions(
+              table, fileFormat, encoding, keyName, typeDeclarations, overwrite, isDryRun);
+      Importer.Paths paths = choosePaths(fileFormat);
+      Map<Status, Long> counts =
+          new Importer(client, options, paths, progress).importRows(parallelism);
+      progress.eraseBar();
+      List<String> parts = new ArrayList<>();
+      counts.forEach(
+          (status, count) -> parts.add(count + " " + status.name().toLowerCase(Locale.ROOT)));
+      printResult((isDryRun ? "dry run: " : "") + String.join(", ", parts));
+      if (counts.getOrDefault(Status.REJECTED, 0L) > 0) {
+        throw new IllegalArgumentException(
+            "the rejected rows are in %s; correct them and import that file"
+                .formatted(paths.rejects()));
+      }
+    }
+
+    private Importer.Paths choosePaths(Format fileFormat) throws IOException {
+      String prefix = (isPipe() ? table : file.toString()) + (isDryRun ? ".dry-run" : "");
+      Path rejects =
+          Objects.requireNonNullElse(
+              rejectsFile, Path.of(prefix + ".rejected." + fileFormat.getExtension()));
+      if (!isPipe() && Files.exists(rejects) && Files.isSameFile(file, rejects)) {
+        throw new IllegalArgumentException("--rejects must differ from the input file");
+      }
+      if (Files.exists(rejects) && !Files.isRegularFile(rejects)) {
+        throw new IllegalArgumentException("--rejects must be a regular file, but is " + rejects);
+      }
+      Path checkpoint = Objects.requireNonNullElse(checkpointFile, Path.of(prefix + ".checkpoint"));
+      boolean isResumable = !isPipe() && !isDryRun && Files.isRegularFile(file);
+      return new Importer.Paths(isPipe() ? null : file, rejects, isResumable ? checkpoint : null);
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = "Write a table to a CSV or JSON Lines file, with its types and conflicts.",
+      footer = "%nRepeat an interrupted command to resume it.")
+  static final class Export extends TransferCommand {
+    @Option(
+        names = "--fields",
+        paramLabel = "FIELD",
+        split = ",",
+        description = "Export only these fields.")
+    private @Nullable List<String> fields;
+
+    @Override
+    void transfer(CurieClient client, Format fileFormat, Progress progress) throws IOException {
+      if (!isPipe() && Files.exists(file) && !Files.isRegularFile(file)) {
+        throw new IllegalArgumentException(file + " is not a regular file; use - for a pipe");
+      }
+      List<FieldPath> paths = fields == null ? null : FieldPath.parseAll(fields);
+      var exporter = new Exporter(client, table, paths, fileFormat, progress);
+      long rowCount =
+          isPipe() ? exporter.exportToStream(this::printText) : exporter.exportToFile(file);
+      progress.eraseBar();
+      printRemark(rowCount + " exported");
+    }
+  }
+}

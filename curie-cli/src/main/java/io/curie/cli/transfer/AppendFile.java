@@ -1,0 +1,66 @@
+package io.curie.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** An output file with mode 0600, created by the first append, that resumes at a checkpoint. */
+final class AppendFile implements Closeable {
+  private final Path file;
+  private @Nullable FileChannel channel;
+  private long size;
+
+  /** Discards what {@code file} holds beyond {@code size}. */
+  AppendFile(Path file, long size) throws IOException {
+    this.file = file;
+    this.size = size;
+    if (size == 0) {
+      Files.deleteIfExists(file);
+    } else {
+      channel = FileChannel.open(file, WRITE).truncate(size);
+    }
+  }
+
+  /** Returns whether {@code file} still has the {@code size} bytes that a checkpoint recorded. */
+  static boolean canResume(Path file, long size) throws IOException {
+    return size == 0 || (Files.exists(file) && Files.size(file) >= size);
+  }
+
+  long getSize() {
+    return size;
+  }
+
+  void append(String text) throws IOException {
+    if (channel == null) {
+      var mode = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+      channel = FileChannel.open(file, Set.of(CREATE, WRITE), mode);
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(text.getBytes(UTF_8));
+    while (bytes.hasRemaining()) {
+      size += channel.write(bytes, size);
+    }
+  }
+
+  void sync() throws IOException {
+    if (channel != null) {
+      channel.force(false);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (channel != null) {
+      channel.close();
+    }
+  }
+}

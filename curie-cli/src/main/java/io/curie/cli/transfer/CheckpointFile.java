@@ -1,0 +1,50 @@
+package io.curie.cli.transfer;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.curie.cli.api.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** The position of an unfinished transfer. Without a file, nothing is saved. */
+final class CheckpointFile<T> {
+  private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final @Nullable Path file;
+  private final Class<T> type;
+  private long lastSaveNanos = System.nanoTime();
+
+  CheckpointFile(@Nullable Path file, Class<T> type) {
+    this.file = file;
+    this.type = type;
+  }
+
+  @Nullable T read() throws IOException {
+    try {
+      return file == null || !Files.exists(file) ? null : Json.readFile(file, type);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(file + " is not a checkpoint; delete it to start over", e);
+    }
+  }
+
+  boolean isSaveDue() {
+    return System.nanoTime() - lastSaveNanos >= INTERVAL_NANOS;
+  }
+
+  /** Saves {@code checkpoint} after the {@code output} whose size it records. */
+  void save(T checkpoint, AppendFile output) throws IOException {
+    if (file != null) {
+      output.sync();
+      Json.writeFile(file, checkpoint);
+    }
+    lastSaveNanos = System.nanoTime();
+  }
+
+  void delete() throws IOException {
+    if (file != null) {
+      Files.deleteIfExists(file);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.curie.cli.transfer;
+
+import io.curie.protocol.CurieException;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of an input file, with either its record or the reason why it has none.
+ *
+ * @param lineNumber the row's first line, counted from 1
+ * @param source the cells of a CSV row, or the line of a JSON Lines row
+ */
+record Row(
+    long lineNumber, List<String> source, @Nullable KeyedContent record, @Nullable String error) {
+
+  static Row parse(long lineNumber, List<String> source, Supplier<KeyedContent> parser) {
+    try {
+      return new Row(lineNumber, source, parser.get(), null);
+    } catch (CurieException e) {
+      return new Row(lineNumber, source, null, e.getMessage());
+    }
+  }
+
+  int getCharCount() {
+    int charCount = 0;
+    for (String text : source) {
+      charCount += text.length();
+    }
+    return charCount;
+  }
+}

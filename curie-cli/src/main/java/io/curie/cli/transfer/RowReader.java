@@ -1,0 +1,23 @@
+package io.curie.cli.transfer;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the rows of one file, and formats rejected ones so that it can read them again. */
+interface RowReader {
+  /** The column or member that holds a rejected row's error, and that an import ignores. */
+  String ERROR_NAME = "_error";
+
+  /**
+   * Returns the next row that is not blank and starts after {@code afterLineNumber}, or null at the
+   * end of the file.
+   *
+   * @throws IllegalArgumentException if the rest of the file cannot be split into rows
+   */
+  @Nullable Row readRow(long afterLineNumber) throws IOException;
+
+  /** Returns the text that precedes the first rejected row. */
+  String formatRejectsHeader();
+
+  String formatRejectedRow(Row row, String error);
+}
