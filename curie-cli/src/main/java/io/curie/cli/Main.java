@@ -41,6 +41,7 @@ public final class Main {
           TransferCommands.Export.class,
           StatusCommand.class,
           VerifyCommand.class,
+          CheckCommand.class,
           BenchCommand.class,
           TokenCommand.class,
           NodeCommand.class);

@@ -25,13 +25,7 @@ public final class Testbeds {
   public static Testbed open(Path directory, BenchOptions.Interface clientInterface)
       throws IOException {
     ClusterFile cluster = ClusterFile.read(directory);
-    var endpoints =
-        new Endpoints(
-            cluster.sites().stream()
-                .map(site -> site.nodes().stream().map(ClusterFile.Node::http).toList())
-                .toList(),
-            cluster.token(),
-            cluster.caCertificate() == null ? null : Path.of(cluster.caCertificate()));
+    Endpoints endpoints = toEndpoints(cluster);
     var javaDriver = new JavaClientDriver(endpoints);
     boolean isLocal = DevCluster.exists(directory);
     return new Testbed(
@@ -48,6 +42,15 @@ public final class Testbeds {
                 .map(Path::of)
                 .toList()
             : List.of());
+  }
+
+  public static Endpoints toEndpoints(ClusterFile cluster) {
+    return new Endpoints(
+        cluster.sites().stream()
+            .map(site -> site.nodes().stream().map(ClusterFile.Node::http).toList())
+            .toList(),
+        cluster.token(),
+        cluster.caCertificate() == null ? null : Path.of(cluster.caCertificate()));
   }
 
   static List<ClusterFile.Node> listNodes(ClusterFile cluster) {

@@ -1,0 +1,199 @@
+package io.curie.bench.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Checks every read of a key against the lifetime of each of its <b>items</b>: the unique set
+ * elements and register values, written {@code field:value}.
+ *
+ * <p>A write that replaces something follows a read by the same client, and removes the items of
+ * that read in the fields that it names. Without a context it may also remove any other item that
+ * can have reached its site.
+ */
+final class EditChecker {
+  private static final class Item {
+    final String name;
+    final Operation addition;
+    final List<Operation> certainRemovals = new ArrayList<>();
+    final List<Operation> possibleRemovals = new ArrayList<>();
+
+    /** Per site, the first operation to end that added or returned the item. */
+    final Map<Integer, Operation> sightings = new HashMap<>();
+
+    /** Per site, the first read to end that lacked the item after a sighting. */
+    final Map<Integer, Operation> disappearances = new HashMap<>();
+
+    Item(String name, Operation addition) {
+      this.name = name;
+      this.addition = addition;
+      if (addition.isOk()) {
+        sightings.put(addition.site(), addition);
+      }
+    }
+  }
+
+  private final History history;
+  private final Findings findings;
+  private final Promise lossPromise;
+  private final Map<String, Item> items = new LinkedHashMap<>();
+
+  private EditChecker(History history, Findings findings, Promise lossPromise) {
+    this.history = history;
+    this.findings = findings;
+    this.lossPromise = lossPromise;
+  }
+
+  static void check(History history, Findings findings) {
+    history
+        .groupByKey(Table.INSERTS)
+        .forEach(
+            operations ->
+                new EditChecker(history, findings, Promise.DURABILITY).checkKey(operations));
+    history
+        .groupByKey(Table.MERGES)
+        .forEach(
+            operations ->
+                new EditChecker(history, findings, Promise.NO_LOST_EDIT).checkKey(operations));
+  }
+
+  private void checkKey(List<Operation> operations) {
+    for (Operation write : operations) {
+      JsonNode request = write.parseRequest();
+      for (String member : List.of("add", "set")) {
+        listItems(request.path(member)).forEach(name -> items.put(name, new Item(name, write)));
+      }
+    }
+    Map<Integer, Operation> lastReadByClient = new HashMap<>();
+    for (Operation operation : operations) {
+      Operation lastRead = lastReadByClient.get(operation.client());
+      if (operation.kind() == Call.Kind.GET) {
+        lastReadByClient.put(operation.client(), operation);
+      } else if (lastRead != null) {
+        addRemovals(operation, lastRead);
+      }
+    }
+    operations.stream()
+        .filter(read -> read.kind() == Call.Kind.GET && read.isOk())
+        .forEach(this::checkRead);
+  }
+
+  private void addRemovals(Operation write, Operation lastRead) {
+    JsonNode request = write.parseRequest();
+    Set<String> removedElements = listItems(request.path("remove"));
+    Set<String> replacedFields = new HashSet<>(Json.listTexts(request.path("unset")));
+    request.path("set").fieldNames().forEachRemaining(replacedFields::add);
+    Set<String> observedItems = listRecordItems(lastRead);
+    for (Item item : items.values()) {
+      boolean isReplaced =
+          write.kind() == Call.Kind.DELETE
+              || replacedFields.contains(item.name.substring(0, item.name.indexOf(':')));
+      if (removedElements.contains(item.name)
+          || (isReplaced && observedItems.contains(item.name))) {
+        item.certainRemovals.add(write);
+        item.possibleRemovals.add(write);
+      } else if (isReplaced
+          && !request.has("context")
+          && !write.equals(item.addition)
+          && history.mayObserve(write, item.addition)) {
+        item.possibleRemovals.add(write);
+      }
+    }
+  }
+
+  private void checkRead(Operation read) {
+    Set<String> returnedItems = listRecordItems(read);
+    for (Item item : items.values()) {
+      if (returnedItems.remove(item.name)) {
+        checkPresence(item, read);
+      } else {
+        checkAbsence(item, read);
+      }
+    }
+    findings.check(
+        Promise.REFUSAL, returnedItems.isEmpty(), () -> "nobody wrote " + returnedItems, read);
+  }
+
+  private void checkPresence(Item item, Operation read) {
+    findings.check(
+        Promise.REFUSAL,
+        item.addition.mayAffect(read),
+        () -> item.name + " was refused or not yet sent",
+        item.addition,
+        read);
+    Optional<Operation> removal =
+        findPredecessor(
+            Stream.concat(item.certainRemovals.stream(), item.disappearances.values().stream()),
+            read);
+    if (removal.isPresent()) {
+      findings.check(
+          Promise.NO_RESURRECTION,
+          false,
+          () -> item.name + " is present after its removal",
+          removal.get(),
+          read);
+    }
+    item.sightings.merge(read.site(), read, EditChecker::selectFirstToEnd);
+    findings.countPass(lossPromise);
+  }
+
+  private void checkAbsence(Item item, Operation read) {
+    Optional<Operation> sighting = findPredecessor(item.sightings.values().stream(), read);
+    if (sighting.isPresent()) {
+      boolean mayBeRemoved =
+          item.possibleRemovals.stream().anyMatch(write -> write.mayAffect(read));
+      if (mayBeRemoved) {
+        item.disappearances.merge(read.site(), read, EditChecker::selectFirstToEnd);
+        findings.countPass(Promise.NO_RESURRECTION);
+      } else {
+        findings.check(
+            lossPromise,
+            false,
+            () -> item.name + " is absent, but no write can have removed it",
+            sighting.get(),
+            read);
+      }
+    }
+  }
+
+  private static Optional<Operation> findPredecessor(Stream<Operation> candidates, Operation read) {
+    return candidates.filter(candidate -> candidate.precedes(read)).findFirst();
+  }
+
+  private static Operation selectFirstToEnd(Operation first, Operation second) {
+    return first.endMicros() <= second.endMicros() ? first : second;
+  }
+
+  private static Set<String> listRecordItems(Operation read) {
+    JsonNode record = read.parseResponse();
+    Set<String> names = listItems(record.path("fields"));
+    record
+        .path("conflicts")
+        .forEachEntry(
+            (field, candidates) ->
+                candidates.forEach(
+                    candidate -> names.add(field + ":" + candidate.path("value").asText())));
+    return names;
+  }
+
+  /** Returns the items in an object of strings and arrays. Counters are not items. */
+  private static Set<String> listItems(JsonNode fields) {
+    Set<String> names = new HashSet<>();
+    fields.forEachEntry(
+        (field, value) -> {
+          if (value.isTextual()) {
+            names.add(field + ":" + value.asText());
+          }
+          value.forEach(element -> names.add(field + ":" + element.asText()));
+        });
+    return names;
+  }
+}

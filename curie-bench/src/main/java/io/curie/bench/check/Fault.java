@@ -1,0 +1,28 @@
+package io.curie.bench.check;
+
+import java.util.List;
+
+/**
+ * An interval during which a fault had an effect, on the clock of the {@link Operation}s.
+ *
+ * @param sites one site, or for {@link Effect#SEPARATED} a group with no link to any other site
+ */
+record Fault(Effect effect, List<Integer> sites, long startMicros, long endMicros) {
+  /** What a checker may conclude. */
+  enum Effect {
+    /** Nothing crosses between {@code sites} and the other sites. */
+    SEPARATED,
+    /** The site may refuse requests. */
+    MAJORITY_AT_RISK,
+    /** The site must not acknowledge a write. */
+    NO_MAJORITY
+  }
+
+  boolean covers(long fromMicros, long toMicros) {
+    return startMicros < fromMicros && toMicros < endMicros;
+  }
+
+  boolean overlaps(Operation operation) {
+    return startMicros <= operation.endMicros() && operation.startMicros() <= endMicros;
+  }
+}

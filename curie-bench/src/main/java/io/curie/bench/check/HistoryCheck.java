@@ -1,0 +1,257 @@
+package io.curie.bench.check;
+
+import io.curie.bench.driver.Endpoints;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One run: creates tables, applies load and faults, waits for convergence, and checks. */
+public final class HistoryCheck {
+  private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration STEP_DELAY = Duration.ofMillis(10);
+  private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
+
+  /** A step of a workload: one call, or a few that depend on each other. */
+  @FunctionalInterface
+  private interface Step {
+    void run(Session session) throws InterruptedException;
+  }
+
+  private final CheckOptions options;
+  private final int siteCount;
+  private final HttpTransport http;
+  private final JavaTransport javaClients;
+  private final Recorder recorder;
+  private final Findings findings = new Findings();
+  private final Random seeds;
+  private final CaseWorkload cases = new CaseWorkload();
+  private final List<Session> finalSessions = new ArrayList<>();
+  private final List<Session> feedSessions = new ArrayList<>();
+  private int sessionCount;
+  private volatile boolean isLoadStopped;
+
+  private HistoryCheck(
+      CheckOptions options,
+      int siteCount,
+      HttpTransport http,
+      JavaTransport javaClients,
+      Recorder recorder) {
+    this.options = options;
+    this.siteCount = siteCount;
+    this.http = http;
+    this.javaClients = javaClients;
+    this.recorder = recorder;
+    seeds = new Random(options.seed());
+    for (int site = 0; site < siteCount; site++) {
+      finalSessions.add(
+          new Session(
+              Operation.FINAL_CLIENT,
+              site,
+              Session.Mode.HTTP_WITH_RETRIES,
+              http,
+              recorder,
+              seeds.nextLong()));
+    }
+  }
+
+  /**
+   * Runs the check. It leaves its tables, whose names start with {@code check_}, in the cluster.
+   *
+   * @param cluster where to inject faults; null if they come from outside
+   * @param progress receives a line for each phase and fault
+   * @throws IOException if the cluster is not healthy at the start, or the history cannot be saved
+   */
+  public static CheckReport run(
+      Endpoints endpoints,
+      @Nullable ManagedCluster cluster,
+      CheckOptions options,
+      Consumer<String> progress)
+      throws IOException, InterruptedException {
+    String tablePrefix = "check_" + UUID.randomUUID().toString().substring(0, 8) + "_";
+    progress.accept(
+        "seed " + options.seed() + ", tables " + tablePrefix + "*, start " + Instant.now());
+    var recorder = new Recorder(progress);
+    try (var http = new HttpTransport(endpoints, tablePrefix);
+        var javaClients = new JavaTransport(endpoints, tablePrefix)) {
+      return new HistoryCheck(options, endpoints.urlsBySite().size(), http, javaClients, recorder)
+          .runPhases(cluster);
+    }
+  }
+
+  static void checkHistory(History history, boolean areFaultsKnown, Findings findings) {
+    OutcomeChecker.check(history, areFaultsKnown, findings);
+    LinearizabilityChecker.check(history, findings);
+    CausalChecker.check(history, findings);
+    EditChecker.check(history, findings);
+    CounterChecker.check(history, findings);
+    ErasureChecker.check(history, findings);
+    IndexChecker.check(history, findings);
+    ChangeFeedChecker.check(history, findings);
+  }
+
+  private CheckReport runPhases(@Nullable ManagedCluster cluster)
+      throws IOException, InterruptedException {
+    createTables();
+    Nemesis nemesis =
+        cluster == null ? null : new Nemesis(cluster, options, http, recorder, findings);
+    recorder.printProgress("the load starts");
+    List<Tasks.Task> tasks = createClients();
+    tasks.add(() -> injectFaults(nemesis));
+    tasks.add(
+        () -> {
+          Thread.sleep(options.duration().dividedBy(2));
+          defineLateIndex();
+        });
+    Tasks.runAll(tasks);
+
+    recorder.printProgress("the load has stopped; waiting for all nodes");
+    findings.check(
+        Promise.RECOVERY,
+        waitUntilHealthy(),
+        () -> "a site is not healthy " + STARTUP_TIMEOUT + " after the load");
+    defineLateIndex();
+    long convergenceStartMicros = recorder.getMicros();
+    var finalReader = new FinalReader(http, recorder, finalSessions);
+    finalReader.checkConvergence(findings);
+    double convergenceSeconds = (recorder.getMicros() - convergenceStartMicros) / 1e6;
+    for (Session session : feedSessions) {
+      findings.check(
+          Promise.CHANGE_FEED,
+          Tasks.waitUntil(FEED_TIMEOUT, () -> cases.readChanges(session)),
+          () -> "the feed of site " + session.getSite() + " does not end");
+    }
+    finalReader.recordFinalReads();
+
+    History history = recorder.toHistory();
+    recorder.printProgress("checking " + history.operations().size() + " operations");
+    if (options.historyFile() != null) {
+      history.write(options.historyFile());
+    }
+    checkHistory(history, cluster != null, findings);
+    return new CheckReport(
+        options.seed(),
+        history.operations().stream()
+            .filter(operation -> !operation.isFinal())
+            .collect(
+                Collectors.groupingBy(
+                    operation -> operation.isOk() ? "ok" : operation.error(),
+                    TreeMap::new,
+                    Collectors.counting())),
+        convergenceSeconds,
+        nemesis == null ? List.of() : nemesis.listFailovers(),
+        findings.listVerdicts());
+  }
+
+  private void createTables() throws IOException, InterruptedException {
+    if (!waitUntilHealthy()) {
+      throw new IOException("not all nodes are reachable and healthy after " + STARTUP_TIMEOUT);
+    }
+    Session first = finalSessions.getFirst();
+    List<Call> readinessProbes =
+        new ArrayList<>(List.of(CaseWorkload.createQuery(CaseWorkload.INDEX, "open")));
+    for (Table table : Table.values()) {
+      first.sendUnrecorded(Call.of(Call.Kind.PUT_TABLE, table, "")).requireBody();
+      readinessProbes.add(Call.of(Call.Kind.GET, table, "absent"));
+    }
+    first.sendUnrecorded(CaseWorkload.createIndexDefinition(CaseWorkload.INDEX)).requireBody();
+    for (Session session : finalSessions) {
+      for (Call probe : readinessProbes) {
+        if (!Tasks.waitUntil(STARTUP_TIMEOUT, () -> session.sendUnrecorded(probe).isOk())) {
+          throw new IOException("site " + session.getSite() + " does not serve " + probe.table());
+        }
+      }
+    }
+  }
+
+  /** A failure is harmless while the load runs, and later shows in the final comparison. */
+  private void defineLateIndex() throws InterruptedException {
+    finalSessions
+        .getLast()
+        .sendUnrecorded(CaseWorkload.createIndexDefinition(CaseWorkload.LATE_INDEX));
+  }
+
+  private boolean waitUntilHealthy() throws IOException, InterruptedException {
+    for (Session session : finalSessions) {
+      if (!Tasks.waitUntil(STARTUP_TIMEOUT, () -> http.isHealthy(session.getSite()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void injectFaults(@Nullable Nemesis nemesis) throws InterruptedException {
+    try {
+      if (nemesis == null) {
+        Thread.sleep(options.duration());
+      } else {
+        nemesis.run(recorder.getMicros() + options.duration().toMillis() * 1000);
+      }
+    } catch (IOException e) {
+      findings.check(Promise.RECOVERY, false, () -> "the faults ended early: " + e.getMessage());
+      recorder.printProgress("the faults ended early: " + e.getMessage());
+    } finally {
+      isLoadStopped = true;
+    }
+  }
+
+  /** A step that often waits has clients of its own, so that it does not stall the others. */
+  private List<Tasks.Task> createClients() {
+    var causal = new CausalWorkload(siteCount, siteCount * (options.clientCount() + 1));
+    List<Step> mixedSteps =
+        List.of(
+            RegisterWorkload::runStep,
+            RegisterWorkload::runStep,
+            MergeWorkload::runStep,
+            MergeWorkload::runStep,
+            MergeWorkload::runInsertStep,
+            MergeWorkload::runErasureStep,
+            causal::runStep,
+            causal::runStep,
+            cases::runStep,
+            cases::runStep);
+    List<Tasks.Task> clients = new ArrayList<>();
+    for (int site = 0; site < siteCount; site++) {
+      for (int index = 0; index < options.clientCount(); index++) {
+        clients.add(
+            repeatStep(
+                createSession(site, index),
+                session -> session.drawElement(mixedSteps).run(session)));
+      }
+      clients.add(repeatStep(createSession(site, site), causal::runMigrationStep));
+    }
+    for (int site = 0; site < siteCount; site++) {
+      feedSessions.add(createSession(site, site));
+      clients.add(repeatStep(feedSessions.getLast(), cases::readChanges));
+      clients.add(repeatStep(createSession(site, 0), MergeWorkload::runBacklogStep));
+    }
+    return clients;
+  }
+
+  private Session createSession(int site, int modeIndex) {
+    Session.Mode mode = Session.Mode.values()[modeIndex % Session.Mode.values().length];
+    return new Session(
+        sessionCount++,
+        site,
+        mode,
+        mode == Session.Mode.JAVA ? javaClients : http,
+        recorder,
+        seeds.nextLong());
+  }
+
+  private Tasks.Task repeatStep(Session session, Step step) {
+    return () -> {
+      while (!isLoadStopped) {
+        step.run(session);
+        Thread.sleep(STEP_DELAY);
+      }
+    };
+  }
+}

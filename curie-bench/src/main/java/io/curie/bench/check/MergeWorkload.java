@@ -1,0 +1,86 @@
+package io.curie.bench.check;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * All sites edit the same records: a set, a register and a counter. Every element and value is
+ * unique. An increment also adds its id to the set {@code increments}, in the same update, so each
+ * read shows which increments its counter must include.
+ */
+final class MergeWorkload {
+  private static final int BULK_SIZE = 4;
+  private static final int BACKLOG_FIELD_LENGTH = 16 * 1024;
+
+  private MergeWorkload() {}
+
+  static void runStep(Session session) throws InterruptedException {
+    String key = session.drawKey(32, 1);
+    Call update = Call.of(Call.Kind.UPDATE, Table.MERGES, key);
+    String value = session.createUniqueValue();
+    switch (session.draw(4)) {
+      case 0 -> session.send(update.with("/add/elements", List.of(value)));
+      case 1 ->
+          session.send(
+              update
+                  .with("/add/increments", List.of(value))
+                  .with("/increment/total", CounterChecker.getAmount(value)));
+      default -> readAndReplace(session, update, value);
+    }
+  }
+
+  /** Writes keys that are never written again, alone or in a bulk. */
+  static void runInsertStep(Session session) throws InterruptedException {
+    String key = session.createUniqueValue();
+    if (session.draw(8) == 0) {
+      List<?> updates =
+          IntStream.range(0, BULK_SIZE)
+              .mapToObj(index -> Map.of("key", key + "-" + index, "set", Map.of("value", key)))
+              .toList();
+      session.send(Call.of(Call.Kind.BULK, Table.INSERTS, "").with("/operations", updates));
+    } else {
+      session.send(Call.of(Call.Kind.UPDATE, Table.INSERTS, key).with("/set/value", key));
+      session.send(Call.of(Call.Kind.GET, Table.INSERTS, key));
+    }
+  }
+
+  /** Writes, reads and sometimes erases keys that all sites share. */
+  static void runErasureStep(Session session) throws InterruptedException {
+    int choice = session.draw(40);
+    Call.Kind kind = choice == 0 ? Call.Kind.ERASE : choice < 20 ? Call.Kind.GET : Call.Kind.UPDATE;
+    Call call = Call.of(kind, Table.ERASURES, session.drawKey(32, 1));
+    session.send(
+        kind == Call.Kind.UPDATE ? call.with("/set/value", session.createUniqueValue()) : call);
+  }
+
+  /** Writes enough bytes that a longer split exceeds the backlog and ends with a catch-up. */
+  static void runBacklogStep(Session session) throws InterruptedException {
+    session.sendUnrecorded(
+        Call.of(Call.Kind.UPDATE, Table.BACKLOG, "k" + session.draw(64))
+            .with("/set/value", session.createUniqueValue() + "x".repeat(BACKLOG_FIELD_LENGTH)));
+  }
+
+  private static void readAndReplace(Session session, Call update, String value)
+      throws InterruptedException {
+    Reply read = session.send(Call.of(Call.Kind.GET, Table.MERGES, update.target()));
+    if (!read.hasRecord()) {
+      return;
+    }
+    List<String> elements = Json.listTexts(read.body().at("/fields/elements"));
+    int choice = session.draw(40);
+    Call write;
+    if (choice == 0) {
+      write = Call.of(Call.Kind.DELETE, Table.MERGES, update.target());
+    } else if (choice <= 2) {
+      write = update.with("/unset", List.of("increments", "total"));
+    } else if (choice <= 20 && !elements.isEmpty()) {
+      write = update.with("/remove/elements", List.of(session.drawElement(elements)));
+    } else {
+      write = update.with("/set/value", value);
+    }
+    // Only a context tells exactly what a write replaces, so half of the keys always have one.
+    boolean hasContext = update.target().hashCode() % 2 == 0 || session.draw(2) == 0;
+    session.send(hasContext ? write.with("/context", read.getText("/context")) : write);
+  }
+}

@@ -1,0 +1,123 @@
+package io.curie.bench.check;
+
+import io.curie.bench.run.FaultInjector.Link;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Injects faults in rounds. A round has at most one link fault, and node faults in about half of
+ * the sites. The next round starts soon after the heal, so its faults hit the catch-up.
+ */
+final class Nemesis {
+  private final ManagedCluster cluster;
+  private final HttpTransport http;
+  private final Recorder recorder;
+  private final Findings findings;
+  private final Random random;
+  private final int siteCount;
+  private final List<FaultKind> linkFaults;
+  private final List<FaultKind> nodeFaults;
+  private final Queue<CheckReport.Failover> failovers = new ConcurrentLinkedQueue<>();
+
+  Nemesis(
+      ManagedCluster cluster,
+      CheckOptions options,
+      HttpTransport http,
+      Recorder recorder,
+      Findings findings)
+      throws IOException {
+    this.cluster = cluster;
+    this.http = http;
+    this.recorder = recorder;
+    this.findings = findings;
+    random = new Random(options.seed());
+    siteCount = cluster.getEndpoints().urlsBySite().size();
+    linkFaults = options.faults().stream().filter(FaultKind::isLinkFault).sorted().toList();
+    nodeFaults = options.faults().stream().filter(kind -> !kind.isLinkFault()).sorted().toList();
+  }
+
+  List<CheckReport.Failover> listFailovers() {
+    return List.copyOf(failovers);
+  }
+
+  /** Starts rounds until {@code endMicros}. Returns with all links and nodes restored. */
+  void run(long endMicros) throws IOException, InterruptedException {
+    Queue<FaultKind> linkQueue = new ArrayDeque<>();
+    Queue<FaultKind> nodeQueue = new ArrayDeque<>();
+    while (recorder.getMicros() < endMicros) {
+      Thread.sleep(random.nextInt(3000));
+      List<Integer> sites = shuffle(IntStream.range(0, siteCount).boxed().toList());
+      List<Tasks.Task> tasks = new ArrayList<>();
+      for (int site :
+          nodeFaults.isEmpty() ? List.<Integer>of() : sites.subList(0, (siteCount + 1) / 2)) {
+        FaultKind kind = drawFault(nodeQueue, nodeFaults);
+        var siteFault = new SiteFault(cluster, site, http, recorder, findings, random.nextLong());
+        tasks.add(() -> siteFault.inject(kind).ifPresent(failovers::add));
+      }
+      runRound(tasks, linkFaults.isEmpty() ? null : drawFault(linkQueue, linkFaults));
+      for (int site : sites) {
+        new SiteFault(cluster, site, http, recorder, findings, 0).restartCrashedNodes();
+      }
+    }
+  }
+
+  private void runRound(List<Tasks.Task> tasks, @Nullable FaultKind linkFault)
+      throws IOException, InterruptedException {
+    List<List<Integer>> separatedGroups = linkFault == null ? List.of() : cutLinks(linkFault);
+    long startMicros = recorder.getMicros();
+    int minimumMillis = random.nextInt(2000, 12_000);
+    tasks.add(() -> Thread.sleep(minimumMillis));
+    try {
+      Tasks.runAll(tasks);
+    } finally {
+      separatedGroups.forEach(
+          group -> recorder.addFault(Fault.Effect.SEPARATED, group, startMicros));
+      cluster.getFaultInjector().healLinks();
+      recorder.printProgress("all links are up");
+    }
+  }
+
+  /** Returns the groups of sites that no longer have a link to any other site. */
+  private List<List<Integer>> cutLinks(FaultKind kind) throws IOException {
+    List<Integer> sites = shuffle(IntStream.range(0, siteCount).boxed().toList());
+    List<List<Integer>> groups =
+        kind == FaultKind.SPLIT
+            ? List.of(sites.subList(0, siteCount / 2), sites.subList(siteCount / 2, siteCount))
+            : sites.stream().map(List::of).toList();
+    List<Link> links = Link.listBetween(groups);
+    if (kind == FaultKind.ONE_WAY) {
+      links = shuffle(links).subList(0, Math.ceilDiv(links.size(), 3));
+      recorder.printProgress(
+          kind
+              + " "
+              + links.stream().map(link -> link.sourceSite() + ":" + link.targetSite()).toList());
+      groups = List.of();
+    } else {
+      recorder.printProgress(kind + " " + groups);
+    }
+    cluster.getFaultInjector().cutLinks(links);
+    return groups;
+  }
+
+  /** Draws without replacement, so that a short run has every kind. */
+  private FaultKind drawFault(Queue<FaultKind> queue, List<FaultKind> kinds) {
+    if (queue.isEmpty()) {
+      queue.addAll(shuffle(kinds));
+    }
+    return queue.remove();
+  }
+
+  private <T> List<T> shuffle(List<T> elements) {
+    List<T> shuffled = new ArrayList<>(elements);
+    Collections.shuffle(shuffled, random);
+    return shuffled;
+  }
+}

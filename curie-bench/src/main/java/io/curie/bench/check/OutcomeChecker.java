@@ -1,0 +1,47 @@
+package io.curie.bench.check;
+
+/** Checks which requests succeeded and which failed, against the faults in effect. */
+final class OutcomeChecker {
+  private OutcomeChecker() {}
+
+  /** Availability is checked only if {@code areFaultsKnown}: the history has all node faults. */
+  static void check(History history, boolean areFaultsKnown, Findings findings) {
+    for (Operation operation : history.operations()) {
+      boolean isTransientFailure = Reply.TRANSIENT_ERRORS.contains(operation.error());
+      findings.check(
+          Promise.DOCUMENTED_ERRORS,
+          operation.isOk() || isTransientFailure || isExpectedRefusal(operation),
+          () -> "a valid request failed with " + operation.error(),
+          operation);
+      if (operation.kind().isWrite()
+          && history.listFaults(Fault.Effect.NO_MAJORITY, operation.site()).stream()
+              .anyMatch(fault -> fault.covers(operation.startMicros(), operation.endMicros()))) {
+        findings.check(
+            Promise.REFUSAL,
+            !operation.isOk(),
+            () -> "a site without a majority acknowledged a write",
+            operation);
+      }
+      if (areFaultsKnown
+          && operation.mode() == Session.Mode.JAVA
+          && !operation.isAfter()
+          && history.listFaults(Fault.Effect.MAJORITY_AT_RISK, operation.site()).stream()
+              .noneMatch(fault -> fault.overlaps(operation))) {
+        findings.check(
+            Promise.AVAILABILITY,
+            !isTransientFailure,
+            () -> "the Java client failed although its site had a majority",
+            operation);
+      }
+    }
+  }
+
+  private static boolean isExpectedRefusal(Operation operation) {
+    return switch (operation.error()) {
+      case "precondition_failed" -> operation.parseRequest().has("require");
+      case "erased" -> operation.table() == Table.ERASURES;
+      case "cursor_expired" -> operation.kind() == Call.Kind.CHANGES;
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,41 @@
+package io.curie.bench.check;
+
+/** A guarantee that a history can violate. */
+public enum Promise {
+  /** An acknowledged write is in every later read of its site, and finally in every site. */
+  DURABILITY,
+  /** A site without a majority acknowledges no write, and a refused write never appears. */
+  REFUSAL,
+  /** The reads, writes and compare-and-sets of one key in one site are linearizable. */
+  LINEARIZABILITY,
+  /** No read shows an effect without its causes, or less than the client has already seen. */
+  CAUSAL_ORDER,
+  /** The records of a multi-get are causally consistent with each other. */
+  MULTI_GET,
+  /** A read with {@code Curie-After} includes everything that the version saw. */
+  CURIE_AFTER,
+  /** A set element, register value or increment stays until a write that observed it removes it. */
+  NO_LOST_EDIT,
+  /** What was removed does not come back. */
+  NO_RESURRECTION,
+  /** A counter is the exact sum of its increments, however often they are resent. */
+  EXACT_COUNTERS,
+  /** Every key that a query returns matches. */
+  INDEX_MATCH,
+  /** A paged query returns each key that matches throughout exactly once, in full pages. */
+  PAGING,
+  /** The change feed never goes back to an older state, and misses no change. */
+  CHANGE_FEED,
+  /** An erased record stays absent and refuses writes, in every site. */
+  ERASURE,
+  /** Within 5 minutes of the last fault, all replicas of all sites hold identical records. */
+  CONVERGENCE,
+  /** After convergence, queries, counts and the conflict list equal a full scan. */
+  INDEX_EQUALS_SCAN,
+  /** The Java client reports no error while its site has a majority, whatever links are cut. */
+  AVAILABILITY,
+  /** No valid request gets an error that is not documented for it. */
+  DOCUMENTED_ERRORS,
+  /** No node exits by itself, and each site becomes healthy again after a fault. */
+  RECOVERY
+}

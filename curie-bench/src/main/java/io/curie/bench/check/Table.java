@@ -1,0 +1,18 @@
+package io.curie.bench.check;
+
+import java.util.Locale;
+
+/** The tables of a run. Each workload has its own. */
+enum Table {
+  REGISTERS,
+  CAUSAL,
+  INSERTS,
+  MERGES,
+  ERASURES,
+  CASES,
+  BACKLOG;
+
+  String getName(String prefix) {
+    return prefix + name().toLowerCase(Locale.ROOT);
+  }
+}
