@@ -35,7 +35,11 @@ final class CaseWorkload {
     }
 
     Phase getNext() {
-      return values()[ordinal() + 1];
+      return switch (this) {
+        case ABSENT -> OPEN;
+        case OPEN -> CLOSED;
+        case CLOSED, DELETED -> DELETED;
+      };
     }
   }
 

@@ -12,7 +12,7 @@ final class CounterChecker {
 
   /** Returns the amount of the increment {@code id}, which is from 1 to 1000. */
   static long getAmount(String id) {
-    return 1 + Math.floorMod(id.hashCode(), 1000);
+    return 1L + Math.floorMod(id.hashCode(), 1000);
   }
 
   static void check(History history, Findings findings) {

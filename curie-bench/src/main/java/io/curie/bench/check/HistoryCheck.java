@@ -18,6 +18,7 @@ public final class HistoryCheck {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STEP_DELAY = Duration.ofMillis(10);
   private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
+  private static final List<Session.Mode> MODES = List.of(Session.Mode.values());
 
   /** A step of a workload: one call, or a few that depend on each other. */
   @FunctionalInterface
@@ -204,7 +205,7 @@ public final class HistoryCheck {
 
   /** A step that often waits has clients of its own, so that it does not stall the others. */
   private List<Tasks.Task> createClients() {
-    var causal = new CausalWorkload(siteCount, siteCount * (options.clientCount() + 1));
+    var causal = new CausalWorkload(siteCount, siteCount * (options.clientCount() + MODES.size()));
     List<Step> mixedSteps =
         List.of(
             RegisterWorkload::runStep,
@@ -225,7 +226,9 @@ public final class HistoryCheck {
                 createSession(site, index),
                 session -> session.drawElement(mixedSteps).run(session)));
       }
-      clients.add(repeatStep(createSession(site, site), causal::runMigrationStep));
+      for (int index = 0; index < MODES.size(); index++) {
+        clients.add(repeatStep(createSession(site, index), causal::runMigrationStep));
+      }
     }
     for (int site = 0; site < siteCount; site++) {
       feedSessions.add(createSession(site, site));
@@ -236,7 +239,7 @@ public final class HistoryCheck {
   }
 
   private Session createSession(int site, int modeIndex) {
-    Session.Mode mode = Session.Mode.values()[modeIndex % Session.Mode.values().length];
+    Session.Mode mode = MODES.get(modeIndex % MODES.size());
     return new Session(
         sessionCount++,
         site,
