@@ -37,12 +37,12 @@ record ClusterSettings(
     var tuning =
         new Tuning(
             random.nextLogUniform(2 << 10, 128 << 10),
-            random.nextLogUniform(2 << 10, 128 << 10),
-            random.nextLogUniform(32, 4 << 10),
+            random.nextLogUniform(512, 64 << 10),
+            random.nextLogUniform(4, 2 << 10),
             random.nextLogUniform(2, 2000),
             random.nextLogUniform(64, 64 << 10),
             (int) random.nextLogUniform(64, 4 << 10),
-            (int) random.nextLogUniform(64, 4000),
+            (int) random.nextLogUniform(24, 2000),
             random.nextBoolean(0.3) ? Duration.ofSeconds(2) : Duration.ofDays(1));
     return new ClusterSettings(
         random.chooseElement(List.of(2, 2, 2, 3, 3, 3, 3, 3, 4, 5)),

@@ -21,6 +21,8 @@ enum Fault {
   NODE_ADDITION,
   NODE_REMOVAL,
   CLOCK_JUMP,
+  /** Some messages within a site are up to 100 ms late. */
+  JITTER,
   /** The sites form two groups that cannot reach each other. */
   SPLIT,
   /** The link between two sites, or from one node to other sites, fails in one or both ways. */

@@ -42,6 +42,7 @@ final class FaultInjector {
   private final List<SiteState> sites = new ArrayList<>();
   private final List<Runnable> repairs = new ArrayList<>();
   private final long meanIntervalNanos;
+  private final double transitionProbability;
   private long endNanos;
 
   FaultInjector(SimulatedCluster cluster, MembershipChanges membership, IntConsumer wipeListener) {
@@ -51,10 +52,13 @@ final class FaultInjector {
     events = cluster.getEvents();
     random = cluster.splitRandom();
     meanIntervalNanos = random.nextMillis(150, 2000).toNanos();
+    transitionProbability = random.nextDouble(0.8);
     double probability = random.nextDouble(0.1, 0.7);
     for (Fault kind : Fault.values()) {
       if (random.nextBoolean(
-          kind == Fault.SPLIT ? 0.8 : kind == Fault.SITE_WIPE ? 0.08 : probability)) {
+          kind == Fault.SPLIT || kind == Fault.JITTER
+              ? 0.7
+              : kind == Fault.SITE_WIPE ? 0.08 : probability)) {
         kinds.add(kind);
       }
     }
@@ -85,24 +89,34 @@ final class FaultInjector {
     return state.activeFaultCount == 0 && state.lastFaultNanos <= sinceNanos;
   }
 
+  /** May start a fault at the node of {@code shard}, unless faults have ended. */
+  void maybeStartFault(Address shard) {
+    if (events.getNowNanos() < endNanos && random.nextBoolean(transitionProbability)) {
+      cluster.getNodes(shard.site()).stream()
+          .filter(node -> node.hasAddress(shard))
+          .forEach(this::startFault);
+    }
+  }
+
   private void scheduleFault() {
     long delayNanos = random.nextLong(2 * meanIntervalNanos);
     if (events.getNowNanos() + delayNanos < endNanos) {
       events.schedule(
           delayNanos,
           () -> {
-            startFault(random.chooseElement(kinds), random.nextInt(sites.size()));
+            startFault(random.chooseElement(cluster.getNodes(random.nextInt(sites.size()))));
             scheduleFault();
           });
     }
   }
 
-  private void startFault(Fault kind, int site) {
-    SiteState state = sites.get(site);
+  private void startFault(SimulatedNode target) {
+    Fault kind = random.chooseElement(kinds);
+    SiteState state = sites.get(target.getSite());
     SimulatedNode node =
         switch (kind) {
           case CORRUPT_DISK, EMPTY_DISK, ROLLED_BACK_DISK -> requireNonNull(state.damageableNode);
-          default -> random.chooseElement(cluster.getNodes(site));
+          default -> target;
         };
     Runnable undo = applyFault(kind, node);
     if (undo == null) {
@@ -110,7 +124,7 @@ final class FaultInjector {
     }
     Duration duration =
         switch (kind) {
-          case SPLIT, REMOTE_CUT -> random.nextMillis(800, 10_000);
+          case SPLIT, REMOTE_CUT, JITTER -> random.nextMillis(500, 8000);
           default -> random.nextMillis(20, 4000);
         };
     cluster.log(() -> kind + " at " + node + " for " + duration.toMillis() + " ms");
@@ -158,6 +172,14 @@ final class FaultInjector {
               Duration.ZERO);
       case LOCAL_CUT -> network.cut(drawDirections(drawLocalLinks(node)));
       case LOCAL_PACKET_FAULTS -> network.addFault(drawPacketFault(drawLocalLinks(node)));
+      case JITTER ->
+          network.addFault(
+              new LinkFault(
+                  (from, to) -> from.site() == site && to.site() == site,
+                  0,
+                  0,
+                  random.nextDouble(0.3),
+                  random.nextMillis(5, 100).toNanos()));
       case SPLIT -> network.cut(drawSplit());
       case REMOTE_CUT -> network.cut(drawDirections(drawRemoteLinks(node)));
       case REMOTE_PACKET_FAULTS -> network.addFault(drawPacketFault(drawRemoteLinks(node)));

@@ -168,7 +168,24 @@ final class History {
     return getKey(key).settledReads.get(site);
   }
 
-  Set<Write> getTrace(@Nullable RecordData record) {
+  /** Returns the context of a record that {@code site} has just returned. */
+  Write.Context createContext(int site, RecordData record) {
+    KeyHistory key = getKey(record.key());
+    Set<Write> trace = getTrace(record);
+    Set<Write> maybeDeleted = new HashSet<>(key.updates);
+    maybeDeleted.removeIf(write -> trace.contains(write) || !mayBeDeleted(site, key, write));
+    return new Write.Context(record.context(), trace, maybeDeleted);
+  }
+
+  private boolean mayBeDeleted(int site, KeyHistory key, Write write) {
+    long[] heardNanos = cluster.getNetwork().getHeardNanos(site);
+    return key.deletes.stream()
+        .anyMatch(
+            delete ->
+                !delete.isRejected && delete.isKnownTo(heardNanos) && delete.mayObserve(write));
+  }
+
+  private Set<Write> getTrace(@Nullable RecordData record) {
     Set<Write> trace = new HashSet<>();
     if (record != null) {
       Value ids = record.decodeBody().fields().get(Schema.TRACE);
@@ -198,15 +215,10 @@ final class History {
         throw new Violation("resurrection", write + " was deleted but appears" + location.get());
       }
     }
-    long[] heardNanos = cluster.getNetwork().getHeardNanos(read.site());
+
     for (Write write : key.updates) {
       if (visible.isApplied(write) && !visible.isDeleted(write) && !trace.contains(write)) {
-        if (key.deletes.stream()
-            .noneMatch(
-                delete ->
-                    !delete.isRejected
-                        && delete.isKnownTo(heardNanos)
-                        && delete.mayObserve(write))) {
+        if (!mayBeDeleted(read.site(), key, write)) {
           throw new Violation("causality", write + " is missing" + location.get());
         }
         visible.addDeleted(write);

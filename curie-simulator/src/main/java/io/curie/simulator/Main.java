@@ -11,7 +11,10 @@ public final class Main {
   private static final String USAGE =
       "usage: curie-simulator SEED | curie-simulator FIRST_SEED SEED_COUNT THREAD_COUNT";
 
+  private static final long MAX_FAILURE_COUNT = Long.getLong("maxFailureCount", Long.MAX_VALUE);
+
   private final AtomicLong nextSeed;
+  private final AtomicLong runCount = new AtomicLong();
   private final long endSeed;
   private final AtomicLong failureCount = new AtomicLong();
   private final AtomicLong simulatedMillis = new AtomicLong();
@@ -36,7 +39,7 @@ public final class Main {
       if (Boolean.getBoolean("logMessages")) {
         cluster
             .getNetwork()
-            .setObserver(
+            .addObserver(
                 (from, to, message) -> cluster.log(() -> from + " to " + to + " " + message));
       }
       simulation.run();
@@ -47,7 +50,7 @@ public final class Main {
   }
 
   private boolean runSeeds(int threadCount) {
-    long seedCount = endSeed - nextSeed.get();
+
     long startNanos = System.nanoTime();
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       for (int thread = 0; thread < threadCount; thread++) {
@@ -57,7 +60,7 @@ public final class Main {
     System.out.printf(
         Locale.ROOT,
         "%d seeds, %d failed, %.1f simulated hours in %.0f s%n",
-        seedCount,
+        runCount.get(),
         failureCount.get(),
         simulatedMillis.get() / 3.6e6,
         (System.nanoTime() - startNanos) / 1e9);
@@ -70,11 +73,14 @@ public final class Main {
       try {
         simulation.run();
       } catch (RuntimeException | Error failure) {
-        failureCount.incrementAndGet();
+        if (failureCount.incrementAndGet() >= MAX_FAILURE_COUNT) {
+          nextSeed.set(endSeed);
+        }
         System.out.printf(
             "seed %d failed: %.400s%n",
             seed, failure instanceof Violation ? failure.getMessage() : failure);
       }
+      runCount.incrementAndGet();
       simulatedMillis.addAndGet(simulation.getCluster().getEvents().getNowNanos() / 1_000_000);
     }
   }

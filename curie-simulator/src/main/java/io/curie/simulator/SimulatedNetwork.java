@@ -47,7 +47,7 @@ final class SimulatedNetwork {
   /** Per site and origin, the origin's last instant from which a chain of messages has arrived. */
   private final long[][] heardNanos;
 
-  private Observer observer = (_, _, _) -> {};
+  private final List<Observer> observers = new ArrayList<>();
   private long traceHash;
 
   SimulatedNetwork(
@@ -74,8 +74,10 @@ final class SimulatedNetwork {
     faults.clear();
   }
 
-  void setObserver(Observer newObserver) {
-    observer = newObserver;
+  /** Adds {@code observer}, and returns the action that removes it. */
+  Runnable addObserver(Observer observer) {
+    observers.add(observer);
+    return () -> observers.remove(observer);
   }
 
   /** Returns a hash of the time and content of every message so far. */
@@ -98,7 +100,9 @@ final class SimulatedNetwork {
       events.schedule(0, () -> receiver.receive(source, destination, bytes));
       return;
     }
-    observer.observeMessage(source, destination, message);
+    for (Observer observer : observers) {
+      observer.observeMessage(source, destination, message);
+    }
     long extraNanos = 0;
     for (LinkFault fault : faults) {
       if (fault.filter().test(source, destination)) {

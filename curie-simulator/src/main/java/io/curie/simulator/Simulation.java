@@ -3,6 +3,7 @@ package io.curie.simulator;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.replication.runtime.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class Simulation {
     membership = new MembershipChanges(cluster);
     faults = new FaultInjector(cluster, membership, this::recordWipe);
     workload = new Workload(cluster, history, faults);
+    cluster.getNetwork().addObserver(new TransitionDetector(cluster, this::disturbTransition));
   }
 
   SimulatedCluster getCluster() {
@@ -92,6 +94,11 @@ final class Simulation {
       throw new Violation("availability", "site=" + site + " answered " + response);
     }
     history.checkRecords(read, keys, result.records());
+  }
+
+  private void disturbTransition(Address shard) {
+    faults.maybeStartFault(shard);
+    workload.startBurst(shard.site());
   }
 
   private void recordWipe(int site) {

@@ -44,9 +44,9 @@ final class Workload {
     this.faults = faults;
     random = cluster.splitRandom();
     keys =
-        LongStream.range(0, random.nextLogUniform(4, 400)).mapToObj(index -> "k" + index).toList();
+        LongStream.range(0, random.nextLogUniform(4, 300)).mapToObj(index -> "k" + index).toList();
     queries = new QueryChecker(history, keys, random.split());
-    meanIntervalNanos = random.nextMillis(10, 200).toNanos();
+    meanIntervalNanos = random.nextMillis(30, 500).toNanos();
     deleteProbability = random.nextDouble(0.4);
     contextProbability = random.nextDouble();
   }
@@ -61,22 +61,25 @@ final class Workload {
     scheduleBurst();
   }
 
+  /** Starts several requests to {@code site} within a few milliseconds, unless the time is up. */
+  void startBurst(int site) {
+    if (cluster.getEvents().getNowNanos() < endNanos) {
+      for (long count = random.nextLogUniform(1, 12); count > 0; count--) {
+        cluster
+            .getEvents()
+            .schedule(
+                random.nextMillis(1, 60),
+                () -> startRequest(new SiteClient(cluster, faults, site), drawKey()));
+      }
+    }
+  }
+
   /** Requests come in bursts, so that races are frequent and most epochs are cheap. */
   private void scheduleBurst() {
-    EventQueue events = cluster.getEvents();
-    int requestCount = (int) random.nextLogUniform(1, 12);
-    long delayNanos = random.nextLong(2 * meanIntervalNanos * requestCount);
-    if (events.getNowNanos() + delayNanos >= endNanos) {
-      return;
+    if (cluster.getEvents().getNowNanos() < endNanos) {
+      startBurst(random.nextInt(cluster.getSettings().siteCount()));
+      cluster.getEvents().schedule(random.nextLong(2 * meanIntervalNanos), this::scheduleBurst);
     }
-    for (int count = 0; count < requestCount; count++) {
-      events.schedule(
-          delayNanos + random.nextLong(20_000_000),
-          () ->
-              startRequest(
-                  createClient(random.nextInt(cluster.getSettings().siteCount())), drawKey()));
-    }
-    events.schedule(delayNanos, this::scheduleBurst);
   }
 
   private void startRequest(SiteClient client, String key) {
@@ -118,7 +121,7 @@ final class Workload {
         response -> {
           if (response instanceof Response.Found(RecordData record)) {
             history.checkRecord(read, key, record);
-            var context = new Write.Context(record.context(), history.getTrace(record));
+            Write.Context context = history.createContext(read.site(), record);
             addRecent(contexts.computeIfAbsent(key, _ -> new ArrayList<>()), context);
           } else if (response instanceof Response.Failure failure
               && (failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.ERASED)) {
@@ -206,10 +209,6 @@ final class Workload {
     }
     List<FieldEdit> edits = Schema.drawEdits(random, Value.of(history.getWriteCount()));
     return new Write.Content(key, Write.Kind.UPDATE, edits, requirement, context);
-  }
-
-  private SiteClient createClient(int site) {
-    return new SiteClient(cluster, faults, site);
   }
 
   /** Returns a key; those with a low index are far busier than the rest. */

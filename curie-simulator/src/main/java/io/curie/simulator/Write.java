@@ -21,8 +21,12 @@ final class Write {
     ERASE
   }
 
-  /** A read whose context a later write can use. */
-  record Context(byte[] token, Set<Write> trace) {}
+  /**
+   * A read whose context a later write can use.
+   *
+   * @param maybeDeleted the other updates that the read may have observed, as deleted
+   */
+  record Context(byte[] token, Set<Write> trace, Set<Write> maybeDeleted) {}
 
   final int id;
   final int site;
@@ -91,7 +95,7 @@ final class Write {
       return true;
     }
     if (context != null) {
-      return context.trace().contains(other);
+      return context.trace().contains(other) || context.maybeDeleted().contains(other);
     }
     return !other.causes.isApplied(this) && (heardNanos == null || other.isKnownTo(heardNanos));
   }

@@ -1,0 +1,135 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.Order;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Where;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.Message;
+import io.curie.replication.runtime.Tuning;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Counts the messages that one of two sites sends, by site size, and prints them. Each node has one
+ * shard and leads four partitions. {@code -DnodeCounts=3,40,100} chooses the sizes.
+ */
+final class MessageCountTest {
+  private static final int PARTITIONS_PER_NODE = 4;
+  private static final int REQUESTS_PER_NODE = 200;
+  private static final Duration WINDOW = Duration.ofSeconds(1);
+
+  /** Messages within one window. */
+  private static final class Counts {
+    final Map<String, Integer> sentByType = new TreeMap<>();
+    final Map<Integer, Integer> handledByNode = new HashMap<>();
+    int sentCount;
+
+    void addMessage(Address source, Address destination, Message message) {
+      if (source.site() == 0) {
+        sentCount++;
+        String type = message.getClass().getName();
+        sentByType.merge(
+            type.substring(type.lastIndexOf('.') + 1).replace("Message$", "."), 1, Integer::sum);
+        handledByNode.merge(source.node(), 1, Integer::sum);
+      }
+      if (destination.site() == 0) {
+        handledByNode.merge(destination.node(), 1, Integer::sum);
+      }
+    }
+  }
+
+  @Test
+  void messagesPerIdleNodeAndPerRecordRequestDoNotGrowWithTheSite() {
+    List<Map<String, Double>> results =
+        Arrays.stream(System.getProperty("nodeCounts", "3,12,24").split(","))
+            .map(nodeCount -> measureSite(Integer.parseInt(nodeCount)))
+            .toList();
+    // In the smallest site, a request often arrives at a replica, which saves its forwarding.
+    for (String name : List.of("idle", "get", "update")) {
+      assertThat(results.getLast().get(name)).as(name).isLessThan(1.2 * results.get(1).get(name));
+    }
+  }
+
+  private static Map<String, Double> measureSite(int nodeCount) {
+    var settings =
+        ClusterSettings.of(2, nodeCount, PARTITIONS_PER_NODE * nodeCount, 1, Tuning.DEFAULT);
+    var cluster = new SimulatedCluster(1, settings);
+    Schema.createTable(cluster, false);
+    cluster.getEvents().runFor(WINDOW);
+    int requestCount = REQUESTS_PER_NODE * nodeCount;
+    Update update = Update.builder().set("status", "open").build();
+    Where where = Where.equal("status", "open");
+    Map<String, IntFunction<Request>> workloads = new LinkedHashMap<>();
+    workloads.put(
+        "update", index -> new Request.UpdateRecord(Schema.TABLE, "k" + index, update, null));
+    workloads.put("get", index -> new Request.Get(Schema.TABLE, "k" + index, null));
+    workloads.put(
+        "page",
+        _ -> new Request.Query(Schema.TABLE, Schema.INDEX, where, Order.ANY, 20, null, null));
+    workloads.put("count", _ -> new Request.Count(Schema.TABLE, Schema.INDEX, where, null));
+
+    Map<String, Double> results = new HashMap<>();
+    Counts idle = countMessages(cluster);
+    results.put("idle", printCounts(nodeCount, "idle", idle, Map.of(), nodeCount));
+    workloads.forEach(
+        (name, factory) -> {
+          int count = name.equals("count") ? REQUESTS_PER_NODE : requestCount;
+          for (int index = 0; index < count; index++) {
+            Request request = factory.apply(index);
+            cluster
+                .getEvents()
+                .schedule(
+                    WINDOW.toNanos() * index / count,
+                    () ->
+                        cluster.submit(
+                            0,
+                            request,
+                            response ->
+                                assertThat(response).isNotInstanceOf(Response.Failure.class)));
+          }
+          results.put(
+              name, printCounts(nodeCount, name, countMessages(cluster), idle.sentByType, count));
+          cluster.getEvents().runFor(WINDOW.multipliedBy(2));
+        });
+    return results;
+  }
+
+  private static Counts countMessages(SimulatedCluster cluster) {
+    var counts = new Counts();
+    Runnable removeObserver = cluster.getNetwork().addObserver(counts::addMessage);
+    cluster.getEvents().runFor(WINDOW);
+    removeObserver.run();
+    return counts;
+  }
+
+  /** Prints and returns the messages beyond {@code baseline}, divided by {@code divisor}. */
+  private static double printCounts(
+      int nodeCount, String name, Counts counts, Map<String, Integer> baseline, double divisor) {
+    double total =
+        (counts.sentCount - baseline.values().stream().mapToInt(count -> count).sum()) / divisor;
+    var line = new StringBuilder();
+    counts.sentByType.forEach(
+        (type, count) -> {
+          double share = (count - baseline.getOrDefault(type, 0)) / divisor;
+          if (share >= total / 100) {
+            line.append(" %s=%.2f".formatted(type, share));
+          }
+        });
+    System.out.printf(
+        "nodes=%d %s total=%.2f busiest_node=%d/s%s%n",
+        nodeCount, name, total, Collections.max(counts.handledByNode.values()), line);
+    return total;
+  }
+}
