@@ -57,7 +57,7 @@ final class FieldChecker {
       Value value = findWrittenValue(write, path);
       if (value != null && !isRemoved(write, path, value, Write::mustObserve)) {
         allowed.add(value);
-        if (!actual.contains(value) && !isRemoved(write, path, value, this::mayObserve)) {
+        if (!actual.contains(value) && !mayBeRemoved(write, path, value)) {
           throw createViolation("lost edit", path + " lacks the value of " + write);
         }
       }
@@ -73,7 +73,7 @@ final class FieldChecker {
     for (Write write : trace) {
       Value amount = findWrittenValue(write, path);
       if (amount != null) {
-        min += isRemoved(write, path, amount, this::mayObserve) ? 0 : amount.asLong();
+        min += mayBeRemoved(write, path, amount) ? 0 : amount.asLong();
         max += isRemoved(write, path, amount, Write::mustObserve) ? 0 : amount.asLong();
       }
     }
@@ -97,6 +97,11 @@ final class FieldChecker {
         throw createViolation("linearizability", write + " is concurrent with a write of its site");
       }
     }
+  }
+
+  private boolean mayBeRemoved(Write write, FieldPath path, Value value) {
+    return (write.mayOutliveSuccessors && !path.equals(Schema.VISITS))
+        || isRemoved(write, path, value, this::mayObserve);
   }
 
   private boolean isRemoved(

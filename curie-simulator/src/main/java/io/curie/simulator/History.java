@@ -88,6 +88,9 @@ final class History {
       key.updates.add(write);
     } else {
       key.deletes.add(write);
+      if (write.context != null && (write.context.site() != site || write.wipeCount > 0)) {
+        write.context.maybeDeleted().forEach(update -> update.mayOutliveSuccessors = true);
+      }
     }
     key.settledReads.clear();
     writes.add(write);
@@ -174,7 +177,7 @@ final class History {
     Set<Write> trace = getTrace(record);
     Set<Write> maybeDeleted = new HashSet<>(key.updates);
     maybeDeleted.removeIf(write -> trace.contains(write) || !mayBeDeleted(site, key, write));
-    return new Write.Context(record.context(), trace, maybeDeleted);
+    return new Write.Context(site, record.context(), trace, maybeDeleted);
   }
 
   private boolean mayBeDeleted(int site, KeyHistory key, Write write) {
@@ -236,8 +239,8 @@ final class History {
         write.commonTrace.retainAll(trace);
       }
       FieldChecker.checkFields(body, trace, !key.deletes.isEmpty());
-    } else if (!first.fields().equals(body.fields())
-        || !first.conflicts().equals(body.conflicts())) {
+    } else if (!(first.fields().equals(body.fields()) && first.conflicts().equals(body.conflicts()))
+        && trace.stream().noneMatch(write -> write.mayOutliveSuccessors)) {
       throw new Violation("divergence", "trace=" + trace + " gave " + first + " and " + body);
     }
   }

@@ -26,7 +26,7 @@ final class Write {
    *
    * @param maybeDeleted the other updates that the read may have observed, as deleted
    */
-  record Context(byte[] token, Set<Write> trace, Set<Write> maybeDeleted) {}
+  record Context(int site, byte[] token, Set<Write> trace, Set<Write> maybeDeleted) {}
 
   final int id;
   final int site;
@@ -48,6 +48,14 @@ final class Write {
   @Nullable Set<Write> commonTrace;
 
   boolean isRejected;
+
+  /**
+   * Whether a delete can remove the updates that replaced this one's values, and leave the rest.
+   * That needs a context from another site in which this update was already deleted: an empty
+   * record keeps no dots, so the context does not name it. The earlier delete removes it on
+   * arrival.
+   */
+  boolean mayOutliveSuccessors;
 
   /** What a client chooses about a write. */
   record Content(
