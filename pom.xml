@@ -172,6 +172,13 @@
   </build>
 
   <profiles>
+    <!-- The Cassandra comparison and the YCSB bindings, which no other module depends on. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>peers</module>
+      </modules>
+    </profile>
     <!-- Formatter and linter on all code; Error Prone and NullAway on the main sources. -->
     <profile>
       <id>check</id>

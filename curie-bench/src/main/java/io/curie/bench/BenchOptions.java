@@ -20,7 +20,7 @@ public final class BenchOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "registry, heal, hot-term, mass-delete, hot-record or large-set.")
+      description = "registry, classes, heal, hot-term, mass-delete, hot-record or large-set.")
   @Nullable String workloadName;
 
   @Option(names = "--trace", paramLabel = "FILE", description = "Replay a trace instead.")

@@ -1,13 +1,11 @@
 package io.curie.bench;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.SerializationFeature;
 import io.curie.bench.measure.PhaseResult;
 import io.curie.bench.run.Run;
 import io.curie.bench.run.Testbed;
 import io.curie.bench.run.Workload;
 import io.curie.bench.trace.TraceWorkload;
+import io.curie.bench.workload.ClassesWorkload;
 import io.curie.bench.workload.HealWorkload;
 import io.curie.bench.workload.HotRecordWorkload;
 import io.curie.bench.workload.HotTermWorkload;
@@ -17,10 +15,8 @@ import io.curie.bench.workload.RegistryWorkload;
 import io.curie.bench.workload.WorkloadOptions;
 import io.curie.protocol.FieldPath;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -28,15 +24,6 @@ import java.util.function.Consumer;
 public final class Benchmark {
   /** Checking all 100 keys of a page would cost more than the rest of the load generator. */
   private static final int SAMPLED_HITS_PER_PAGE = 8;
-
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper()
-          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(
-              SerializationFeature.WRITE_ENUMS_USING_TO_STRING, SerializationFeature.INDENT_OUTPUT);
-
-  /** The content of the JSON file. */
-  private record Report(long seed, String table, int siteCount, List<PhaseResult> phases) {}
 
   private final BenchOptions options;
   private final Workload workload;
@@ -99,6 +86,7 @@ public final class Benchmark {
     }
     return switch (Objects.requireNonNull(options.workloadName)) {
       case "registry" -> new RegistryWorkload(workloadOptions);
+      case "classes" -> new ClassesWorkload(workloadOptions);
       case "heal" -> new HealWorkload(workloadOptions);
       case "hot-term" -> new HotTermWorkload(workloadOptions);
       case "mass-delete" -> new MassDeleteWorkload(workloadOptions);
@@ -106,14 +94,14 @@ public final class Benchmark {
       case "large-set" -> new LargeSetWorkload(workloadOptions);
       default ->
           throw new IllegalArgumentException(
-              "--workload is %s, but must be registry, heal, hot-term, mass-delete, hot-record or large-set"
+              "--workload is %s, but must be registry, classes, heal, hot-term, mass-delete, hot-record or large-set"
                   .formatted(options.workloadName));
     };
   }
 
   private void writeReport(Report report) throws IOException {
     if (options.jsonFile != null) {
-      Files.writeString(options.jsonFile, MAPPER.writeValueAsString(report) + "\n");
+      report.writeTo(options.jsonFile);
     }
   }
 }

@@ -5,6 +5,7 @@ import io.curie.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -19,6 +20,14 @@ public final class Load implements AutoCloseable {
     @Nullable Request createRequest(int site, RandomGenerator random);
   }
 
+  /** Sends requests to one site and records their latency. */
+  public interface Sender {
+    int getSite();
+
+    /** Starts a request. The future fails only if the benchmark itself has failed. */
+    CompletableFuture<?> execute(Request request, long intendedNanos);
+  }
+
   private final List<Thread> threads = new ArrayList<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final Source source;
@@ -26,12 +35,14 @@ public final class Load implements AutoCloseable {
   private final double meanIntervalNanos;
   private volatile boolean isStopped;
 
-  Load(List<Session> sessions, Source source, Pacing pacing, SplittableRandom random) {
+  /** Starts the generator threads. */
+  public Load(
+      List<? extends Sender> sessions, Source source, Pacing pacing, SplittableRandom random) {
     this.source = source;
     maxInFlightPerSession = Math.ceilDiv(pacing.maxInFlight(), sessions.size());
     meanIntervalNanos =
         pacing.isOpenLoop() ? 1e9 * sessions.size() / pacing.requestsPerSecond() : 0;
-    for (Session session : sessions) {
+    for (Sender session : sessions) {
       SplittableRandom sessionRandom = random.split();
       threads.add(
           Thread.ofPlatform()
@@ -64,7 +75,7 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  private void generateRequests(Session session, RandomGenerator random) {
+  private void generateRequests(Sender session, RandomGenerator random) {
     var permits = new Semaphore(maxInFlightPerSession);
     long arrivalNanos = Clock.getNanos();
     while (!isStopped) {

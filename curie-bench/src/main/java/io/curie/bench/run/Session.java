@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A connection to one site whose operations are measured and checked. Thread-safe. */
-public final class Session implements AutoCloseable {
+public final class Session implements Load.Sender, AutoCloseable {
   private final int site;
   private final Run run;
   private final Driver.Connection trafficConnection;
@@ -36,11 +36,13 @@ public final class Session implements AutoCloseable {
             : testbed.setupDriver().connect(site);
   }
 
+  @Override
   public int getSite() {
     return site;
   }
 
   /** Sends a request and records its latency since {@code intendedNanos} in the current phase. */
+  @Override
   public CompletableFuture<Answer> execute(Request request, long intendedNanos) {
     return execute(request, intendedNanos, run.getVisibility().openView(site));
   }

@@ -1,5 +1,6 @@
 package io.curie.bench.workload;
 
+import io.curie.bench.run.Load;
 import io.curie.bench.run.Run;
 import io.curie.protocol.Condition;
 import io.curie.protocol.FieldEdit;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Generates the records and requests of a synthetic case registry. Thread-safe. */
-final class Registry {
+public final class Registry {
   private static final FieldPath POSTCODE = FieldPath.of("postcode");
   private static final FieldPath STATUS = FieldPath.of("status");
   private static final FieldPath DISEASE = FieldPath.of("disease");
@@ -33,7 +34,7 @@ final class Registry {
   private static final FieldPath NOTES = FieldPath.of("notes");
 
   /** The short texts, then the notes. */
-  private static final List<FieldPath> TEXT_FIELDS =
+  public static final List<FieldPath> TEXT_FIELDS =
       FieldPath.parseAll(
           List.of(
               "given_name",
@@ -83,7 +84,7 @@ final class Registry {
   private final List<Value> postcodes;
   private final Zipf postcodeRanks;
 
-  Registry(String table, long seed, WorkloadOptions options) {
+  public Registry(String table, long seed, WorkloadOptions options) {
     this.table = table;
     mix = new Mix(options.mix);
     notesLength = Math.max(0, options.recordBytes - BYTES_WITHOUT_NOTES);
@@ -107,6 +108,16 @@ final class Registry {
 
   /** Draws an operation of the mix. Its signature is that of a {@link Load.Source}. */
   Request createRequest(int site, RandomGenerator random) {
+    return createRequest(mix, random);
+  }
+
+  /** Returns a source of the operations in {@code mixTerms}, which {@code --mix} describes. */
+  public Load.Source createSource(List<String> mixTerms) {
+    var selectedMix = new Mix(mixTerms);
+    return (_, random) -> createRequest(selectedMix, random);
+  }
+
+  private Request createRequest(Mix mix, RandomGenerator random) {
     return switch (mix.drawOperation(random)) {
       case CREATE -> createCase(population.allocateCase(), random);
       case DELETE ->
@@ -136,7 +147,7 @@ final class Registry {
     };
   }
 
-  Request.UpdateRecord createCase(int id, RandomGenerator random) {
+  public Request.UpdateRecord createCase(int id, RandomGenerator random) {
     List<FieldEdit> edits = new ArrayList<>(24);
     edits.add(new FieldEdit.SetValue(POSTCODE, drawPostcode(random)));
     edits.add(new FieldEdit.SetValue(STATUS, getStatus(population.drawInitialStatus(id, random))));

@@ -91,8 +91,20 @@ public final class WorkloadOptions {
   int elementCount = 100_000;
 
   /** Returns the pacing of measured phases. */
-  Pacing getPacing() {
+  public Pacing getPacing() {
     return rate > 0 ? Pacing.createOpenLoop(rate) : Pacing.createClosedLoop(concurrency);
+  }
+
+  public int getRecordCount() {
+    return recordCount;
+  }
+
+  public int getWarmupSeconds() {
+    return warmupSeconds;
+  }
+
+  public int getDurationSeconds() {
+    return durationSeconds;
   }
 
   /** Returns the rate of an open loop, or 0 for a closed loop. */

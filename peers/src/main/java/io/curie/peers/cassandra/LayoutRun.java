@@ -1,0 +1,193 @@
+package io.curie.peers.cassandra;
+
+import io.curie.bench.measure.Clock;
+import io.curie.bench.measure.CpuAccount;
+import io.curie.bench.measure.OperationClass;
+import io.curie.bench.measure.Phase;
+import io.curie.bench.measure.PhaseResult;
+import io.curie.bench.run.Load;
+import io.curie.bench.run.Pacing;
+import io.curie.bench.workload.ClassesWorkload;
+import io.curie.bench.workload.Registry;
+import io.curie.bench.workload.WorkloadOptions;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the phases of {@link ClassesWorkload} on one layout, in a keyspace of its own. */
+final class LayoutRun implements AutoCloseable {
+  /** Low enough to leave CPU time to the compiler threads, which saturation starves. */
+  private static final int WARMUP_CONCURRENCY_PER_SITE = 16;
+
+  private static final int WARMUP_ROUND_SECONDS = 10;
+  private static final double MAX_WARM_COMPILER_PERCENT = 2;
+
+  private final Cluster cluster;
+  private final Layout layout;
+  private final WorkloadOptions options;
+  private final Consumer<PhaseResult> resultListener;
+  private final String keyspace;
+  private final Registry registry;
+  private final SplittableRandom random;
+  private final List<Cql> connections = new ArrayList<>();
+  private final List<CaseStore> stores = new ArrayList<>();
+
+  /** Sends one phase's requests to one site. */
+  private record Sender(int site, CaseStore store, Phase phase, Answers answers)
+      implements Load.Sender {
+    @Override
+    public int getSite() {
+      return site;
+    }
+
+    @Override
+    public CompletableFuture<?> execute(Request request, long intendedNanos) {
+      return store
+          .execute(request)
+          .handle(
+              (rowCount, exception) -> {
+                if (exception == null) {
+                  answers.rowCount().add(rowCount);
+                  phase.recordSuccess(
+                      OperationClass.of(request), 1, Clock.getNanos() - intendedNanos);
+                } else {
+                  answers.firstError().compareAndSet(null, exception);
+                  phase.recordError(ErrorCode.INTERNAL);
+                }
+                return request;
+              });
+    }
+  }
+
+  private record Answers(LongAdder rowCount, AtomicReference<@Nullable Throwable> firstError) {}
+
+  LayoutRun(
+      Cluster cluster,
+      Layout layout,
+      WorkloadOptions options,
+      long seed,
+      Consumer<PhaseResult> resultListener) {
+    this.cluster = cluster;
+    this.layout = layout;
+    this.options = options;
+    this.resultListener = resultListener;
+    keyspace = layout + "_" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    registry = new Registry(keyspace, seed, options);
+    random = new SplittableRandom(seed);
+  }
+
+  /** Loads, warms up, and runs the timed phases {@code roundCount} times. */
+  void execute(int roundCount) throws IOException, InterruptedException {
+    createSchema();
+    var nextId = new AtomicInteger();
+    Load.Source cases =
+        (_, generator) -> {
+          int id = nextId.getAndIncrement();
+          return id < options.getRecordCount() ? registry.createCase(id, generator) : null;
+        };
+    runPhase("load", false, cases, options.getPacing(), null);
+    boolean hasIndexes = layout != Layout.UNINDEXED;
+    warmUp(registry.createSource(hasIndexes ? List.of() : List.of("read=3", "write=1")));
+    for (int round = 0; round < roundCount; round++) {
+      for (String name : hasIndexes ? ClassesWorkload.PHASE_NAMES : List.of("read", "write")) {
+        Load.Source source = ClassesWorkload.createSource(registry, name);
+        int warmupSeconds = ClassesWorkload.getClassWarmupSeconds(options);
+        runPhase("warmup-" + name, false, source, getWarmupPacing(), warmupSeconds);
+        runPhase(name, true, source, options.getPacing(), options.getDurationSeconds());
+      }
+    }
+    if (hasIndexes) {
+      var phase = new Phase(layout + "/verify", false, new CpuAccount(cluster));
+      phase.addFigure("count_error_sum", stores.getFirst().sumCountErrors());
+      resultListener.accept(phase.finish());
+    }
+    cluster.dropKeyspace(keyspace);
+  }
+
+  @Override
+  public void close() {
+    connections.forEach(Cql::close);
+  }
+
+  private void createSchema() throws IOException, InterruptedException {
+    Indexing indexing = layout.createIndexing();
+    List<String> definitions = new ArrayList<>(List.of(CaseStore.DEFINITION));
+    if (indexing != null) {
+      definitions.addAll(indexing.listDefinitions());
+    }
+    cluster.createKeyspace(keyspace, definitions);
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
+      connections.add(new Cql(cluster.createSessionBuilder(site).withKeyspace(keyspace).build()));
+      stores.add(new CaseStore(connections.getLast(), indexing));
+    }
+  }
+
+  /** Applies load until the JIT compilers are nearly idle, for at most {@code --warmup}. */
+  private void warmUp(Load.Source source) throws IOException, InterruptedException {
+    for (int seconds = 0; seconds < options.getWarmupSeconds(); seconds += WARMUP_ROUND_SECONDS) {
+      if (runPhase("warmup", false, source, getWarmupPacing(), WARMUP_ROUND_SECONDS)
+          < MAX_WARM_COMPILER_PERCENT) {
+        return;
+      }
+    }
+  }
+
+  private Pacing getWarmupPacing() {
+    return Pacing.createClosedLoop(WARMUP_CONCURRENCY_PER_SITE * stores.size());
+  }
+
+  /**
+   * Runs a phase, which ends when all replicas have applied its writes. Flushes and compactions
+   * that are unfinished then are not charged to any phase.
+   *
+   * @param seconds null to run until {@code source} is exhausted
+   * @return the JIT compilers' percentage of the server CPU time
+   */
+  private double runPhase(
+      String name, boolean timed, Load.Source source, Pacing pacing, @Nullable Integer seconds)
+      throws IOException, InterruptedException {
+    cluster.awaitBackgroundWork();
+    long startHintCount = cluster.countHintsAndDroppedMessages();
+    double startCompilerSeconds = cluster.readCompilerSeconds();
+    var phase = new Phase(layout + "/" + name, timed, new CpuAccount(cluster));
+    var answers = new Answers(new LongAdder(), new AtomicReference<>());
+    List<Sender> senders =
+        IntStream.range(0, stores.size())
+            .mapToObj(site -> new Sender(site, stores.get(site), phase, answers))
+            .toList();
+    try (var load = new Load(senders, source, pacing, random.split())) {
+      if (seconds == null) {
+        load.awaitCompletion();
+      } else {
+        TimeUnit.SECONDS.sleep(seconds);
+      }
+    }
+    cluster.awaitWrites();
+    PhaseResult result = phase.finish();
+    double compilerPercent =
+        100 * (cluster.readCompilerSeconds() - startCompilerSeconds) / result.serverCpuSeconds();
+    result.figures().put("compiler_cpu_percent", compilerPercent);
+    result
+        .figures()
+        .put("rows_per_answer", answers.rowCount().doubleValue() / result.operationCount());
+    result
+        .figures()
+        .put("hints_and_dropped_messages", cluster.countHintsAndDroppedMessages() - startHintCount);
+    if (answers.firstError().get() != null) {
+      result.figures().put("first_error", String.valueOf(answers.firstError().get()));
+    }
+    resultListener.accept(result);
+    return compilerPercent;
+  }
+}

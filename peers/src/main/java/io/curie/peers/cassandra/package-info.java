@@ -1,0 +1,2 @@
+/** Runs the registry workload on Apache Cassandra. */
+package io.curie.peers.cassandra;
