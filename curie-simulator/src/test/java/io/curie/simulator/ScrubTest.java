@@ -70,7 +70,8 @@ final class ScrubTest {
 
   @Test
   void wrongIndexIsRebuilt() {
-    deleteRow(2, StoreTable.POSTINGS, 400);
+    byte[] blockKey = listKeys(2, StoreTable.POSTING_BLOCKS).getLast();
+    getStore(2).put(StoreTable.POSTING_BLOCKS, blockKey, new byte[0]);
     assertRepaired();
     assertMismatchCounts(0, 1);
   }

@@ -1,83 +1,71 @@
 package io.curie.storage;
 
+import com.google.common.hash.Hashing;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
-import java.util.ArrayDeque;
-import java.util.Arrays;
+import io.curie.crdt.TermRange;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
-import java.util.function.Supplier;
-import java.util.zip.CRC32C;
 
 /**
- * Compares an index with a full scan of some partitions, in bounded steps. It finds each missing
- * and each stale posting. On a snapshot it also compares all counters through a checksum. On the
- * live store, which may change between steps, only {@link #getMismatchedKeys} is meaningful.
+ * Compares an index with a full scan of some partitions. On a snapshot, a first pass reads the
+ * records and the postings sequentially and compares their checksums. Only if those differ does a
+ * second pass look up each on the other side, to name the keys.
+ *
+ * <p>The live index may change between steps, so it gets only the second pass, in smaller steps,
+ * and only {@link #getMismatchedKeys} is meaningful.
  */
-public final class IndexCheck implements AutoCloseable {
+public final class IndexCheck implements IndexTask {
   private static final int MAX_REPORTED_KEY_COUNT = 100;
+  private static final TermRange ALL_POSTINGS =
+      new TermRange(new byte[0], new byte[] {(byte) 0xFF});
 
-  private record Scan(StoreTable table, byte[] prefix, BiConsumer<byte[], byte[]> rowChecker) {}
-
-  private final StoreReader reader;
-  private final Supplier<StepBudget> budgetFactory;
+  private final PostingView view;
   private final IndexLayout layout;
   private final BitSet partitions;
-  private final Queue<Scan> scans = new ArrayDeque<>();
   private final SortedSet<RecordKey> mismatchedKeys = new TreeSet<>();
-  private byte[] lastKey = new byte[0];
+  private boolean isSecondPass;
+  private boolean isComplete;
 
-  /** Weighted sum of the counters that the records imply, minus that of the stored counters. */
-  private long counterChecksum;
+  /** The partition whose records are being read, or -1 once the pass has reached the postings. */
+  private int partition;
 
-  IndexCheck(
-      StoreReader reader,
-      IndexLayout layout,
-      BitSet partitions,
-      Supplier<StepBudget> budgetFactory) {
-    this.reader = reader;
-    this.budgetFactory = budgetFactory;
+  private byte[] lastStoreKey = {};
+  private TermRange remainingPostings = ALL_POSTINGS;
+
+  /** The sum of the hashes of the records' postings, minus that of the stored postings. */
+  private long checksum;
+
+  private long postingCount;
+
+  IndexCheck(PostingView view, IndexLayout layout, BitSet partitions) {
+    this.view = view;
     this.layout = layout;
     this.partitions = (BitSet) partitions.clone();
-    for (int partition : partitions.stream().toArray()) {
-      byte[] prefix = layout.encodeRecordPrefix(partition);
-      scans.add(new Scan(StoreTable.RECORDS, prefix, this::checkRecord));
-    }
-    scans.add(new Scan(StoreTable.TERM_COUNTS, layout.getIdPrefix(), this::checkTermRow));
-    scans.add(new Scan(StoreTable.POSTINGS, layout.getIdPrefix(), this::checkPostingRow));
+    partition = partitions.nextSetBit(0);
+    isSecondPass = !view.isSnapshot();
   }
 
-  /** Checks a bounded number of rows; returns true if the check is complete. */
+  @Override
   public boolean step() {
-    Scan scan = scans.peek();
-    if (scan == null) {
-      return true;
-    }
-    StepBudget budget = budgetFactory.get();
-    KeyRange range = KeyRange.ofPrefix(scan.prefix()).startAfter(lastKey);
-    try (StoreCursor cursor = range.openCursor(reader, scan.table(), false)) {
-      while (!budget.isExhausted() && cursor.next()) {
-        lastKey = cursor.getKey();
-        byte[] value = cursor.getValue();
-        scan.rowChecker().accept(lastKey, value);
-        // A row of inline postings costs one record read per posting.
-        budget.chargeRow(scan.table() == StoreTable.TERM_COUNTS ? value.length << 8 : value.length);
+    StepBudget budget = view.isSnapshot() ? new StepBudget() : StepBudget.createSmall();
+    if (partition >= 0) {
+      checkRecords(budget);
+    } else if (!isComplete && checkPostings(budget)) {
+      isComplete = isSecondPass || (checksum == 0 && postingCount == sumLeafCounts());
+      if (!isComplete) {
+        startSecondPass();
       }
     }
-    if (!budget.isExhausted()) {
-      scans.remove();
-      lastKey = new byte[0];
-    }
-    return scans.isEmpty();
+    return isComplete;
   }
 
-  /** Returns whether the complete check found the postings and counters equal to the full scan. */
+  /** Returns whether the complete check found the postings and counts equal to the full scan. */
   public boolean isConsistent() {
-    return scans.isEmpty() && mismatchedKeys.isEmpty() && counterChecksum == 0;
+    return isComplete && !isSecondPass;
   }
 
   /** Returns up to 100 keys that have a missing or stale posting. */
@@ -87,87 +75,86 @@ public final class IndexCheck implements AutoCloseable {
 
   @Override
   public void close() {
-    if (reader instanceof StoreSnapshot snapshot) {
-      snapshot.close();
-    }
+    view.close();
   }
 
   IndexLayout getLayout() {
     return layout;
   }
 
-  private void checkRecord(byte[] storeKey, byte[] value) {
-    List<byte[]> terms = layout.getTerms().extract(CrdtRecord.fromBytes(value));
-    var posting = new Posting(layout.encodeAddress(storeKey), terms.size() > 1);
-    if (!terms.stream().allMatch(term -> isStored(term, posting))) {
-      report(RecordKeys.decode(storeKey, 0));
-    }
-    for (int level = 0; level <= layout.getTermLevel(); level++) {
-      List<byte[]> prefixes = layout.listPrefixes(terms, level);
-      for (byte[] prefix : prefixes) {
-        byte[] rowKey = layout.encodeRowKey(level, prefix);
-        counterChecksum += weigh(rowKey, posting.getPartition(), 1, prefixes.size() > 1 ? 1 : 0);
+  private void startSecondPass() {
+    isSecondPass = true;
+    partition = partitions.nextSetBit(0);
+    lastStoreKey = new byte[0];
+    remainingPostings = ALL_POSTINGS;
+  }
+
+  private void checkRecords(StepBudget budget) {
+    KeyRange range =
+        KeyRange.ofPrefix(layout.encodeRecordPrefix(partition)).startAfter(lastStoreKey);
+    try (StoreCursor cursor = range.openCursor(view.store(), StoreTable.RECORDS, false)) {
+      while (!budget.isExhausted()) {
+        if (!cursor.next()) {
+          partition = partitions.nextSetBit(partition + 1);
+          return;
+        }
+        lastStoreKey = cursor.getKey();
+        CrdtRecord record = CrdtRecord.fromBytes(cursor.getValue());
+        for (Posting posting : layout.listPostings(lastStoreKey, record)) {
+          checksum += hash(posting);
+          if (isSecondPass && !isStored(posting, budget)) {
+            report(posting);
+          }
+        }
+        budget.chargeRow(record.getSizeBytes());
       }
     }
   }
 
-  private boolean isStored(byte[] term, Posting expected) {
-    byte[] rowKey = layout.encodeRowKey(layout.getTermLevel(), term);
-    if (TermRow.decode(reader.get(StoreTable.TERM_COUNTS, rowKey))
-        instanceof InlinePostings inline) {
-      return inline.listPostings().stream()
-          .anyMatch(posting -> Arrays.equals(posting.address(), expected.address()));
-    }
-    byte[] value = reader.get(StoreTable.POSTINGS, layout.encodePostingKey(term, expected));
-    return Arrays.equals(value, expected.encodeRowValue());
-  }
-
-  private void checkTermRow(byte[] rowKey, byte[] value) {
-    TermRow row = TermRow.decode(value);
-    if (row instanceof InlinePostings inline) {
-      byte[] term = layout.decodeRowPrefix(rowKey);
-      for (Posting posting : inline.listPostings()) {
-        checkHit(layout.decodeHit(term, posting.address(), 0));
+  /** Returns true if no posting is left. */
+  private boolean checkPostings(StepBudget budget) {
+    var cursor = new AscendingCursor(view, remainingPostings, budget);
+    for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
+      if (partitions.get(posting.getPartition())) {
+        postingCount++;
+        checksum -= hash(posting);
+        if (isSecondPass && !isImpliedByRecord(posting, budget)) {
+          report(posting);
+        }
+      }
+      if (budget.isExhausted()) {
+        remainingPostings =
+            new TermRange(StoreKeys.getSuccessor(posting.key()), ALL_POSTINGS.toExclusive());
+        return false;
       }
     }
-    PartitionCounts counts = row.getCounts();
-    for (int slot = 0; slot < counts.getSlotCount(); slot++) {
-      int partition = counts.getPartition(slot);
-      if (partitions.get(partition)) {
-        counterChecksum -=
-            weigh(rowKey, partition, counts.getRecordCount(slot), counts.getMultiValuedCount(slot));
-      }
-    }
+    return true;
   }
 
-  private void checkPostingRow(byte[] rowKey, byte[] unusedValue) {
-    int termStart = layout.getIdPrefix().length;
-    int termEnd = termStart + layout.getTerms().getTermLength(rowKey, termStart);
-    checkHit(layout.decodeHit(Arrays.copyOfRange(rowKey, termStart, termEnd), rowKey, termEnd));
+  private long sumLeafCounts() {
+    return view.leaves().stream().mapToLong(leaf -> leaf.countPostings(partitions)).sum();
   }
 
-  private void checkHit(IndexHit hit) {
-    if (partitions.get(hit.partition())) {
-      CrdtRecord record = RecordStore.read(reader, hit.partition(), hit.key());
-      if (layout.getTerms().extract(record).stream()
-          .noneMatch(term -> Arrays.equals(term, hit.term()))) {
-        report(hit.key());
-      }
-    }
+  private boolean isStored(Posting posting, StepBudget budget) {
+    var range = new TermRange(posting.key(), StoreKeys.getSuccessor(posting.key()));
+    Posting stored = new AscendingCursor(view, range, budget).next();
+    return stored != null && stored.flags() == posting.flags();
   }
 
-  private void report(RecordKey key) {
+  private boolean isImpliedByRecord(Posting posting, StepBudget budget) {
+    byte[] storeKey = RecordKeys.encode(posting.getPartition(), layout.decodeRecordKey(posting));
+    CrdtRecord record = layout.readRecord(view.store(), posting, budget);
+    return Collections.binarySearch(layout.listPostings(storeKey, record), posting) >= 0;
+  }
+
+  private void report(Posting posting) {
     if (mismatchedKeys.size() < MAX_REPORTED_KEY_COUNT) {
-      mismatchedKeys.add(key);
+      mismatchedKeys.add(layout.decodeRecordKey(posting));
     }
   }
 
-  /** Linear in both counts, so that records can be added one at a time. */
-  private static long weigh(byte[] rowKey, int partition, long recordCount, long multiValuedCount) {
-    var hash = new CRC32C();
-    hash.update(rowKey);
-    hash.update(StoreKeys.getPartitionPrefix(partition));
-    long oddWeight = 2 * hash.getValue() + 1;
-    return oddWeight * (recordCount + (multiValuedCount << Integer.SIZE));
+  private static long hash(Posting posting) {
+    long keyHash = Hashing.farmHashFingerprint64().hashBytes(posting.key()).asLong();
+    return keyHash * (2L * posting.flags() + 1);
   }
 }

@@ -1,76 +1,50 @@
 package io.curie.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
+import io.curie.crdt.TermRange;
 import io.curie.protocol.CurieException;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Deque;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An exact count of the records that match a filter, each once in the total and once in each of its
- * groups. It sums per-term counters, and scans postings only if a multi-valued record could be in
- * several of the summed rows. A count too long for one step continues on a snapshot, and must be
- * closed.
+ * groups. It decodes the leaves at the ends of each group, and sums the summaries of those between.
+ * Only postings that could repeat a record are examined one by one.
  */
-public final class IndexCount implements AutoCloseable {
+public final class IndexCount implements IndexTask {
   private static final int MAX_GROUP_COUNT = 100_000;
-  private static final int ROWS_PER_STEP = 1024;
-  private static final int POSTINGS_PER_STEP = 256;
 
-  private enum Phase {
-    SUMMING_TOTAL,
-    SUMMING_GROUPS,
-    SCANNING_POSTINGS,
-    DONE
-  }
-
+  private final IndexReader reader;
   private final int groupFieldIndex;
+  private final int examinedFlags;
+  private final Deque<TermRange> remainingRanges;
   private final SortedMap<byte[], Long> groups = new TreeMap<>(Arrays::compareUnsigned);
-  private IndexReader reader;
-  private @Nullable StoreSnapshot snapshot;
-  private Phase phase = Phase.SUMMING_TOTAL;
   private long total;
-  private int remainingRowCount;
-  private byte @Nullable [] lastPrefix;
-  private @Nullable IndexHit lastHit;
 
-  private IndexCount(IndexReader reader, int groupFieldIndex) {
+  IndexCount(IndexReader reader, int groupFieldIndex) {
     this.reader = reader;
     this.groupFieldIndex = groupFieldIndex;
-  }
-
-  static IndexCount start(Store store, IndexReader reader, int groupFieldIndex) {
-    var count = new IndexCount(reader, groupFieldIndex);
-    if (!count.step()) {
-      StoreSnapshot snapshot = store.openSnapshot();
-      count.snapshot = snapshot;
-      count.reader = reader.bindTo(snapshot);
-    }
-    return count;
+    examinedFlags = reader.getRepetitionFlags(false) | Posting.OVERFLOW;
+    remainingRanges = reader.listRanges(false);
   }
 
   /**
-   * Does about a millisecond of counting.
+   * {@inheritDoc}
    *
-   * @return true if the count is complete
    * @throws CurieException if there are more than 100,000 groups
    */
+  @Override
   public boolean step() {
-    remainingRowCount = ROWS_PER_STEP;
-    if (phase == Phase.SUMMING_TOTAL && sumRows(reader.whereLevel())) {
-      phase = Phase.SUMMING_GROUPS;
+    var budget = new StepBudget();
+    while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
+      countRange(remainingRanges.removeFirst(), budget);
     }
-    if (phase == Phase.SUMMING_GROUPS
-        && (groupFieldIndex < 0 || sumRows(Math.max(reader.whereLevel(), groupFieldIndex + 1)))) {
-      finish();
-    }
-    if (phase == Phase.SCANNING_POSTINGS && scanPostings()) {
-      finish();
-    }
-    return phase == Phase.DONE;
+    return remainingRanges.isEmpty();
   }
 
   public long getTotal() {
@@ -84,77 +58,68 @@ public final class IndexCount implements AutoCloseable {
 
   @Override
   public void close() {
-    if (snapshot != null) {
-      snapshot.close();
+    reader.close();
+  }
+
+  /** Counts until {@code budget} is exhausted, and then requeues the rest of {@code range}. */
+  private void countRange(TermRange range, StepBudget budget) {
+    var cursor = new AscendingCursor(reader.getView(), range, budget);
+    for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
+      boolean isSelected = reader.getPartitions().get(posting.getPartition());
+      if ((posting.flags() & examinedFlags) == 0) {
+        byte[] groupEnd = StoreKeys.getMinimum(getGroupEnd(posting), range.toExclusive());
+        long recordCount =
+            (isSelected ? 1 : 0)
+                + cursor.countBelow(groupEnd, examinedFlags, reader.getPartitions());
+        total += recordCount;
+        addToGroup(posting, recordCount);
+      } else if (isSelected) {
+        examinePosting(posting, budget);
+      }
+      if (budget.isExhausted()) {
+        Posting next = cursor.next();
+        if (next != null) {
+          remainingRanges.addFirst(new TermRange(next.key(), range.toExclusive()));
+        }
+        return;
+      }
     }
   }
 
-  /** Returns true when the phase has summed all of its rows. */
-  private boolean sumRows(int level) {
-    boolean isComplete =
-        reader.visitRows(level, lastPrefix, false, (prefix, row) -> addRow(level, prefix, row));
-    if (isComplete) {
-      lastPrefix = null;
+  /** Returns a key up to which the postings that follow {@code posting} are in its group. */
+  private byte[] getGroupEnd(Posting posting) {
+    if (groupFieldIndex < 0) {
+      return IndexTerms.OVERFLOW_TERM;
     }
-    return isComplete;
+    int length = IndexTerms.getPrefixLength(posting.key(), groupFieldIndex + 1);
+    return requireNonNull(StoreKeys.getPrefixEnd(Arrays.copyOf(posting.key(), length)));
   }
 
-  private boolean addRow(int level, byte[] prefix, TermRow row) {
-    if (!isEachSumOneRow(level) && row.hasMultiValuedRecord(reader.partitions())) {
-      phase = Phase.SCANNING_POSTINGS;
-      total = 0;
-      groups.clear();
-      return false;
+  private void examinePosting(Posting posting, StepBudget budget) {
+    if ((posting.flags() & Posting.OVERFLOW) == 0) {
+      boolean isFirst = reader.isFirstMatch(posting, false, -1, budget);
+      total += isFirst ? 1 : 0;
+      if (groupFieldIndex >= 0
+          && (isFirst || reader.isFirstMatch(posting, false, groupFieldIndex, budget))) {
+        addToGroup(posting, 1);
+      }
+      return;
     }
-    long recordCount = row.countRecords(reader.partitions());
-    if (phase == Phase.SUMMING_TOTAL) {
-      total += recordCount;
-    } else if (recordCount > 0) {
-      addToGroup(IndexTerms.getGroup(prefix, groupFieldIndex), recordCount);
-    }
-    lastPrefix = prefix;
-    return --remainingRowCount > 0;
-  }
-
-  /** Returns whether each number that the phase computes comes from one row of {@code level}. */
-  private boolean isEachSumOneRow(int level) {
-    if (reader.matchesSingleRow(level)) {
-      return true;
-    }
-    // Rows that differ only in the grouped field are different groups.
-    return phase == Phase.SUMMING_GROUPS
-        && level == groupFieldIndex + 1
-        && (level == reader.whereLevel() || reader.matchesSingleRow(level - 1));
-  }
-
-  private boolean scanPostings() {
-    List<IndexHit> hits = reader.readPostings(HitOrder.UNORDERED, lastHit, POSTINGS_PER_STEP);
-    for (IndexHit hit : hits) {
+    CrdtRecord record = reader.readRecord(posting, budget);
+    if (reader.getQuery().matches(record)) {
       total++;
       if (groupFieldIndex >= 0) {
-        addToGroups(reader.readRecord(hit));
+        reader
+            .getQuery()
+            .listGroups(record, groupFieldIndex)
+            .forEach(group -> addToGroup(group, 1));
       }
-      lastHit = hit;
     }
-    return hits.size() < POSTINGS_PER_STEP;
   }
 
-  private void finish() {
-    reader.visitOverflowRecords(
-        (_, record) -> {
-          if (reader.query().matches(record)) {
-            total++;
-            if (groupFieldIndex >= 0) {
-              addToGroups(record);
-            }
-          }
-        });
-    phase = Phase.DONE;
-  }
-
-  private void addToGroups(CrdtRecord record) {
-    for (byte[] group : reader.query().listGroups(record, groupFieldIndex)) {
-      addToGroup(group, 1);
+  private void addToGroup(Posting posting, long recordCount) {
+    if (groupFieldIndex >= 0 && recordCount > 0) {
+      addToGroup(IndexTerms.getGroup(posting.key(), groupFieldIndex), recordCount);
     }
   }
 

@@ -2,41 +2,25 @@ package io.curie.storage;
 
 import static io.curie.storage.StoreKeys.concatenate;
 
+import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.RecordKey;
-import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/**
- * The keys of one index.
- *
- * <pre>
- * TERM_COUNTS  index id, level, the first `level` fields of a term  ->  TermRow
- * POSTINGS     index id, term, address                              ->  multi-valued flag
- * </pre>
- *
- * Levels run from 0, the whole index, to the field count, the <em>term level</em>. A term has rows
- * in POSTINGS only if its TermRow is not {@link InlinePostings}.
- */
+/** Converts between the records of one index, their postings and the hits of queries. */
 final class IndexLayout {
   private final IndexDefinition definition;
   private final int id;
-  private final byte[] idPrefix;
   private final byte[] tablePrefix;
   private final IndexTerms terms;
 
   IndexLayout(IndexDefinition definition, int id) {
     this.definition = definition;
     this.id = id;
-    idPrefix = new ByteWriter().writeVarInt(id).toByteArray();
     tablePrefix = RecordKey.of(definition.table(), "").toBytes();
     terms = new IndexTerms(definition.fields());
-  }
-
-  static boolean isOverflow(byte[] term) {
-    return Arrays.equals(term, IndexTerms.OVERFLOW_TERM);
   }
 
   IndexDefinition getDefinition() {
@@ -47,54 +31,33 @@ final class IndexLayout {
     return id;
   }
 
-  /** Returns the prefix of all of the index's keys, in both tables. */
-  byte[] getIdPrefix() {
-    return idPrefix;
-  }
-
   IndexTerms getTerms() {
     return terms;
   }
 
-  int getTermLevel() {
+  int getFieldCount() {
     return definition.fields().size();
   }
 
-  /** Returns the distinct prefixes at {@code level} of a record's ascending {@code recordTerms}. */
-  List<byte[]> listPrefixes(List<byte[]> recordTerms, int level) {
-    if (level == getTermLevel()) {
-      return recordTerms;
-    }
-    List<byte[]> prefixes = new ArrayList<>(recordTerms.size());
+  /** Returns the postings of the record with {@code storeKey}, in ascending order. */
+  List<Posting> listPostings(byte[] storeKey, CrdtRecord record) {
+    List<byte[]> recordTerms = terms.extract(record);
+    List<Posting> postings = new ArrayList<>(recordTerms.size());
     for (byte[] term : recordTerms) {
-      if (!isOverflow(term)) {
-        byte[] prefix = Arrays.copyOf(term, IndexTerms.getPrefixLength(term, level));
-        if (prefixes.isEmpty() || !Arrays.equals(prefixes.getLast(), prefix)) {
-          prefixes.add(prefix);
-        }
-      }
+      postings.add(
+          new Posting(encodeKey(term, storeKey), term.length, getFlags(term, recordTerms)));
     }
-    return prefixes;
+    return postings;
   }
 
-  byte[] encodeRowKey(int level, byte[] prefix) {
-    byte[] rowKey = Arrays.copyOf(idPrefix, idPrefix.length + 1 + prefix.length);
-    rowKey[idPrefix.length] = (byte) level;
-    System.arraycopy(prefix, 0, rowKey, idPrefix.length + 1, prefix.length);
-    return rowKey;
-  }
-
-  byte[] decodeRowPrefix(byte[] rowKey) {
-    return Arrays.copyOfRange(rowKey, idPrefix.length + 1, rowKey.length);
-  }
-
-  /** Returns the bytes that precede the address in the keys of the term's postings. */
-  byte[] encodePostingPrefix(byte[] term) {
-    return concatenate(idPrefix, term);
-  }
-
-  byte[] encodePostingKey(byte[] term, Posting posting) {
-    return concatenate(encodePostingPrefix(term), posting.address());
+  /** Returns the key of the posting of the record with {@code storeKey} under {@code term}. */
+  byte[] encodeKey(byte[] term, byte[] storeKey) {
+    int keyOffset = Short.BYTES + tablePrefix.length;
+    byte[] key = Arrays.copyOf(term, term.length + storeKey.length - tablePrefix.length);
+    System.arraycopy(storeKey, 0, key, term.length, Short.BYTES);
+    System.arraycopy(
+        storeKey, keyOffset, key, term.length + Short.BYTES, storeKey.length - keyOffset);
+    return key;
   }
 
   /** Returns the prefix of the store keys of the indexed table's records in {@code partition}. */
@@ -109,18 +72,38 @@ final class IndexLayout {
         && Arrays.equals(storeKey, Short.BYTES, end, tablePrefix, 0, tablePrefix.length);
   }
 
-  /** Returns the {@linkplain Posting#address address} of the record with {@code storeKey}. */
-  byte[] encodeAddress(byte[] storeKey) {
-    byte[] address = Arrays.copyOfRange(storeKey, tablePrefix.length, storeKey.length);
-    System.arraycopy(storeKey, 0, address, 0, Short.BYTES);
-    return address;
+  RecordKey decodeRecordKey(Posting posting) {
+    int keyOffset = posting.termLength() + Short.BYTES;
+    int keyLength = posting.key().length - keyOffset;
+    byte[] key = Arrays.copyOf(tablePrefix, tablePrefix.length + keyLength);
+    System.arraycopy(posting.key(), keyOffset, key, tablePrefix.length, keyLength);
+    return RecordKey.fromBytes(key);
   }
 
-  /** Returns the hit whose address occupies {@code bytes} from {@code offset} on. */
-  IndexHit decodeHit(byte[] term, byte[] bytes, int offset) {
-    int keyLength = bytes.length - offset - Short.BYTES;
-    byte[] key = Arrays.copyOf(tablePrefix, tablePrefix.length + keyLength);
-    System.arraycopy(bytes, offset + Short.BYTES, key, tablePrefix.length, keyLength);
-    return new IndexHit(term, StoreKeys.readPartition(bytes, offset), RecordKey.fromBytes(key));
+  CrdtRecord readRecord(StoreReader store, Posting posting, StepBudget budget) {
+    CrdtRecord record = RecordStore.read(store, posting.getPartition(), decodeRecordKey(posting));
+    budget.chargeRow(record.getSizeBytes());
+    return record;
+  }
+
+  /**
+   * The terms are the product of the fields' values, so the first term has each field's lowest
+   * value, and the last one each field's highest.
+   */
+  private int getFlags(byte[] term, List<byte[]> recordTerms) {
+    if (recordTerms.size() == 1) {
+      return Arrays.equals(term, IndexTerms.OVERFLOW_TERM) ? Posting.OVERFLOW : 0;
+    }
+    int flags = 0;
+    for (int fieldIndex = 0; fieldIndex < getFieldCount(); fieldIndex++) {
+      byte[] value = IndexTerms.getGroup(term, fieldIndex);
+      if (!Arrays.equals(value, IndexTerms.getGroup(recordTerms.getFirst(), fieldIndex))) {
+        flags |= Posting.getEarlierValueFlag(fieldIndex, false);
+      }
+      if (!Arrays.equals(value, IndexTerms.getGroup(recordTerms.getLast(), fieldIndex))) {
+        flags |= Posting.getEarlierValueFlag(fieldIndex, true);
+      }
+    }
+    return flags;
   }
 }

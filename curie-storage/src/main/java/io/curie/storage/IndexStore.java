@@ -22,20 +22,31 @@ public final class IndexStore {
   /** Lower ids are reserved for each {@link RecordList}. */
   private static final int FIRST_INDEX_ID = 16;
 
+  /** Replaying this much of the posting logs after a restart takes about a second. */
+  private static final long MAX_BUFFER_BYTES = 64 << 20;
+
+  private static final int MAX_BLOCK_BYTES = 4 << 10;
+
+  /** A small buffer collects few changes per block, so its blocks are smaller. */
+  private static final int MIN_BLOCKS_PER_BUFFER = 64;
+
   private final Store store;
-  private final TermRowCache rows;
+  private final long bufferBytes;
   private final List<IndexWriter> writers = new ArrayList<>();
   private int nextIndexId = FIRST_INDEX_ID;
 
-  IndexStore(Store store, long cacheBytes) {
+  /** {@code bufferBytes} bounds the changes that all indexes together keep in memory. */
+  IndexStore(Store store, long bufferBytes) {
     this.store = store;
-    this.rows = new TermRowCache(store, cacheBytes);
+    this.bufferBytes = Math.min(bufferBytes, MAX_BUFFER_BYTES);
     byte[] state = store.get(StoreTable.METADATA, STATE_KEY);
     if (state != null) {
       var reader = new ByteReader(state);
       nextIndexId = reader.readVarInt();
       writers.addAll(reader.readList(this::readWriter));
     }
+    divideBuffer();
+    store.setCheckpointListener(() -> writers.forEach(writer -> writer.getTree().flushLog()));
   }
 
   public List<IndexDefinition> getDefinitions() {
@@ -49,16 +60,17 @@ public final class IndexStore {
   public void setDefinitions(Collection<IndexDefinition> definitions) {
     for (IndexWriter writer : List.copyOf(writers)) {
       if (!definitions.contains(writer.getLayout().getDefinition())) {
-        writer.drop();
+        writer.getTree().drop();
         writers.remove(writer);
       }
     }
     for (IndexDefinition definition : definitions) {
       if (findWriter(definition) == null) {
         var layout = new IndexLayout(definition, nextIndexId++);
-        writers.add(new IndexWriter(layout, store, rows, new byte[0]));
+        writers.add(openWriter(layout, new byte[0]));
       }
     }
+    divideBuffer();
     saveState();
   }
 
@@ -83,13 +95,28 @@ public final class IndexStore {
   }
 
   /**
+   * Starts to apply the buffered changes to the stored postings, through {@link #flushStep}.
+   * Queries and checkpoints do not need this; it makes the store drop the terms that records no
+   * longer have.
+   */
+  public void startFlush() {
+    writers.forEach(writer -> writer.getTree().startFlush());
+  }
+
+  /** Does about a millisecond of flushing; returns true if the flush is complete. */
+  public boolean flushStep() {
+    return writers.stream().allMatch(writer -> writer.getTree().flushStep());
+  }
+
+  /**
    * Prepares a query of the records in {@code partitions}, for use within the current task.
    *
    * @throws IllegalStateException if the index is not {@linkplain #isReady ready}
    * @throws io.curie.protocol.CurieException if the index cannot serve {@code where}
    */
   public IndexQuery createQuery(IndexDefinition definition, Where where, BitSet partitions) {
-    return new IndexQuery(store, rows, getReadyLayout(definition), where, partitions);
+    IndexWriter writer = getReadyWriter(definition);
+    return new IndexQuery(writer.getLayout(), writer.getTree(), where, partitions);
   }
 
   /**
@@ -98,8 +125,8 @@ public final class IndexStore {
    * @throws IllegalStateException if the index is not {@linkplain #isReady ready}
    */
   public IndexCheck startCheck(IndexDefinition definition, BitSet partitions) {
-    IndexLayout layout = getReadyLayout(definition);
-    return new IndexCheck(store.openSnapshot(), layout, partitions, StepBudget::new);
+    IndexWriter writer = getReadyWriter(definition);
+    return new IndexCheck(writer.getTree().openSnapshot(), writer.getLayout(), partitions);
   }
 
   /**
@@ -107,7 +134,8 @@ public final class IndexStore {
    * that would keep overwritten data on disk. It may step only while it {@link #isCurrent}.
    */
   public IndexCheck startLiveCheck(IndexDefinition definition, BitSet partitions) {
-    return new IndexCheck(store, getReadyLayout(definition), partitions, StepBudget::createSmall);
+    IndexWriter writer = getReadyWriter(definition);
+    return new IndexCheck(writer.getTree().getView(), writer.getLayout(), partitions);
   }
 
   /** Returns whether the index of {@code check} has been neither dropped nor reset since. */
@@ -128,13 +156,13 @@ public final class IndexStore {
     }
   }
 
-  private IndexLayout getReadyLayout(IndexDefinition definition) {
+  private IndexWriter getReadyWriter(IndexDefinition definition) {
     IndexWriter writer = findWriter(definition);
     if (writer == null || writer.getBuildPosition() != null) {
       throw new IllegalStateException(
           "index=" + definition.name() + " of table=" + definition.table() + " is not ready");
     }
-    return writer.getLayout();
+    return writer;
   }
 
   private @Nullable IndexWriter findWriter(IndexDefinition definition) {
@@ -167,6 +195,17 @@ public final class IndexStore {
 
   private IndexWriter readWriter(ByteReader reader) {
     var layout = new IndexLayout(IndexDefinition.readFrom(reader), reader.readVarInt());
-    return new IndexWriter(layout, store, rows, reader.readNullable(ByteReader::readBytes));
+    return openWriter(layout, reader.readNullable(ByteReader::readBytes));
+  }
+
+  private IndexWriter openWriter(IndexLayout layout, byte @Nullable [] buildPosition) {
+    byte[] idPrefix = new ByteWriter().writeVarInt(layout.getId()).toByteArray();
+    int blockBytes = Math.clamp(bufferBytes / MIN_BLOCKS_PER_BUFFER, 64, MAX_BLOCK_BYTES);
+    var tree = new PostingTree(store, idPrefix, blockBytes);
+    return new IndexWriter(layout, store, tree, buildPosition);
+  }
+
+  private void divideBuffer() {
+    writers.forEach(writer -> writer.getTree().setMaxLogBytes(bufferBytes / writers.size()));
   }
 }

@@ -1,107 +1,43 @@
 package io.curie.storage;
 
-import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
- * Record counts per partition. After the tag come fixed-width slots in ascending partition order:
- * the partition (2 bytes), its record count (4), and how many of those are multi-valued (4).
- *
- * <p>A slot stays when its count returns to zero. It tells scans that the partition's postings may
- * be a long run of deletions.
+ * Posting counts per partition, as a bare array to save a cache miss for each leaf that a count
+ * sums. A cell has the partition in its upper 16 bits and the count in the lower ones; the size of
+ * a leaf keeps the count far below that limit.
  */
-record PartitionCounts(byte[] bytes) implements TermRow {
-  private static final byte TAG = 1;
-  private static final int RECORD_COUNT_OFFSET = 2;
-  private static final int MULTI_VALUED_COUNT_OFFSET = 6;
-  private static final int SLOT_BYTES = 10;
+final class PartitionCounts {
+  private static final int COUNT_MASK = 0xFFFF;
 
-  static final PartitionCounts EMPTY = new PartitionCounts(new byte[] {TAG});
+  private PartitionCounts() {}
 
-  int getSlotCount() {
-    return (bytes.length - 1) / SLOT_BYTES;
-  }
-
-  int getPartition(int slot) {
-    return StoreKeys.readPartition(bytes, getOffset(slot));
-  }
-
-  int getRecordCount(int slot) {
-    return ByteBuffer.wrap(bytes).getInt(getOffset(slot) + RECORD_COUNT_OFFSET);
-  }
-
-  int getMultiValuedCount(int slot) {
-    return ByteBuffer.wrap(bytes).getInt(getOffset(slot) + MULTI_VALUED_COUNT_OFFSET);
-  }
-
-  /** Returns these counts with {@code change} added for the record of {@code posting}. */
-  PartitionCounts add(Posting posting, int change) {
-    int partition = posting.getPartition();
-    int slot = 0;
-    while (slot < getSlotCount() && getPartition(slot) < partition) {
-      slot++;
+  /** Adds {@code change} to a count, and returns {@code cells} or a longer copy. */
+  static int[] add(int[] cells, int partition, int change) {
+    int index = 0;
+    while (index < cells.length && cells[index] >>> Short.SIZE != partition) {
+      index++;
     }
-    int offset = getOffset(slot);
-    ByteBuffer result;
-    if (slot < getSlotCount() && getPartition(slot) == partition) {
-      result = ByteBuffer.wrap(bytes.clone());
-    } else {
-      result = ByteBuffer.allocate(bytes.length + SLOT_BYTES);
-      result.put(0, bytes, 0, offset).putShort(offset, (short) partition);
-      result.put(offset + SLOT_BYTES, bytes, offset, bytes.length - offset);
+    int[] result = cells;
+    if (index == cells.length) {
+      result = Arrays.copyOf(cells, index + 1);
+      result[index] = partition << Short.SIZE;
     }
-    addToCount(result, offset + RECORD_COUNT_OFFSET, change);
-    if (posting.isMultiValued()) {
-      addToCount(result, offset + MULTI_VALUED_COUNT_OFFSET, change);
+    if ((result[index] & COUNT_MASK) + change < 0) {
+      throw new StoreCorruptedException("an index counts fewer postings than were removed", null);
     }
-    return new PartitionCounts(result.array());
+    result[index] += change;
+    return result;
   }
 
-  @Override
-  public boolean isEmpty() {
-    for (int slot = 0; slot < getSlotCount(); slot++) {
-      if (getRecordCount(slot) > 0) {
-        return false;
+  static int sum(int[] cells, BitSet partitions) {
+    int postingCount = 0;
+    for (int cell : cells) {
+      if (partitions.get(cell >>> Short.SIZE)) {
+        postingCount += cell & COUNT_MASK;
       }
     }
-    return true;
-  }
-
-  @Override
-  public PartitionCounts getCounts() {
-    return this;
-  }
-
-  @Override
-  public long countRecords(BitSet partitions) {
-    long recordCount = 0;
-    for (int slot = 0; slot < getSlotCount(); slot++) {
-      if (partitions.get(getPartition(slot))) {
-        recordCount += getRecordCount(slot);
-      }
-    }
-    return recordCount;
-  }
-
-  @Override
-  public boolean hasMultiValuedRecord(BitSet partitions) {
-    for (int slot = 0; slot < getSlotCount(); slot++) {
-      if (getMultiValuedCount(slot) > 0 && partitions.get(getPartition(slot))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static int getOffset(int slot) {
-    return 1 + slot * SLOT_BYTES;
-  }
-
-  private static void addToCount(ByteBuffer buffer, int offset, int change) {
-    int count = buffer.getInt(offset) + change;
-    if (count < 0) {
-      throw new StoreCorruptedException("an index counts fewer records than were removed", null);
-    }
-    buffer.putInt(offset, count);
+    return postingCount;
   }
 }

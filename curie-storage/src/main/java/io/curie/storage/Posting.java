@@ -1,22 +1,53 @@
 package io.curie.storage;
 
+import io.curie.protocol.ByteWriter;
+import java.util.Arrays;
+
 /**
- * One record under one term.
+ * One record under one term, or the removal of that. Postings sort by key, then by flags without
+ * {@link #REMOVAL}, so a posting and its removal compare as equal.
  *
- * @param address the record's partition as two bytes, then its key without the table
- * @param isMultiValued whether the record has other terms in the same index
+ * @param key the term, the record's partition as two bytes, and its key without the table
+ * @param flags {@link #REMOVAL}, {@link #OVERFLOW}, and two flags per field of the index
  */
-record Posting(byte[] address, boolean isMultiValued) {
+record Posting(byte[] key, int termLength, int flags) implements Comparable<Posting> {
+  static final int REMOVAL = 1;
+
+  /** The term is {@link io.curie.crdt.IndexTerms#OVERFLOW_TERM}. */
+  static final int OVERFLOW = 2;
+
+  /**
+   * Returns the flag that says that the record has a lower value in the field than this posting's
+   * term, or a higher one if {@code reverse}: one that a scan in that direction meets earlier.
+   */
+  static int getEarlierValueFlag(int fieldIndex, boolean reverse) {
+    return (reverse ? 8 : 4) << (2 * fieldIndex);
+  }
+
   int getPartition() {
-    return StoreKeys.readPartition(address, 0);
+    return StoreKeys.readPartition(key, termLength);
   }
 
-  /** Returns the value of this posting's row in POSTINGS. */
-  byte[] encodeRowValue() {
-    return new byte[isMultiValued ? 1 : 0];
+  byte[] copyTerm() {
+    return Arrays.copyOf(key, termLength);
   }
 
-  static boolean isMultiValuedRow(byte[] rowValue) {
-    return rowValue.length > 0;
+  boolean hasTerm(byte[] term) {
+    return Arrays.equals(key, 0, termLength, term, 0, term.length);
+  }
+
+  Posting toRemoval() {
+    return new Posting(key, termLength, flags | REMOVAL);
+  }
+
+  /** Appends an entry that {@link BlockReader} decodes without its predecessor. */
+  void writeTo(ByteWriter writer) {
+    BlockWriter.writeEntry(key, 0, key.length, termLength, flags, writer);
+  }
+
+  @Override
+  public int compareTo(Posting other) {
+    int order = Arrays.compareUnsigned(key, other.key);
+    return order != 0 ? order : (flags | REMOVAL) - (other.flags | REMOVAL);
   }
 }

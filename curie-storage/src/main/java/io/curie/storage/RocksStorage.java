@@ -111,8 +111,7 @@ public final class RocksStorage implements AutoCloseable {
     if (!isOnlyScanned) {
       format.setFilterPolicy(register(new BloomFilter(BLOOM_BITS_PER_KEY)));
     }
-    boolean hasFrequentSeeks = isOnlyScanned || table == StoreTable.TERM_COUNTS;
-    int level0FileCount = hasFrequentSeeks ? SEEK_LEVEL0_FILE_COUNT : LEVEL0_FILE_COUNT;
+    int level0FileCount = isOnlyScanned ? SEEK_LEVEL0_FILE_COUNT : LEVEL0_FILE_COUNT;
     // The Java binding has the deletion collector only on Options, which is then copied.
     try (var options = new Options()) {
       options.setTablePropertiesCollectorFactory(

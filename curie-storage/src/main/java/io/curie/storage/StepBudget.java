@@ -3,6 +3,7 @@ package io.curie.storage;
 /** Bounds one step of a long task on the store's thread to about a millisecond. */
 final class StepBudget {
   private static final int ROW_COST_BYTES = 8 << 10;
+  private static final int POSTING_COST_BYTES = 128;
 
   private static final int DEFAULT_BYTES = 1 << 20;
 
@@ -17,6 +18,11 @@ final class StepBudget {
 
   boolean isExhausted() {
     return remainingBytes <= 0;
+  }
+
+  /** Accounts for decoding and examining one posting. */
+  void chargePosting() {
+    remainingBytes -= POSTING_COST_BYTES;
   }
 
   /** Accounts for processing one row of {@code sizeBytes}. */

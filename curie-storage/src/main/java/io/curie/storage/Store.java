@@ -29,6 +29,7 @@ public final class Store implements StoreReader, AutoCloseable {
   private int requestedBufferCount;
 
   private boolean isWriting;
+  private Runnable checkpointListener = () -> {};
 
   Store(Engine engine) {
     this.engine = engine;
@@ -109,10 +110,16 @@ public final class Store implements StoreReader, AutoCloseable {
    * is retried until it succeeds; any other failure is thrown on the store's executor.
    */
   public void checkpoint(Runnable onDurable) {
+    checkpointListener.run();
     freezeActiveBuffer();
     requestedBufferCount = buffers.size() - 1;
     waitingCallbacks.add(onDurable);
     startWrite();
+  }
+
+  /** Runs {@code listener} at the start of each checkpoint, which includes its writes. */
+  void setCheckpointListener(Runnable listener) {
+    checkpointListener = listener;
   }
 
   /** Returns the approximate heap size of the writes that are not durable yet. */

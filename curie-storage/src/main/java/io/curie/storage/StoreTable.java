@@ -7,10 +7,12 @@ package io.curie.storage;
 public enum StoreTable {
   /** Merged records; written only by {@link RecordStore}. */
   RECORDS,
-  /** Index postings and the lists of flagged records; written only by {@link RecordStore}. */
+  /**
+   * Headers and logs of indexes, and lists of flagged records; written only by {@link RecordStore}.
+   */
   POSTINGS,
-  /** Record counts per index term; written only by {@link RecordStore}. */
-  TERM_COUNTS,
+  /** Blocks of index postings; written only by {@link RecordStore}. */
+  POSTING_BLOCKS,
   /** Sequence logs: the replication backlog, the change feed and the epoch history. */
   STREAMS,
   /** The change index that catch-up reads. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -62,8 +63,11 @@ final class IndexModelTest {
       int choice = random.nextInt(2000);
       if (choice < 1750) {
         writeRandomly();
+      } else if (choice < 1752) {
+        records.getIndexes().startFlush();
       } else if (choice < 1900) {
         records.getIndexes().buildStep();
+        records.getIndexes().flushStep();
       } else if (choice < 1980) {
         verifyRandomQuery();
       } else if (choice < 1990) {
@@ -75,7 +79,7 @@ final class IndexModelTest {
             .setDefinitions(DEFINITIONS.stream().filter(_ -> random.nextInt(5) > 0).toList());
       } else if (choice < 1998) {
         store = storage.openStore(Runnable::run);
-        records = new RecordStore(store, 20_000);
+        records = new RecordStore(store, 5000 << random.nextInt(8));
         model = new TreeMap<>(durableModel);
       } else {
         clearPartition(random.nextInt(PARTITION_COUNT));
@@ -161,22 +165,24 @@ final class IndexModelTest {
         });
     expectedHits.sort(order);
 
-    IndexQuery query = records.getIndexes().createQuery(definition, where, partitions);
+    Supplier<IndexQuery> query =
+        () -> records.getIndexes().createQuery(definition, where, partitions);
     String description = definition + " " + where + " " + order + " group=" + groupFieldIndex;
     assertThat(readAllKeys(query, order))
         .as(description)
         .isEqualTo(expectedHits.stream().map(IndexHit::key).toList());
-    IndexCount count = RecordWriter.runCount(query, groupFieldIndex);
+    IndexCount count = RecordWriter.runCount(query.get(), groupFieldIndex);
     assertThat(count.getTotal()).as(description).isEqualTo(expectedHits.size());
     assertThat(count.getGroups()).as(description).isEqualTo(expectedGroups);
     verifiedHitCount += expectedHits.size();
   }
 
-  private List<RecordKey> readAllKeys(IndexQuery query, HitOrder order) {
+  private List<RecordKey> readAllKeys(Supplier<IndexQuery> query, HitOrder order) {
     List<IndexHit> hits = new ArrayList<>();
     while (true) {
       int limit = 1 + random.nextInt(60);
-      List<IndexHit> page = query.readPage(order, hits.isEmpty() ? null : hits.getLast(), limit);
+      List<IndexHit> page =
+          RecordWriter.readPage(query.get(), order, hits.isEmpty() ? null : hits.getLast(), limit);
       assertThat(page).hasSizeLessThanOrEqualTo(limit);
       hits.addAll(page);
       if (page.size() < limit) {
@@ -218,7 +224,7 @@ final class IndexModelTest {
     return where;
   }
 
-  /** Skewed, so that some terms stay inline and others spill. */
+  /** Skewed, so that some terms span several leaves and others share one. */
   private int pickValue() {
     return random.nextInt(1 + random.nextInt(VALUE_COUNT));
   }

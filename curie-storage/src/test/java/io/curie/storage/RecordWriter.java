@@ -8,6 +8,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.Update;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies mutations to a record store, as the state machines of one site would. */
 final class RecordWriter {
@@ -34,21 +35,32 @@ final class RecordWriter {
     }
   }
 
-  static IndexCount runCount(IndexQuery query, int groupFieldIndex) {
-    try (IndexCount count = query.startCount(groupFieldIndex)) {
-      while (!count.step()) {
-        // Each step advances the count.
-      }
-      return count;
+  static void flushIndexes(RecordStore records) {
+    records.getIndexes().startFlush();
+    while (!records.getIndexes().flushStep()) {
+      // Each step advances the flush.
     }
   }
 
+  static List<IndexHit> readPage(
+      IndexQuery query, HitOrder order, @Nullable IndexHit after, int limit) {
+    return runTask(query.startPage(order, after, limit)).getHits();
+  }
+
+  static IndexCount runCount(IndexQuery query, int groupFieldIndex) {
+    return runTask(query.startCount(groupFieldIndex));
+  }
+
   static IndexCheck runCheck(RecordStore records, IndexDefinition definition, BitSet partitions) {
-    try (IndexCheck check = records.getIndexes().startCheck(definition, partitions)) {
-      while (!check.step()) {
-        // Each step advances the check.
+    return runTask(records.getIndexes().startCheck(definition, partitions));
+  }
+
+  static <T extends IndexTask> T runTask(T task) {
+    try (task) {
+      while (!task.step()) {
+        // Each step advances the task.
       }
-      return check;
+      return task;
     }
   }
 

@@ -79,7 +79,7 @@ final class RocksStorageTest {
         .extracting(KeyedRecord::key)
         .isNotEmpty()
         .doesNotContain(key);
-    assertThat(queryOpenCases(records).readPage(HitOrder.UNORDERED, null, 10_000))
+    assertThat(RecordWriter.readPage(queryOpenCases(records), HitOrder.UNORDERED, null, 10_000))
         .extracting(IndexHit::key)
         .hasSize(6000)
         .doesNotContain(key);
@@ -104,7 +104,7 @@ final class RocksStorageTest {
     }
 
     for (HitOrder order : HitOrder.values()) {
-      assertThat(queryOpenCases(records).readPage(order, null, 100))
+      assertThat(RecordWriter.readPage(queryOpenCases(records), order, null, 100))
           .extracting(IndexHit::key)
           .containsExactlyInAnyOrder(createKey(500_000), createKey(999_999));
     }

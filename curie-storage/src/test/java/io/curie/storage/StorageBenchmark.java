@@ -98,7 +98,7 @@ final class StorageBenchmark {
     measure(
         "first ordered page",
         2000,
-        _ -> createQuery(index, open).readPage(HitOrder.ASCENDING, null, 100));
+        _ -> RecordWriter.readPage(createQuery(index, open), HitOrder.ASCENDING, null, 100));
     measure("count", 20_000, _ -> count(index, open, -1));
     measure(
         "removal",
@@ -144,7 +144,7 @@ final class StorageBenchmark {
     write(number, Mutation.of(Update.builder().set("note", createText(8)).build()));
   }
 
-  /** Only {@code get} and {@code put} count as the operation's time. */
+  /** Only {@code get} and {@code put} count in the percentiles. */
   private void write(int number, Mutation mutation) {
     RecordKey key = RecordKey.of(TABLE, "case-" + number);
     int partition = writer.getPartition(key);
@@ -162,7 +162,7 @@ final class StorageBenchmark {
   }
 
   private void readPage(IndexDefinition index, Where where) {
-    createQuery(index, where).readPage(HitOrder.UNORDERED, null, 100);
+    RecordWriter.readPage(createQuery(index, where), HitOrder.UNORDERED, null, 100);
   }
 
   private void count(IndexDefinition index, Where where, int groupFieldIndex) {
@@ -171,6 +171,7 @@ final class StorageBenchmark {
 
   private void measure(String name, int operationCount, IntConsumer operation) {
     long backgroundStart = getBackgroundCpuNanos();
+    long threadStart = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     long[] nanos = new long[operationCount];
     for (int index = 0; index < operationCount; index++) {
       writeNanos = 0;
@@ -179,11 +180,12 @@ final class StorageBenchmark {
       nanos[index] = writeNanos > 0 ? writeNanos : System.nanoTime() - start;
       checkpointIfNeeded();
     }
+    long threadNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - threadStart;
     Arrays.sort(nanos);
     System.out.printf(
-        "%-26s mean %7.2f  p50 %7.2f  p99 %8.1f  other threads %6.2f us/op  disk %d MB%n",
+        "%-26s CPU %7.2f  p50 %7.2f  p99 %8.1f  other threads %6.2f us/op  disk %d MB%n",
         name,
-        Arrays.stream(nanos).average().orElseThrow() / 1e3,
+        threadNanos / 1e3 / operationCount,
         nanos[operationCount / 2] / 1e3,
         nanos[(int) (operationCount * 0.99)] / 1e3,
         (getBackgroundCpuNanos() - backgroundStart) / 1e3 / operationCount,

@@ -8,9 +8,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Builds this shard's indexes in steps, between which other events run. */
+/** Builds and flushes this shard's indexes in steps, between which other events run. */
 final class IndexBuilder {
   private static final Duration STEP_INTERVAL = Duration.ofNanos(200_000);
+
+  /** Bounds how long the postings of deleted records stay stored when few writes follow. */
+  private static final Duration FLUSH_INTERVAL = Duration.ofMinutes(5);
+
+  private static final Duration FLUSH_STEP_INTERVAL = Duration.ofMillis(10);
 
   private final Scheduler scheduler;
   private final IndexStore indexes;
@@ -21,6 +26,7 @@ final class IndexBuilder {
   IndexBuilder(Scheduler scheduler, IndexStore indexes) {
     this.scheduler = scheduler;
     this.indexes = indexes;
+    scheduler.schedule(FLUSH_INTERVAL, this::startFlush);
   }
 
   void setDefinitions(List<IndexDefinition> newDefinitions) {
@@ -61,6 +67,19 @@ final class IndexBuilder {
       List.copyOf(waiters).forEach(this::notifyWaiter);
     } else {
       scheduler.schedule(STEP_INTERVAL, this::runStep);
+    }
+  }
+
+  private void startFlush() {
+    indexes.startFlush();
+    runFlushStep();
+  }
+
+  private void runFlushStep() {
+    if (indexes.flushStep()) {
+      scheduler.schedule(FLUSH_INTERVAL, this::startFlush);
+    } else {
+      scheduler.schedule(FLUSH_STEP_INTERVAL, this::runFlushStep);
     }
   }
 

@@ -14,8 +14,10 @@ import io.curie.replication.runtime.Scheduler;
 import io.curie.storage.IndexCount;
 import io.curie.storage.IndexDefinition;
 import io.curie.storage.IndexHit;
+import io.curie.storage.IndexPage;
 import io.curie.storage.IndexQuery;
 import io.curie.storage.IndexStore;
+import io.curie.storage.IndexTask;
 import io.curie.storage.KeyedRecord;
 import io.curie.storage.RecordStore;
 import java.time.Duration;
@@ -70,7 +72,7 @@ final class QueryExecutor {
               source.index(),
               partitions,
               callback,
-              replicas -> callback.accept(readMatches(request, source, replicas)));
+              replicas -> readMatches(request, source, replicas, callback));
       case PageSource.AllRecords(String table) ->
           gate.read(partitions, callback, replicas -> readAllRecords(request, table, replicas));
       case PageSource.Conflicts(String table) ->
@@ -87,27 +89,37 @@ final class QueryExecutor {
           IndexQuery query =
               indexes.createQuery(request.index(), request.where(), request.partitions());
           IndexCount count = query.startCount(request.groupFieldIndex());
-          continueCount(count, replicas.isIndexing(request.partitions()), callback);
+          boolean isIndexing = replicas.isIndexing(request.partitions());
+          runSteps(count, callback, _ -> callback.accept(createCounts(count, isIndexing)));
         });
   }
 
-  /** A count that needs several steps runs on a snapshot of the state at its start. */
-  private void continueCount(
-      IndexCount count, boolean isIndexing, Consumer<ReplicaReply> callback) {
-    ReplicaReply reply;
+  private static ReplicaReply createCounts(IndexCount count, boolean isIndexing) {
+    List<ReplicaReply.Group> groups = new ArrayList<>(count.getGroups().size());
+    count.getGroups().forEach((term, size) -> groups.add(new ReplicaReply.Group(term, size)));
+    return new ReplicaReply.Counts(count.getTotal(), groups, isIndexing);
+  }
+
+  /**
+   * Runs each step of {@code task} as its own scheduler task, then closes it.
+   *
+   * @param onComplete receives whether other tasks have run since this call
+   */
+  private void runSteps(
+      IndexTask task, Consumer<ReplicaReply> onFailure, Consumer<Boolean> onComplete) {
     try {
-      if (!count.step()) {
-        scheduler.schedule(Duration.ZERO, () -> continueCount(count, isIndexing, callback));
+      if (!task.step()) {
+        scheduler.schedule(
+            Duration.ZERO, () -> runSteps(task, onFailure, _ -> onComplete.accept(true)));
         return;
       }
-      List<ReplicaReply.Group> groups = new ArrayList<>(count.getGroups().size());
-      count.getGroups().forEach((term, size) -> groups.add(new ReplicaReply.Group(term, size)));
-      reply = new ReplicaReply.Counts(count.getTotal(), groups, isIndexing);
     } catch (CurieException e) {
-      reply = new ReplicaReply.Failed(Response.Failure.of(e));
+      task.close();
+      onFailure.accept(new ReplicaReply.Failed(Response.Failure.of(e)));
+      return;
     }
-    count.close();
-    callback.accept(reply);
+    task.close();
+    onComplete.accept(false);
   }
 
   /** Runs {@code action} once {@code partitions} are readable, if {@code index} is built here. */
@@ -146,27 +158,37 @@ final class QueryExecutor {
     return index.equals(catalogs.get().findIndex(index.table(), index.name()));
   }
 
-  private ReplicaReply readMatches(ReadPage request, PageSource.Matches source, Replicas replicas) {
-    IndexQuery query = indexes.createQuery(source.index(), source.where(), request.partitions());
-    var slice = new Slice(request, replicas);
+  private void readMatches(
+      ReadPage request,
+      PageSource.Matches source,
+      Replicas replicas,
+      Consumer<ReplicaReply> callback) {
+    BitSet partitions = request.partitions();
+    IndexQuery query = indexes.createQuery(source.index(), source.where(), partitions);
+    var slice = new Slice(request, replicas.isIndexing(partitions));
     boolean needsRecords = request.includesRecords() || slice.isIndexing;
     int limit =
         Math.min(request.limit(), needsRecords ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT);
-    List<IndexHit> hits = query.readPage(source.order(), request.after(), limit);
-    for (IndexHit hit : hits) {
-      if (!needsRecords) {
-        slice.rows.add(new Row(hit, null));
-        continue;
-      }
-      CrdtRecord record = replicas.get(hit.partition()).getRecord(hit.key());
-      if (!slice.isIndexing || query.getTermQuery().matches(record)) {
-        slice.add(hit, record);
-      }
-      if (slice.isFull()) {
-        return slice.finish(hit);
-      }
-    }
-    return slice.finish(hits.size() < limit ? null : hits.getLast());
+    IndexPage page = query.startPage(source.order(), request.after(), limit);
+    runSteps(
+        page,
+        callback,
+        isDelayed -> {
+          List<IndexHit> hits = page.getHits();
+          IndexHit end = hits.size() < limit ? null : hits.getLast();
+          Predicate<CrdtRecord> filter =
+              isDelayed || slice.isIndexing ? query.getTermQuery()::matches : _ -> true;
+          if (!needsRecords) {
+            hits.forEach(hit -> slice.rows.add(new Row(hit, null)));
+            callback.accept(slice.finish(end));
+          } else if (isDelayed) {
+            // The records may have changed, and the replicas may be gone.
+            gate.read(
+                partitions, callback, current -> slice.addRecords(hits, end, current, filter));
+          } else {
+            callback.accept(slice.addRecords(hits, end, replicas, filter));
+          }
+        });
   }
 
   private ReplicaReply readAllRecords(ReadPage request, String table, Replicas replicas) {
@@ -186,7 +208,7 @@ final class QueryExecutor {
   /** Reads the partitions one after another, each in key order. */
   private ReplicaReply readPartitions(
       ReadPage request, Replicas replicas, KeyLister lister, Predicate<CrdtRecord> filter) {
-    var slice = new Slice(request, replicas);
+    var slice = new Slice(request, replicas.isIndexing(request.partitions()));
     IndexHit start = request.after();
     int partition = request.partitions().nextSetBit(start == null ? 0 : start.partition());
     RecordKey after = start != null && start.partition() == partition ? start.key() : null;
@@ -198,7 +220,7 @@ final class QueryExecutor {
         after = keyed.key();
         var hit = new IndexHit(NO_TERM, partition, after);
         if (filter.test(keyed.record())) {
-          slice.add(hit, keyed.record());
+          slice.add(hit, keyed.record(), replicas);
         }
         if (slice.isFull() || ++examinedCount == MAX_SLICE_RECORD_COUNT) {
           return slice.finish(hit);
@@ -215,18 +237,36 @@ final class QueryExecutor {
   /** The rows of one reply. */
   private final class Slice {
     final ReadPage request;
-    final Replicas replicas;
     final boolean isIndexing;
     final List<Row> rows = new ArrayList<>();
     long sizeBytes;
 
-    Slice(ReadPage request, Replicas replicas) {
+    Slice(ReadPage request, boolean isIndexing) {
       this.request = request;
-      this.replicas = replicas;
-      isIndexing = replicas.isIndexing(request.partitions());
+      this.isIndexing = isIndexing;
     }
 
-    void add(IndexHit hit, CrdtRecord record) {
+    /**
+     * Adds the hits whose records pass {@code filter}, and finishes at {@code end} or when full.
+     */
+    ReplicaReply addRecords(
+        List<IndexHit> hits,
+        @Nullable IndexHit end,
+        Replicas replicas,
+        Predicate<CrdtRecord> filter) {
+      for (IndexHit hit : hits) {
+        CrdtRecord record = replicas.get(hit.partition()).getRecord(hit.key());
+        if (filter.test(record)) {
+          add(hit, record, replicas);
+        }
+        if (isFull()) {
+          return finish(hit);
+        }
+      }
+      return finish(end);
+    }
+
+    void add(IndexHit hit, CrdtRecord record, Replicas replicas) {
       RecordData data =
           request.includesRecords()
               ? renderer.render(replicas.get(hit.partition()), hit.key(), record, request.fields())

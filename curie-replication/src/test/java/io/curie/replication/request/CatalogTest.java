@@ -13,7 +13,6 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.storage.RecordStore;
-import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -141,7 +140,14 @@ final class CatalogTest {
     RecordStore records = site.getRecords(site.getLeaderNode(partition), partition);
     var key = RecordKey.of(TABLE, "key0");
     records.put(partition, key, records.get(partition, key), CrdtRecord.EMPTY);
-    site.getStore(4).deleteRange(StoreTable.TERM_COUNTS, new byte[0], null);
+    // The second call restores the record but not its posting, because it claims no change.
+    int otherPartition = site.getPartition("key1");
+    int otherNode = site.getLeaderNode(otherPartition);
+    RecordStore otherRecords = site.getRecords(otherNode, otherPartition);
+    var otherKey = RecordKey.of(TABLE, "key1");
+    CrdtRecord record = otherRecords.get(otherPartition, otherKey);
+    otherRecords.put(otherPartition, otherKey, record, CrdtRecord.EMPTY);
+    otherRecords.put(otherPartition, otherKey, record, record);
 
     Map<String, Value> report = verifySite();
     assertThat(report)
@@ -149,6 +155,7 @@ final class CatalogTest {
         .containsEntry("diverged_partitions", Value.from(List.of(partition)));
     assertThat(report.get("index_mismatches").asList())
         .singleElement()
-        .satisfies(mismatch -> assertThat(mismatch.asMap()).containsEntry("node", Value.of(4)));
+        .satisfies(
+            mismatch -> assertThat(mismatch.asMap()).containsEntry("node", Value.of(otherNode)));
   }
 }

@@ -143,10 +143,6 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
     return recordStores.get(new Address(0, node, cluster.getShardIndex(partition)));
   }
 
-  Store getStore(int node) {
-    return stores.get(new Address(0, node, 0));
-  }
-
   int getPartition(String key) {
     return Partitioner.getPartition(TABLE, key, groups.size());
   }

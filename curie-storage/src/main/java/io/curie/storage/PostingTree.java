@@ -1,0 +1,231 @@
+package io.curie.storage;
+
+import static io.curie.storage.StoreKeys.concatenate;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * The sorted postings of one index, as a buffer tree of height two (Arge, "The Buffer Tree"). The
+ * list of {@link Leaf leaves} is in memory, and each leaf's postings are one block in the store. A
+ * change reads nothing: it is appended to its leaf and to the {@link PostingLog}. A block is
+ * rewritten once its leaf has collected many changes, or its oldest change must leave the log.
+ *
+ * <pre>
+ * POSTING_BLOCKS  index id, lower bound        ->  block
+ * POSTINGS        index id, 'h', lower bound   ->  leaf header
+ * POSTINGS        index id, 'l', position      ->  log chunk
+ * </pre>
+ */
+final class PostingTree {
+  /** Keeps the leaves' lower bounds a small part of the index, also if its keys are long. */
+  private static final int MIN_SPLIT_POSTING_COUNT = 16;
+
+  /** A change adds at most one leaf to {@link #changedLeaves}, so two rewrites catch up. */
+  private static final int MAX_EXPIRED_LEAVES_PER_CHANGE = 2;
+
+  private static final int FLUSHED_LEAVES_PER_STEP = 16;
+
+  /** Obsolete once the leaf at {@code lowerBound} has been rewritten. */
+  private record ChangedLeaf(byte[] lowerBound, long firstChangePosition) {}
+
+  private final Store store;
+  private final byte[] headerPrefix;
+  private final int maxBlockBytes;
+  private final List<Leaf> leaves = new ArrayList<>();
+  private final PostingView view;
+  private final PostingLog log;
+
+  /** In log order. */
+  private final Queue<ChangedLeaf> changedLeaves = new ArrayDeque<>();
+
+  private long maxLogBytes;
+  private long flushPosition;
+  private int generation;
+
+  /** Opens the tree whose keys start with {@code idPrefix}, as the last checkpoint left it. */
+  PostingTree(Store store, byte[] idPrefix, int maxBlockBytes) {
+    this.store = store;
+    this.maxBlockBytes = maxBlockBytes;
+    headerPrefix = concatenate(idPrefix, new byte[] {'h'});
+    view = new PostingView(store, idPrefix, leaves);
+    loadLeaves();
+    long lastPosition = leaves.stream().mapToLong(Leaf::getBlockPosition).max().orElseThrow();
+    log = new PostingLog(store, concatenate(idPrefix, new byte[] {'l'}), lastPosition);
+    log.replay(
+        (change, position) -> {
+          int leafIndex = view.findLeaf(change.key());
+          if (position >= leaves.get(leafIndex).getBlockPosition()) {
+            addToLeaf(leafIndex, change, position);
+          }
+        });
+  }
+
+  /** Bounds the log, and with it the changes in memory and the time to open the tree. */
+  void setMaxLogBytes(long maxLogBytes) {
+    this.maxLogBytes = maxLogBytes;
+  }
+
+  /** Returns the live postings. Cursors on them are invalid after the next change. */
+  PostingView getView() {
+    return view;
+  }
+
+  /** Returns the postings and records as of this call. Leaves are copied on their next change. */
+  PostingView openSnapshot() {
+    generation++;
+    return new PostingView(store.openSnapshot(), view.idPrefix(), new ArrayList<>(leaves));
+  }
+
+  /** Adds a posting that is absent, or applies the removal of one that is present. */
+  void applyChange(Posting change) {
+    int leafIndex = view.findLeaf(change.key());
+    Leaf leaf = addToLeaf(leafIndex, change, log.getEndPosition());
+    log.append(change);
+    // Relative to the block's size, so that removals cannot leave a long run of emptied leaves.
+    if (leaf.getSortedBytes() > Math.max(leaf.getBlockBytes(), maxBlockBytes / 4) / 2) {
+      rewriteLeaf(leafIndex);
+    }
+    truncateLog(log.getEndPosition() - maxLogBytes, MAX_EXPIRED_LEAVES_PER_CHANGE);
+  }
+
+  /** Selects all changes so far for {@link #flushStep}. */
+  void startFlush() {
+    log.flush();
+    flushPosition = log.getEndPosition();
+  }
+
+  /** Moves some selected changes from the log to the blocks; returns true if none is left. */
+  boolean flushStep() {
+    truncateLog(flushPosition, FLUSHED_LEAVES_PER_STEP);
+    return !hasChangeBelow(flushPosition);
+  }
+
+  /** Makes the store's content complete; must precede each checkpoint. */
+  void flushLog() {
+    log.flush();
+  }
+
+  /** Deletes the tree from the store. It must not be used afterward. */
+  void drop() {
+    store.deletePrefix(StoreTable.POSTING_BLOCKS, view.idPrefix());
+    store.deletePrefix(StoreTable.POSTINGS, view.idPrefix());
+  }
+
+  private void loadLeaves() {
+    try (StoreCursor rows = store.openPrefixCursor(StoreTable.POSTINGS, headerPrefix)) {
+      while (rows.next()) {
+        byte[] key = rows.getKey();
+        byte[] lowerBound = Arrays.copyOfRange(key, headerPrefix.length, key.length);
+        leaves.add(Leaf.decodeHeader(lowerBound, rows.getValue()));
+      }
+    }
+    if (leaves.isEmpty()) {
+      leaves.add(Leaf.summarize(new byte[0], new byte[0], 0));
+    }
+  }
+
+  private Leaf addToLeaf(int leafIndex, Posting change, long position) {
+    Leaf current = leaves.get(leafIndex);
+    Leaf leaf = current.toWritable(generation);
+    if (!leaf.equals(current)) {
+      leaves.set(leafIndex, leaf);
+    }
+    leaf.addChange(change, position);
+    if (leaf.getFirstChangePosition() == position) {
+      changedLeaves.add(new ChangedLeaf(leaf.getLowerBound(), position));
+    }
+    if (leaf.getUnsortedBytes() > maxBlockBytes / 4) {
+      leaf.sortChanges();
+    }
+    return leaf;
+  }
+
+  /** Rewrites up to {@code maxLeafCount} leaves with changes below {@code position}. */
+  private void truncateLog(long position, int maxLeafCount) {
+    for (int leafCount = 0; leafCount < maxLeafCount && hasChangeBelow(position); leafCount++) {
+      ChangedLeaf oldest = changedLeaves.remove();
+      int leafIndex = view.findLeaf(oldest.lowerBound());
+      if (leaves.get(leafIndex).getFirstChangePosition() == oldest.firstChangePosition()) {
+        rewriteLeaf(leafIndex);
+      }
+      ChangedLeaf next = changedLeaves.peek();
+      log.truncate(next == null ? log.getEndPosition() : next.firstChangePosition());
+    }
+  }
+
+  private boolean hasChangeBelow(long position) {
+    return !changedLeaves.isEmpty() && changedLeaves.element().firstChangePosition() < position;
+  }
+
+  /** Applies a leaf's changes to its block. A block that becomes small joins its neighbor. */
+  private void rewriteLeaf(int leafIndex) {
+    int start = leafIndex;
+    int end = leafIndex + 1;
+    byte[] postings = mergeLeaves(start, end);
+    if (postings.length < maxBlockBytes / 4 && leaves.size() > 1) {
+      start = Math.max(0, leafIndex - 1);
+      end = start + 2;
+      postings = mergeLeaves(start, end);
+      Leaf joined = leaves.remove(start + 1);
+      store.delete(StoreTable.POSTING_BLOCKS, view.encodeBlockKey(joined));
+      store.delete(StoreTable.POSTINGS, encodeHeaderKey(joined));
+    }
+    List<Leaf> parts = writeBlocks(leaves.get(start).getLowerBound(), postings);
+    leaves.set(start, parts.getFirst());
+    if (parts.size() > 1) {
+      leaves.addAll(start + 1, parts.subList(1, parts.size()));
+    }
+  }
+
+  private byte[] mergeLeaves(int start, int end) {
+    var block = new BlockWriter(2 * maxBlockBytes);
+    for (int leafIndex = start; leafIndex < end; leafIndex++) {
+      block.appendAll(view.readLeaf(leafIndex));
+    }
+    return block.toBytes();
+  }
+
+  /** Stores {@code postings} as one block if they fit, and otherwise as blocks of equal size. */
+  private List<Leaf> writeBlocks(byte[] lowerBound, byte[] postings) {
+    if (postings.length <= maxBlockBytes) {
+      return List.of(writeBlock(lowerBound, postings));
+    }
+    int partBytes = Math.ceilDiv(postings.length, Math.ceilDiv(postings.length, maxBlockBytes));
+    List<Leaf> parts = new ArrayList<>();
+    var reader = new BlockReader(postings);
+    byte[] partBound = lowerBound;
+    while (reader.isValid()) {
+      var block = new BlockWriter(maxBlockBytes);
+      int endOffset = reader.getEndOffset() + partBytes;
+      for (int postingCount = 0;
+          reader.isValid()
+              && (postingCount < MIN_SPLIT_POSTING_COUNT
+                  || reader.getEndOffset() <= endOffset
+                  || postings.length - endOffset < partBytes / 2);
+          postingCount++) {
+        reader.appendTo(block);
+        reader.advance();
+      }
+      parts.add(writeBlock(partBound, block.toBytes()));
+      if (reader.isValid()) {
+        partBound = block.getSeparator(reader.toPosting().key());
+      }
+    }
+    return parts;
+  }
+
+  private Leaf writeBlock(byte[] lowerBound, byte[] block) {
+    Leaf leaf = Leaf.summarize(lowerBound, block, log.getEndPosition());
+    store.put(StoreTable.POSTING_BLOCKS, view.encodeBlockKey(leaf), block);
+    store.put(StoreTable.POSTINGS, encodeHeaderKey(leaf), leaf.encodeHeader());
+    return leaf;
+  }
+
+  private byte[] encodeHeaderKey(Leaf leaf) {
+    return concatenate(headerPrefix, leaf.getLowerBound());
+  }
+}
