@@ -4,7 +4,7 @@ import { parseExactJson } from "./exact-json.js";
 
 /**
  * @typedef {{id: number, zone: string, endpoint: string, state: string, drained: boolean,
- *   replica_count: number, leader_count: number | null}} NodeStatus
+ *   disk_full: boolean, replica_count: number, leader_count: number | null}} NodeStatus
  * @typedef {{state: string, bytes?: number, percent?: number, remaining_s?: number | null}} CatchUp
  * @typedef {{site: string, link: string, lag_ms: number | null, sending_catch_up: boolean,
  *   catch_up: CatchUp | null}} PeerStatus

@@ -101,7 +101,7 @@ function createNodeTable({ nodes, coordinator }) {
     ["Node", "State", "Address", "Zone", "Replicas", "Leaders"],
     nodes.map((node) => [
       `${node.id}${node.id === coordinator ? ", coordinator" : ""}${node.drained ? ", drained" : ""}`,
-      createBadge(node.state),
+      createBadge(node.state === "up" && node.disk_full ? "disk_full" : node.state),
       createElement("a", { href: `//${node.endpoint}/console/` }, node.endpoint),
       node.zone,
       `${node.replica_count}`,

@@ -6,7 +6,7 @@ import { createButton, createCode, createElement, createTable } from "./dom.js";
 /** @typedef {import("./api.js").CurieRecord} CurieRecord */
 
 export class RecordView {
-  element = createElement("section", { class: "card", "aria-label": "Record", tabindex: -1 });
+  element = createElement("section", { class: "card record", "aria-label": "Record" });
   #table;
   #onResolved;
   #requestCount = 0;
@@ -29,11 +29,12 @@ export class RecordView {
     const requestNumber = ++this.#requestCount;
     const record = await fetchRecord(this.#table, key);
     if (requestNumber === this.#requestCount) {
+      const heading = createElement("h2", { tabindex: -1 }, createCode(key));
       this.element.replaceChildren(
-        createElement("h2", {}, createCode(key)),
+        heading,
         ...(record ? this.#createSections(record) : ["This record does not exist."]),
       );
-      this.element.focus();
+      heading.focus();
     }
     return record;
   }

@@ -3,8 +3,8 @@
 import { createSvgElement } from "./dom.js";
 import { formatDuration, formatState, getStateClass } from "./format.js";
 
-const RADIUS_X = 210;
-const RADIUS_Y = 135;
+const RADIUS_X = 230;
+const RADIUS_Y = 170;
 const CHARACTER_WIDTH = 8;
 
 /** @param {import("./api.js").Status} status */
@@ -30,7 +30,7 @@ export function createSiteMap(status) {
     "svg",
     {
       class: "map",
-      viewBox: "-280 -160 560 320",
+      viewBox: "-290 -195 580 390",
       role: "img",
       "aria-label": `The links of ${status.site}, as listed in the table of links`,
     },

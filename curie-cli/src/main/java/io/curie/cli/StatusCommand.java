@@ -56,7 +56,9 @@ final class StatusCommand extends SiteCommand {
       String memberRole = node.path("control_member").asBoolean() ? "control member" : "";
       table.addRow(
           getText(node, "id"),
-          getText(node, "state") + (node.path("drained").asBoolean() ? " (drained)" : ""),
+          getText(node, "state")
+              + (node.path("disk_full").asBoolean() ? " (disk full)" : "")
+              + (node.path("drained").asBoolean() ? " (drained)" : ""),
           getText(node, "endpoint"),
           getText(node, "zone"),
           getText(node, "replica_count"),

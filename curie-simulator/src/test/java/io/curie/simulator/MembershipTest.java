@@ -24,6 +24,16 @@ final class MembershipTest {
     return IntStream.range(0, Integer.getInteger("seedCount", 4));
   }
 
+  @Test
+  void statusNamesANodeWhoseDiskIsFull() {
+    var site = new SiteOperator(new ScriptedCluster(1, 1, ScriptedCluster.SMALL_BOUNDS), 0);
+    site.getNode(1).setDiskFull(true);
+    site.waitUntil(_ -> site.getStatus("nodes", 1, "disk_full").asBoolean());
+    assertThat(site.getStatus("state")).isEqualTo(Value.from("degraded"));
+    site.getNode(1).setDiskFull(false);
+    site.waitUntil(_ -> site.getStatus("state").equals(Value.from("healthy")));
+  }
+
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("listSeeds")
   void everyNodeIsReplacedUnderWritesAndRestarts(int seed) {

@@ -232,7 +232,9 @@ public final class ControlPlane implements EpochService {
       readCurrentEpoch(_ -> {});
     }
     coordinatorClient.reportGroups(
-        services.reconciler().advanceMoves(), services.reconciler().listLaggingNodes());
+        services.reconciler().advanceMoves(),
+        services.reconciler().listLaggingNodes(),
+        getGroups().host().hasDiskSpace());
     if (!hasPins()) {
       services.leaderBalancer().requestLeaderships(directory.getLayout());
     }

@@ -171,6 +171,11 @@ public final class GroupHost {
     return log.state.lineage.hasLostData();
   }
 
+  /** Returns whether this shard's disk has space for more writes. */
+  public boolean hasDiskSpace() {
+    return log.hasSpace();
+  }
+
   private void createReplica(int groupId, ReplicaState state) {
     // The snapshot installation clears what a destroyed predecessor left.
     Replica<?> predecessor = unclearedReplicas.remove(groupId);

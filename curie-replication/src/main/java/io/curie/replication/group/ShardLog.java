@@ -8,9 +8,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the {@link ShardState} durable, through log records and periodic checkpoints. */
 final class ShardLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardLog.class);
   private static final long CHECKPOINT_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
 
   final ShardState state;
@@ -22,6 +25,7 @@ final class ShardLog {
   private long structurePosition;
   private long checkpointNanos;
   private boolean isCheckpointRunning;
+  private boolean hadSpace = true;
 
   ShardLog(Environment environment, WriteAheadLog log, Store store) {
     this.environment = environment;
@@ -75,6 +79,11 @@ final class ShardLog {
 
   void checkSpace() {
     log.checkSpace();
+    if (hadSpace != hasSpace()) {
+      hadSpace = !hadSpace;
+      LOGGER.warn(
+          "The disk of {} {}", environment.address(), hadSpace ? "has space again" : "is full");
+    }
   }
 
   /** Returns whether writes to the store should wait for a checkpoint to finish. */

@@ -26,6 +26,7 @@ public final class CoordinatorClient {
 
   private List<Integer> movedGroups = List.of();
   private List<Integer> laggingNodeIds = List.of();
+  private boolean isDiskFull;
   private ScrubStatus scrub = ScrubStatus.EMPTY;
   private int coordinatorNode = -1;
   private long reportNanos = -HEARTBEAT_INTERVAL_NANOS;
@@ -63,9 +64,11 @@ public final class CoordinatorClient {
   }
 
   /** Sets the state of the groups that this shard leads, and sends a heartbeat if one is due. */
-  public void reportGroups(List<Integer> newMovedGroups, List<Integer> newLaggingNodeIds) {
+  public void reportGroups(
+      List<Integer> newMovedGroups, List<Integer> newLaggingNodeIds, boolean hasDiskSpace) {
     movedGroups = newMovedGroups;
     laggingNodeIds = newLaggingNodeIds;
+    isDiskFull = !hasDiskSpace;
     if (!movedGroups.isEmpty()
         || environment.clock().getMonotonicNanos() - reportNanos >= HEARTBEAT_INTERVAL_NANOS) {
       scheduleReport();
@@ -104,6 +107,7 @@ public final class CoordinatorClient {
               List.copyOf(unsentProgress.values()),
               movedGroups,
               laggingNodeIds,
+              isDiskFull,
               scrub));
       unsentProgress.clear();
     }

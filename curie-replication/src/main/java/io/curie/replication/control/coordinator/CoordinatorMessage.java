@@ -57,6 +57,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       List<PartitionProgress> progress,
       List<Integer> movedGroups,
       List<Integer> laggingNodeIds,
+      boolean isDiskFull,
       ScrubStatus scrub)
       implements CoordinatorMessage {
     public static final int TAG = 8;
@@ -67,7 +68,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       writer.writeList(progress, PartitionProgress::encode);
       Codecs.writeIds(movedGroups, writer);
       Codecs.writeIds(laggingNodeIds, writer);
-      scrub.encode(writer);
+      scrub.encode(writer.writeBoolean(isDiskFull));
     }
 
     public static ShardReport decode(ByteReader reader) {
@@ -77,6 +78,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
           reader.readList(PartitionProgress::decode),
           Codecs.readIds(reader),
           Codecs.readIds(reader),
+          reader.readBoolean(),
           ScrubStatus.decode(reader));
     }
   }

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -27,9 +28,7 @@ final class NodeTracker {
 
   private final Environment environment;
   private final Map<Address, Long> lastReportNanos = new HashMap<>();
-
-  private final Map<Address, List<Integer>> laggingNodeIds = new HashMap<>();
-  private final Map<Address, ScrubStatus> scrubStatuses = new HashMap<>();
+  private final Map<Address, ShardReport> lastReports = new HashMap<>();
   private final int[] leaderNodes;
 
   NodeTracker(Environment environment, SiteDirectory directory) {
@@ -43,8 +42,7 @@ final class NodeTracker {
   /** Records {@code report}; returns whether it shows a new leader. */
   boolean recordReport(Address source, ShardReport report) {
     lastReportNanos.put(source, environment.clock().getMonotonicNanos());
-    laggingNodeIds.put(source, report.laggingNodeIds());
-    scrubStatuses.put(source, report.scrub());
+    lastReports.put(source, report);
     boolean hasNewLeader = false;
     for (PartitionProgress progress : report.progress()) {
       hasNewLeader |= leaderNodes[progress.partition()] != source.node();
@@ -55,7 +53,9 @@ final class NodeTracker {
 
   ScrubStatus getScrubStatus(SiteLayout layout) {
     return listShards(layout).stream()
-        .map(shard -> scrubStatuses.getOrDefault(shard, ScrubStatus.EMPTY))
+        .map(lastReports::get)
+        .filter(Objects::nonNull)
+        .map(ShardReport::scrub)
         .reduce(ScrubStatus.EMPTY, ScrubStatus::add);
   }
 
@@ -72,6 +72,18 @@ final class NodeTracker {
       }
     }
     return Collections.unmodifiableMap(hints);
+  }
+
+  /** Returns the nodes whose last report says that they accept no writes for lack of space. */
+  Set<Integer> listFullNodes(SiteLayout layout) {
+    Set<Integer> nodeIds = new TreeSet<>();
+    for (Address shard : listShards(layout)) {
+      ShardReport report = lastReports.get(shard);
+      if (report != null && report.isDiskFull()) {
+        nodeIds.add(shard.node());
+      }
+    }
+    return nodeIds;
   }
 
   Set<Integer> listDownNodes(SiteLayout layout) {
@@ -91,7 +103,7 @@ final class NodeTracker {
   Set<Integer> listUnconfirmedNodes(SiteLayout layout) {
     Set<Integer> nodeIds = listDownNodes(layout);
     listShards(layout).stream()
-        .filter(shard -> !laggingNodeIds.containsKey(shard))
+        .filter(shard -> !lastReports.containsKey(shard))
         .forEach(shard -> nodeIds.add(shard.node()));
     return nodeIds;
   }
@@ -101,8 +113,9 @@ final class NodeTracker {
     Set<Integer> nodeIds = listUnconfirmedNodes(layout);
     List<Address> downShards = listDownShards(layout);
     for (Address shard : listShards(layout)) {
-      if (!downShards.contains(shard)) {
-        nodeIds.addAll(laggingNodeIds.getOrDefault(shard, List.of()));
+      ShardReport report = lastReports.get(shard);
+      if (report != null && !downShards.contains(shard)) {
+        nodeIds.addAll(report.laggingNodeIds());
       }
     }
     return nodeIds;

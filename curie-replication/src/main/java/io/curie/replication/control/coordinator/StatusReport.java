@@ -80,7 +80,8 @@ final class StatusReport {
     boolean isHealthy =
         layout != null
             && view.progress().size() == environment.cluster().partitionCount()
-            && layout.drainedNodeIds().containsAll(view.nodes().listDownNodes(layout));
+            && layout.drainedNodeIds().containsAll(view.nodes().listDownNodes(layout))
+            && layout.drainedNodeIds().containsAll(view.nodes().listFullNodes(layout));
     return isHealthy ? "healthy" : "degraded";
   }
 
@@ -91,6 +92,8 @@ final class StatusReport {
             : layout.nodes();
     Set<Integer> downNodeIds =
         view == null || layout == null ? Set.of() : view.nodes().listDownNodes(layout);
+    Set<Integer> fullNodeIds =
+        view == null || layout == null ? Set.of() : view.nodes().listFullNodes(layout);
     List<Map<String, @Nullable Object>> descriptions = new ArrayList<>();
     for (Node node : nodes) {
       Map<String, @Nullable Object> description = new LinkedHashMap<>();
@@ -100,6 +103,7 @@ final class StatusReport {
       description.put("endpoint", node.clientEndpoint());
       description.put(
           "state", !isKnown ? "unknown" : downNodeIds.contains(node.id()) ? "down" : "up");
+      description.put("disk_full", fullNodeIds.contains(node.id()));
       description.put("drained", layout != null && layout.drainedNodeIds().contains(node.id()));
       description.put(
           "control_member", layout != null && layout.controlMembers().contains(node.id()));
