@@ -33,7 +33,10 @@ final class ShardHost implements Backend {
   /** A parsed request occupies several times its encoded size. */
   private static final int HEAP_TO_REQUEST_BYTES_RATIO = 16;
 
-  private static final int HEAP_TO_RECORD_CACHE_RATIO = 4;
+  /** The caches get this share of what a shard's heap has beyond {@link #UNCACHED_HEAP_BYTES}. */
+  private static final double CACHE_HEAP_SHARE = 0.45;
+
+  private static final long UNCACHED_HEAP_BYTES = 128 << 20;
 
   private final Shard shard;
   private final Gateway gateway;
@@ -46,18 +49,20 @@ final class ShardHost implements Backend {
       @Nullable AuditLog auditLog,
       RequestMetrics metrics) {
     var random = new SplittableRandom(new SecureRandom().nextLong());
+    long heapBytes = Runtime.getRuntime().maxMemory() / config.cluster().shardCount();
     var environment =
         new Environment(
             network.getAddress(),
             config.cluster(),
-            Tuning.DEFAULT.withScrubPeriod(Duration.ofMinutes(config.scrubPeriodMinutes())),
+            Tuning.forHeap(heapBytes, Duration.ofMinutes(config.scrubPeriodMinutes())),
             loop,
             loop.getScheduler(),
             random,
             network);
     var log = new WriteAheadLog(storage.logDisk(), WriteAheadLog.DEFAULT_SEGMENT_BYTES, random);
-    long heapBytes = Runtime.getRuntime().maxMemory() / config.cluster().shardCount();
-    shard = new Shard(environment, log, storage.store(), heapBytes / HEAP_TO_RECORD_CACHE_RATIO);
+    long cacheBytes =
+        (long) (Math.max(heapBytes / 4, heapBytes - UNCACHED_HEAP_BYTES) * CACHE_HEAP_SHARE);
+    shard = new Shard(environment, log, storage.store(), cacheBytes);
     network.start(shard::receive);
     shard.start();
     long requestBytes =

@@ -18,7 +18,7 @@ final class RecordCache {
   private final Cache<RecordKey, CrdtRecord> largeRecords;
 
   RecordCache(long capacityBytes) {
-    long largeBytes = capacityBytes / 4;
+    long largeBytes = capacityBytes / 8;
     ordinaryRecords = new ValueCache(capacityBytes - largeBytes, EXPECTED_ENTRY_BYTES);
     largeRecords =
         CacheBuilder.newBuilder()

@@ -51,6 +51,10 @@ final class RocksEngine implements Engine {
   private final ExecutorService checkpointExecutor = createExecutor("curie-checkpoint");
   private final ExecutorService compactionExecutor = createExecutor("curie-compaction");
   private final ReadOptions liveOptions = new ReadOptions();
+
+  /** Reused, because the page faults of a new batch cost more than filling it. */
+  private final WriteBatch checkpointBatch = new WriteBatch();
+
   private final Set<RocksCursor> openCursors = ConcurrentHashMap.newKeySet();
   private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   private volatile boolean isOutOfSpace;
@@ -159,6 +163,7 @@ final class RocksEngine implements Engine {
     openCursors.forEach(RocksCursor::close);
     openSnapshots.forEach(RocksSnapshot::close);
     liveOptions.close();
+    checkpointBatch.close();
     families.forEach(ColumnFamilyHandle::close);
     database.close();
   }
@@ -225,17 +230,16 @@ final class RocksEngine implements Engine {
 
   private void writeBuffers(List<WriteBuffer> buffers)
       throws RocksDBException, InterruptedException {
-    try (var batch = new WriteBatch()) {
-      for (StoreTable table : StoreTable.values()) {
-        for (int index = 0; index < buffers.size(); index++) {
-          var olderData = new OverlayReader(buffers.subList(0, index), this);
-          appendTable(batch, table, buffers.get(index).getTable(table), olderData);
-        }
+    checkpointBatch.clear();
+    for (StoreTable table : StoreTable.values()) {
+      for (int index = 0; index < buffers.size(); index++) {
+        var olderData = new OverlayReader(buffers.subList(0, index), this);
+        appendTable(checkpointBatch, table, buffers.get(index).getTable(table), olderData);
       }
-      // Applying the batch twice is harmless, so it does not matter which step failed.
-      retryWhileOutOfSpace(() -> writeDurably(batch), () -> isOutOfSpace = true);
-      isOutOfSpace = false;
     }
+    // Applying the batch twice is harmless, so it does not matter which step failed.
+    retryWhileOutOfSpace(() -> writeDurably(checkpointBatch), () -> isOutOfSpace = true);
+    isOutOfSpace = false;
   }
 
   private void appendTable(

@@ -22,7 +22,6 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.TablePropertiesCollectorFactory;
-import org.rocksdb.WriteBufferManager;
 
 /**
  * The RocksDB options and memory that all stores of one node share. {@link #openStore} is
@@ -50,7 +49,10 @@ public final class RocksStorage implements AutoCloseable {
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> families = new ArrayList<>();
 
-  /** {@code memoryBytes} bounds the block cache, filters, file indexes and memtables together. */
+  /**
+   * {@code memoryBytes} bounds the blocks, filters and file indexes. A memtable holds one
+   * checkpoint.
+   */
   public RocksStorage(long memoryBytes) {
     Cache cache = register(new LRUCache(memoryBytes, 2, false, 0.5));
     databaseOptions =
@@ -60,7 +62,6 @@ public final class RocksStorage implements AutoCloseable {
             .setAtomicFlush(true)
             .setAvoidFlushDuringShutdown(true)
             .setAvoidUnnecessaryBlockingIO(true)
-            .setWriteBufferManager(register(new WriteBufferManager(memoryBytes / 2, cache)))
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
             // Bounds the dirty pages that an fsync of the write-ahead log can queue behind.
             .setBytesPerSync(1 << 20)

@@ -88,7 +88,7 @@ final class ShardLog {
 
   /** Returns whether writes to the store should wait for a checkpoint to finish. */
   boolean isStoreCongested() {
-    return store.getBufferedBytes() > 4 * environment.tuning().checkpointBytes();
+    return store.getBufferedBytes() > 3 * environment.tuning().checkpointBytes();
   }
 
   void flush() {

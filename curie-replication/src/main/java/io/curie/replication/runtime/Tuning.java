@@ -29,15 +29,23 @@ public record Tuning(
       new Tuning(
           32 << 20, 32 << 20, 256 << 10, 1 << 28, 16 << 20, 64 << 10, 100_000, Duration.ofDays(1));
 
-  public Tuning withScrubPeriod(Duration period) {
+  /**
+   * A longer interval between checkpoints coalesces more writes, and lengthens the replay after a
+   * crash.
+   */
+  private static final long MAX_CHECKPOINT_BYTES = 192 << 20;
+
+  /** Returns the bounds of a shard that has {@code heapBytes} of heap. */
+  public static Tuning forHeap(long heapBytes, Duration scrubPeriod) {
+    long checkpointBytes = Math.min(heapBytes / 10, MAX_CHECKPOINT_BYTES);
     return new Tuning(
         checkpointBytes,
-        retainedLogBytes,
-        backlogBytes,
-        changeIndexWriteCount,
-        changeFeedBytes,
-        chunkBytes,
-        retainedEpochCount,
-        period);
+        checkpointBytes / 2,
+        DEFAULT.backlogBytes,
+        DEFAULT.changeIndexWriteCount,
+        DEFAULT.changeFeedBytes,
+        DEFAULT.chunkBytes,
+        DEFAULT.retainedEpochCount,
+        scrubPeriod);
   }
 }
