@@ -23,6 +23,8 @@ final class CsvHeader {
 
   private static final Pattern SPACES = Pattern.compile("[\\s\\h]+");
 
+  private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?");
+
   private record Column(int index, FieldPath path, ColumnType type) {}
 
   private final List<String> titles;
@@ -112,6 +114,12 @@ final class CsvHeader {
     checkNesting(fields);
     if (cells.get(keyIndex).isEmpty()) {
       throw createCellError(keyIndex, "the key is empty; fill it in, or remove the row");
+    }
+    if (extraIndex < 0 && TOTAL.matcher(cells.get(keyIndex)).matches()) {
+      throw createCellError(
+          keyIndex,
+          "this looks like a row of totals; remove it, or if it is a record, add an empty column "
+              + EXTRA_NAME);
     }
     return new KeyedContent(cells.get(keyIndex), new RecordContent(fields, isDeletedConcurrently));
   }

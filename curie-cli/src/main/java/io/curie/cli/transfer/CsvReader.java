@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads CSV. The header is the first line with the key column, which also shows the separator. */
 final class CsvReader implements RowReader {
-  private static final String SEPARATORS = ",;\t|";
+  private static final List<String> SEPARATORS = List.of(",", ";", "\t", "|");
   private static final int MAX_HEADER_LINE_NUMBER = 20;
   private static final int MAX_HEADER_CHAR_COUNT = 1 << 20;
 
   private final TextInput input;
-  private final long skippedLineCount;
+  private final int skippedLineCount;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
   private final CsvHeader header;
@@ -112,7 +112,7 @@ final class CsvReader implements RowReader {
       input.checkEncoding(index + 1, lines.get(index));
       HeaderLocation best = null;
       int bestCellCount = 0;
-      for (char separator : SEPARATORS.toCharArray()) {
+      for (String separator : SEPARATORS) {
         CSVFormat format =
             CSVFormat.RFC4180
                 .builder()

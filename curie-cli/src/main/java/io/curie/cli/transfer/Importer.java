@@ -197,13 +197,13 @@ public final class Importer {
           }
         }
       }
-      progress.addRows(written.rows().size(), written.endOffset() / inputSize);
       if (checkpointFile.isSaveDue()) {
         long lineNumber = written.rows().getLast().lineNumber();
         checkpointFile.save(
             new Checkpoint(start.site(), start.job(), lineNumber, rejects.getSize(), counts),
             rejects);
       }
+      progress.addRows(written.rows().size(), written.endOffset() / inputSize);
     }
   }
 }

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import io.curie.cli.api.Polling;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -41,8 +42,9 @@ final class Pipeline<T> implements AutoCloseable {
     } catch (InterruptedException e) {
       throw Polling.convertInterruption();
     } catch (ExecutionException e) {
-      Throwables.throwIfInstanceOf(e.getCause(), IOException.class);
-      Throwables.throwIfUnchecked(e.getCause());
+      Throwable cause = Objects.requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
       throw new IllegalStateException(e);
     }
   }
