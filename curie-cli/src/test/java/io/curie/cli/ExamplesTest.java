@@ -1,0 +1,75 @@
+package io.curie.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.cli.api.ClusterFile;
+import io.curie.cli.dev.ClusterShape;
+import io.curie.cli.dev.DevCluster;
+import io.curie.cli.dev.RunOptions;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs each example against two sites, and kills the first site when the examples ask for it. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class ExamplesTest {
+  private static final Path EXAMPLES = Path.of("../examples");
+  private static final List<List<String>> COMMANDS =
+      List.of(
+          List.of(EXAMPLES + "/curl/registry.sh"),
+          List.of(EXAMPLES + "/python/registry.py"),
+          List.of(
+              System.getProperty("java.home") + "/bin/java",
+              "-cp",
+              System.getProperty("java.class.path"),
+              EXAMPLES + "/java/Registry.java"));
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  @Test
+  void examplesPrintExpectedOutput() throws IOException, InterruptedException {
+    List<String> expectedLines = Files.readAllLines(EXAMPLES.resolve("expected-output.txt"));
+    List<Process> processes = new ArrayList<>();
+    try (DevCluster cluster = DevCluster.create(directory, ClusterShape.of(2, 3))) {
+      cluster.start(RunOptions.SMALL);
+      for (List<String> command : COMMANDS) {
+        processes.add(startExample(command, cluster.describe()));
+        BufferedReader output = processes.getLast().inputReader(UTF_8);
+        for (String expected : expectedLines.subList(0, expectedLines.size() - 1)) {
+          assertThat(output.readLine()).as(command.getLast()).isEqualTo(expected);
+        }
+      }
+      CommandResult.execute("verify --wait 120 --directory " + directory).assertSuccess();
+      cluster.kill(cluster.listNodes(0));
+      for (Process process : processes) {
+        process.getOutputStream().close();
+      }
+      for (Process process : processes) {
+        assertThat(process.inputReader(UTF_8).lines()).containsExactly(expectedLines.getLast());
+        assertThat(process.waitFor()).isZero();
+      }
+    } finally {
+      processes.forEach(Process::destroyForcibly);
+    }
+  }
+
+  private static Process startExample(List<String> command, ClusterFile cluster)
+      throws IOException {
+    var builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    builder.environment().put("CURIE_URL", cluster.sites().get(0).nodes().getFirst().http());
+    builder
+        .environment()
+        .put("CURIE_FAILOVER_URL", cluster.sites().get(1).nodes().getFirst().http());
+    builder.environment().put("CURIE_TOKEN", cluster.token());
+    return builder.start();
+  }
+}
