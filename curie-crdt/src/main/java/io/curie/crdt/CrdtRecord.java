@@ -7,7 +7,6 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.MalformedDataException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -50,6 +49,9 @@ public final class CrdtRecord {
 
   private final @Nullable Object predecessorIdentity;
   private final long changedFieldMask;
+
+  /** The parsed {@link #bytes} of an ordinary record. A race between threads only repeats work. */
+  private @Nullable Segment segment;
 
   private CrdtRecord(
       byte[] bytes,
@@ -128,6 +130,10 @@ public final class CrdtRecord {
    * differ between converged sites.
    */
   public VersionVector getFrontier() {
+    Segment parsed = segment;
+    if (parsed != null) {
+      return parsed.getActors();
+    }
     return isEmpty() ? VersionVector.EMPTY : VersionVector.decode(readFromFrontier());
   }
 
@@ -152,7 +158,7 @@ public final class CrdtRecord {
     List<Entry> totals =
         summary.totalCount() == 0
             ? List.of()
-            : Entries.filter(reader.listOutline(), Entry::isTotal);
+            : Entries.filter(Entries.omitPlain(reader.listOutline()), Entry::isTotal);
     return new ReadContext(getFrontier(), summary.idDigest(), totals);
   }
 
@@ -196,12 +202,11 @@ public final class CrdtRecord {
     if (isEmpty() || delta.isErasure()) {
       return rewrite(delta);
     }
-    ByteReader reader = readFromFrontier();
-    VersionVector frontier = VersionVector.decode(reader);
-    VersionVector newFrontier = frontier.including(delta.getDot());
     if (segmentList == null) {
-      return splice(new Segment(bytes, reader.position(), frontier), delta, newFrontier);
+      return splice(getSegment(), delta);
     }
+    VersionVector frontier = getFrontier();
+    VersionVector newFrontier = frontier.including(delta.getDot());
     // Segments refer to actors by their index in the frontier, so a new actor rewrites them all.
     if (newFrontier.size() != frontier.size()) {
       return rewrite(delta);
@@ -263,11 +268,9 @@ public final class CrdtRecord {
     if (isEmpty()) {
       return new EntryReader(List.of());
     }
-    ByteReader reader = readFromFrontier();
-    VersionVector frontier = VersionVector.decode(reader);
     return segmentList == null
-        ? new EntryReader(new Segment(bytes, reader.position(), frontier))
-        : new EntryReader(segmentList.segments(), frontier);
+        ? new EntryReader(getSegment())
+        : new EntryReader(segmentList.segments(), getFrontier());
   }
 
   Summary getSummary(EntryReader reader) {
@@ -282,34 +285,42 @@ public final class CrdtRecord {
     return before.identity.equals(predecessorIdentity) ? changedFieldMask : -1;
   }
 
-  /** Applies {@code delta} to an ordinary record, and decodes only the entries that it touches. */
-  private CrdtRecord splice(Segment segment, Delta delta, VersionVector frontier) {
-    long touched = delta.findTouchedEntries(segment);
-    List<Entry> before = new ArrayList<>(Long.bitCount(touched));
-    for (long remaining = touched; remaining != 0; remaining &= remaining - 1) {
-      before.add(segment.get(Long.numberOfTrailingZeros(remaining)));
+  private Segment getSegment() {
+    Segment parsed = segment;
+    if (parsed == null) {
+      ByteReader reader = readFromFrontier();
+      VersionVector frontier = VersionVector.decode(reader);
+      parsed = new Segment(bytes, reader.position(), frontier);
+      segment = parsed;
     }
+    return parsed;
+  }
+
+  /** Applies {@code delta} to an ordinary record, and decodes only the entries that it touches. */
+  private CrdtRecord splice(Segment source, Delta delta) {
+    long touched = delta.findTouchedEntries(source);
+    List<Entry> before = source.select(touched);
     List<Entry> after = delta.applyTo(before, delta.getEntries());
     if (isUnchanged(before, after)) {
       return this;
     }
-    int entryCount = segment.size() - before.size() + after.size();
+    int entryCount = source.size() - before.size() + after.size();
     int byteCount = bytes.length - Segments.getLength(before) + Segments.estimateSize(after);
     if (entryCount == 0 || entryCount > Segment.MAX_ENTRY_COUNT || byteCount > Segments.MAX_BYTES) {
       return rewrite(delta);
     }
-    var writer = new ByteWriter(byteCount + segment.size());
+    VersionVector frontier = source.getActors().including(delta.getDot());
+    var writer = new ByteWriter(byteCount + source.size());
     frontier.encode(writer.writeRaw(bytes, 0, FRONTIER_OFFSET));
-    int segmentOffset = writer.size();
-    SegmentWriter.splice(segment, touched, after, frontier, writer);
-    byte[] result = writer.toByteArray();
-    // Unless values compete, the flags depend on the keys alone.
-    if (hasFlag(HAS_OVERLAPS)
+    SegmentWriter.splice(source, touched, after, frontier, writer);
+    var result = new CrdtRecord(writer.toByteArray(), null, identity, delta.getFieldMask());
+    // The flags stay if the keys do, and no touched value may compete with another.
+    if ((hasFlag(HAS_OVERLAPS) && (touched & ~source.getPlainEntries()) != 0)
         || !Entries.isPairwise(before, after, (left, right) -> left.compareKey(right) == 0)) {
-      var entries = new Segment(result, segmentOffset, frontier);
-      result[FLAGS_OFFSET] = (byte) getFlags(new EntryReader(entries), Summary.of(entries));
+      result.bytes[FLAGS_OFFSET] =
+          (byte) getFlags(result.openReader(), Summary.of(result.getSegment()));
     }
-    return new CrdtRecord(result, null, identity, delta.getFieldMask());
+    return result;
   }
 
   /** Applies {@code delta} by decoding and encoding all entries. */
@@ -350,9 +361,11 @@ public final class CrdtRecord {
     }
     boolean hasConflicts =
         reader.findFirst(EntryKey.EXISTENCE_KEY) == null
+            || summary.conflictCount() > 0
             || (summary.overlapCount() > 0
                 && !Renderer.listConflicts(
-                        Entries.removeOrphanFloors(reader.listOutline(), _ -> true))
+                        Entries.removeOrphanFloors(
+                            Entries.omitPlain(reader.listOutline()), _ -> true))
                     .isEmpty());
     return IS_PRESENT
         | (summary.overlapCount() > 0 ? HAS_OVERLAPS : 0)

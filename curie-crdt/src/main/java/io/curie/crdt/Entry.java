@@ -91,6 +91,16 @@ record Entry(
             bytes, offset, offset + length, other.bytes, other.offset, other.offset + length);
   }
 
+  boolean hasSameValue(Entry other) {
+    return Arrays.equals(
+        bytes,
+        offset + keyLength,
+        offset + getLength(),
+        other.bytes,
+        other.offset + other.keyLength,
+        other.offset + other.getLength());
+  }
+
   int compareKey(byte[] key) {
     return Arrays.compareUnsigned(bytes, offset, offset + keyLength, key, 0, key.length);
   }

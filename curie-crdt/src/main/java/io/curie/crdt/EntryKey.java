@@ -33,6 +33,9 @@ final class EntryKey {
   static final int TOTAL = 0;
   static final int FLOOR = 1;
 
+  /** Where the first name starts in a key, if its length takes one byte. */
+  static final int SHORT_NAME_OFFSET = 2;
+
   static final byte[] ROOT_PATH = {};
   static final byte[] EXISTENCE_KEY = {MARKER};
   static final byte[] ERASURE_KEY = {ERASURE};
@@ -95,6 +98,14 @@ final class EntryKey {
     var reader = new ByteReader(bytes, index + 1, bytes.length - index - 1);
     reader.skip(reader.readVarInt());
     return reader.position();
+  }
+
+  /** Returns whether the key is that of a top-level register whose name has under 128 bytes. */
+  static boolean isTopLevelRegister(byte[] bytes, int offset, int keyLength) {
+    return keyLength > SHORT_NAME_OFFSET
+        && bytes[offset] == CHILD
+        && bytes[offset + 1] == keyLength - SHORT_NAME_OFFSET - 1
+        && bytes[offset + keyLength - 1] == REGISTER;
   }
 
   /** Returns the length of the path of the given key, whose kind it validates. */

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * for one operation and is not thread-safe.
  */
 final class EntryReader {
+  private static final byte[][] NO_SEGMENTS = {};
+
   private final VersionVector actors;
   private final byte[][] segments;
 
@@ -23,7 +25,7 @@ final class EntryReader {
 
   EntryReader(List<Entry> entries) {
     actors = VersionVector.EMPTY;
-    segments = new byte[0][];
+    segments = NO_SEGMENTS;
     inlineEntries = entries;
     decodedSegments = Map.of();
   }
@@ -89,6 +91,18 @@ final class EntryReader {
     List<Entry> entries = new ArrayList<>();
     scan(prefix, entry -> entry.startsWith(prefix) && entries.add(entry));
     return entries;
+  }
+
+  /**
+   * Returns the entry of {@code path} if it is known to be {@linkplain Segment#getPlainEntries
+   * plain}.
+   */
+  @Nullable Entry findPlain(byte[] path) {
+    if (!(inlineEntries instanceof Segment segment)) {
+      return null;
+    }
+    long plain = segment.findMatches(path, 0, path.length) & segment.getPlainEntries();
+    return plain == 0 ? null : segment.get(Long.numberOfTrailingZeros(plain));
   }
 
   /** Returns the first entry of {@link #list}, or null if there is none. */

@@ -17,6 +17,7 @@ import java.util.Set;
  */
 record Field(List<Entry> entries, int pathLength) {
   private static final Comparator<Entry> BY_STAMP = Comparator.comparing(Entry::stamp);
+  private static final Comparator<Entry> BY_DESCENDING_STAMP = BY_STAMP.reversed();
 
   /** Returns the displayed kind; a map without a marker has the kind CHILD. */
   int getKind() {
@@ -33,7 +34,7 @@ record Field(List<Entry> entries, int pathLength) {
 
   /** Returns the write to which a single-valued field's value is attributed. */
   Stamp getStamp() {
-    return getKind() == EntryKey.MARKER
+    return getKind() == EntryKey.MARKER || getKind() == EntryKey.REGISTER
         ? entries.getFirst().stamp()
         : Collections.max(Entries.filter(entries, entry -> !entry.isFloor()), BY_STAMP).stamp();
   }
@@ -63,9 +64,19 @@ record Field(List<Entry> entries, int pathLength) {
    */
   List<Field> listValues() {
     List<Field> values = new ArrayList<>();
+    if (getKind() != EntryKey.REGISTER) {
+      addContainerValues(values);
+    }
+    List<Entry> registers = selectKinds(EntryKey.REGISTER, EntryKey.REGISTER);
+    registers.sort(BY_DESCENDING_STAMP);
+    registers.forEach(register -> addValue(values, List.of(register)));
+    return values;
+  }
+
+  private void addContainerValues(List<Field> values) {
     List<Entry> markers = selectKinds(EntryKey.MARKER, EntryKey.MARKER);
     List<Entry> mapEntries = selectKinds(EntryKey.MARKER, EntryKey.CHILD);
-    markers.sort(BY_STAMP.reversed());
+    markers.sort(BY_DESCENDING_STAMP);
     for (Entry marker : markers) {
       Set<Dot> otherDots = getOtherDots(markers, marker);
       addValue(values, removeHidden(mapEntries, otherDots));
@@ -75,10 +86,6 @@ record Field(List<Entry> entries, int pathLength) {
     }
     addValue(values, selectKinds(EntryKey.ELEMENT, EntryKey.ELEMENT));
     addValue(values, selectKinds(EntryKey.COUNTER, EntryKey.COUNTER));
-    List<Entry> registers = selectKinds(EntryKey.REGISTER, EntryKey.REGISTER);
-    registers.sort(BY_STAMP.reversed());
-    registers.forEach(register -> addValue(values, List.of(register)));
-    return values;
   }
 
   /** Returns the members of a single-valued map. */

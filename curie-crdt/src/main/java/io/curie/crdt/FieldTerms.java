@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import io.curie.protocol.Value;
+import io.curie.protocol.ValueCodec;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,10 +20,18 @@ final class FieldTerms {
 
   /** Returns the first {@code limit} distinct terms in {@code range}, in ascending order. */
   static List<byte[]> list(EntryReader reader, byte[] path, TermRange range, int limit) {
+    List<byte[]> terms = new ArrayList<>(1);
+    Entry plain = reader.findPlain(path);
+    if (plain != null && plain.readValue().readByte() == ValueCodec.STRING) {
+      byte[] term = TermCodec.encodeStoredString(plain.readValue());
+      if (range.contains(term)) {
+        terms.add(term);
+      }
+      return terms;
+    }
     Set<Dot> hiddenDots = Field.findHiddenDots(reader, path);
     Entry first =
         reader.scan(path, entry -> entry.startsWith(path) && Field.isHidden(entry, hiddenDots));
-    List<byte[]> terms = new ArrayList<>(1);
     if (first == null
         || !first.startsWith(path)
         || first.getKindAt(path.length) <= EntryKey.CHILD) {

@@ -14,9 +14,14 @@ final class Renderer {
 
   static byte[] render(
       List<Entry> entries, boolean hasConflicts, boolean isDeleted, List<String> siteNames) {
-    var writer = new RecordBodyWriter(Segments.estimateSize(entries));
-    var root = new Field(entries, 0);
-    writeMembers(root, writer);
+    RecordBodyWriter writer;
+    if (entries instanceof Segment segment) {
+      writer = new RecordBodyWriter(segment.getBytes().length + (hasConflicts ? 512 : 0));
+      writeFields(segment, writer);
+    } else {
+      writer = new RecordBodyWriter(Segments.estimateSize(entries));
+      writeMembers(new Field(entries, 0), writer);
+    }
     writer.endFields();
     if (hasConflicts) {
       for (List<Field> values : listConflicts(entries)) {
@@ -53,7 +58,7 @@ final class Renderer {
   /** Returns the distinct values of each displayed field that has several. */
   static List<List<Field>> listConflicts(List<Entry> entries) {
     List<List<Field>> conflicts = new ArrayList<>();
-    collectConflicts(new Field(entries, 0), conflicts);
+    collectConflicts(new Field(Entries.omitPlain(entries), 0), conflicts);
     return conflicts;
   }
 
@@ -76,7 +81,11 @@ final class Renderer {
   private static List<Field> removeDuplicates(List<Field> values) {
     List<Field> distinct = new ArrayList<>();
     for (Field value : values) {
-      if (distinct.stream().noneMatch(other -> isSameValue(value, other))) {
+      boolean isDuplicate = false;
+      for (Field other : distinct) {
+        isDuplicate |= isSameValue(value, other);
+      }
+      if (!isDuplicate) {
         distinct.add(value);
       }
     }
@@ -84,7 +93,12 @@ final class Renderer {
   }
 
   private static boolean isSameValue(Field left, Field right) {
-    return left.getKind() == right.getKind() && Arrays.equals(encode(left), encode(right));
+    if (left.getKind() != right.getKind()) {
+      return false;
+    }
+    return left.getKind() == EntryKey.REGISTER
+        ? left.entries().getFirst().hasSameValue(right.entries().getFirst())
+        : Arrays.equals(encode(left), encode(right));
   }
 
   private static byte[] encode(Field value) {
@@ -93,6 +107,25 @@ final class Renderer {
     writeValue(value, writer);
     writer.endFields();
     return writer.finish(false);
+  }
+
+  /** Copies the plain entries of a whole record, and decodes only the runs between them. */
+  private static void writeFields(Segment segment, RecordBodyWriter writer) {
+    int index = 0;
+    while (index < segment.size()) {
+      int runLength = Long.numberOfTrailingZeros(segment.getPlainEntries() >>> index);
+      if (runLength > 0) {
+        int end = Math.min(segment.size(), index + runLength);
+        writeMembers(new Field(segment.subList(index, end), 0), writer);
+        index = end;
+      } else {
+        int nameOffset = segment.getKeyOffset(index) + EntryKey.SHORT_NAME_OFFSET;
+        int valueOffset = segment.getKeyOffset(index) + segment.getKeyLength(index);
+        int valueLength = segment.getEndOffset(index++) - valueOffset;
+        writer.writeName(segment.getBytes(), nameOffset, valueOffset - 1 - nameOffset);
+        writer.writeEncodedValue(segment.getBytes(), valueOffset, valueLength);
+      }
+    }
   }
 
   private static void writeMembers(Field map, RecordBodyWriter writer) {

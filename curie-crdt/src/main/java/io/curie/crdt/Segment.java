@@ -6,13 +6,15 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A view of an encoded segment: a short, sorted sequence of entries. It locates the entries in one
- * pass over their headers, and creates an {@link Entry} only on access. Not thread-safe.
+ * pass over their headers, and creates an {@link Entry} only on access. Thread-safe.
  *
  * <pre>
  * segment = byte(entry count) byte(stamp count) byte(dot width) entry* stamp*
@@ -51,7 +53,11 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   private final int dotWidth;
   private final int stampsOffset;
   private final int[] layout;
+
+  /** Filled on access. A race between threads only repeats work, because entries are immutable. */
   private final @Nullable Entry[] entries;
+
+  private final long plainEntries;
 
   /** Opens the segment from {@code offset} to the end of {@code bytes}. */
   Segment(byte[] bytes, int offset, VersionVector actors) {
@@ -74,6 +80,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     entries = new Entry[Math.min(entryCount, entryLimit)];
     layout = new int[entries.length * COLUMN_COUNT];
     locateEntries(header.position(), stampCount);
+    plainEntries = findPlainEntries();
   }
 
   static Entry getFirstEntry(byte[] segment, VersionVector actors) {
@@ -108,6 +115,42 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
       layout[row + STAMP_INDEX] = stampIndex;
       layout[row + ORDINAL] = ordinal;
     }
+  }
+
+  private long findPlainEntries() {
+    long plain = 0;
+    for (int index = 0; index < size(); index++) {
+      int start = getKeyOffset(index);
+      int pathLength = getKeyLength(index) - 1;
+      if (!EntryKey.isTopLevelRegister(bytes, start, pathLength + 1)) {
+        continue;
+      }
+      // A register is the last kind of its field, so any other entry of the field is adjacent.
+      if (index > 0 && startsWith(index - 1, bytes, start, pathLength)) {
+        plain &= ~(1L << (index - 1));
+      } else {
+        plain |= 1L << index;
+      }
+    }
+    return plain;
+  }
+
+  /**
+   * Returns a bit set of the indexes of the <em>plain</em> entries: the top-level registers that
+   * are the only entry of their field. Most entries are plain, and no merge rule concerns them.
+   */
+  long getPlainEntries() {
+    return plainEntries;
+  }
+
+  /** Returns the entries whose indexes are in the bit set {@code indexes}. */
+  List<Entry> select(long indexes) {
+    long existing = indexes & (-1L >>> (Long.SIZE - size()));
+    List<Entry> selected = new ArrayList<>(Long.bitCount(existing));
+    for (long remaining = existing; remaining != 0; remaining &= remaining - 1) {
+      selected.add(get(Long.numberOfTrailingZeros(remaining)));
+    }
+    return selected;
   }
 
   @Override
@@ -149,15 +192,24 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   /** Returns a bit set of the indexes of the entries whose key has the given prefix. */
   long findMatches(byte[] prefix, int offset, int length) {
     long matches = 0;
-    for (int index = findLowerBound(prefix, offset, length); index < size(); index++) {
-      int start = getCell(index, KEY_OFFSET);
-      int end = start + Math.min(length, getCell(index, KEY_LENGTH));
-      if (!Arrays.equals(bytes, start, end, prefix, offset, offset + length)) {
-        break;
-      }
+    for (int index = findLowerBound(prefix, offset, length);
+        index < size() && startsWith(index, prefix, offset, length);
+        index++) {
       matches |= 1L << index;
     }
     return matches;
+  }
+
+  VersionVector getActors() {
+    return actors;
+  }
+
+  int getKeyOffset(int index) {
+    return getCell(index, KEY_OFFSET);
+  }
+
+  int getKeyLength(int index) {
+    return getCell(index, KEY_LENGTH);
   }
 
   byte[] getBytes() {
@@ -195,6 +247,12 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
 
   long getTimestamp(int stampIndex) {
     return readUnsigned(getStampEnd(stampIndex), TIMESTAMP_BYTES);
+  }
+
+  private boolean startsWith(int index, byte[] prefix, int offset, int length) {
+    int start = getKeyOffset(index);
+    return length <= getKeyLength(index)
+        && Arrays.equals(bytes, start, start + length, prefix, offset, offset + length);
   }
 
   private Stamp getStamp(int index) {

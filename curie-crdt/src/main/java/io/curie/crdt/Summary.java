@@ -9,6 +9,7 @@ import java.util.List;
  * @param dataSize the bytes that count toward the limit on a record's size
  * @param visibleCount the entries other than orphan floors
  * @param overlapCount the adjacent entries that give one field two values; 0 implies no conflict
+ * @param conflictCount the overlaps that prove a conflict: different registers of a top-level field
  * @param idDigest a hash of the visible entries' ids, which any change to the record alters
  */
 record Summary(
@@ -17,6 +18,7 @@ record Summary(
     int totalCount,
     int orphanCount,
     int overlapCount,
+    int conflictCount,
     long idDigest) {
 
   static Summary of(List<Entry> entries) {
@@ -24,21 +26,35 @@ record Summary(
     int totalCount = 0;
     int orphanCount = 0;
     int overlapCount = 0;
+    int conflictCount = 0;
     long idDigest = 0;
     Entry previous = null;
-    for (Entry entry : entries) {
+    if (entries instanceof Segment segment) {
+      for (long plain = segment.getPlainEntries(); plain != 0; plain &= plain - 1) {
+        int index = Long.numberOfTrailingZeros(plain);
+        int stamp = segment.getStampIndex(index);
+        dataSize += segment.getEndOffset(index) - segment.getKeyOffset(index);
+        idDigest +=
+            hashId(segment.getActor(stamp), segment.getSequence(stamp), segment.getOrdinal(index));
+      }
+    }
+    for (Entry entry : Entries.omitPlain(entries)) {
       dataSize += entry.getDataSize();
       totalCount += entry.isTotal() ? 1 : 0;
-      overlapCount += previous != null && isOverlap(previous, entry) ? 1 : 0;
+      if (previous != null && isOverlap(previous, entry)) {
+        overlapCount++;
+        conflictCount += isConflict(previous, entry) ? 1 : 0;
+      }
       if (entry.isOrphanAfter(previous)) {
         orphanCount++;
       } else {
-        idDigest += hashId(entry);
+        idDigest += hashId(entry.getDot().actor(), entry.getDot().sequence(), entry.ordinal());
       }
       previous = entry;
     }
     int visibleCount = entries.size() - orphanCount;
-    return new Summary(dataSize, visibleCount, totalCount, orphanCount, overlapCount, idDigest);
+    return new Summary(
+        dataSize, visibleCount, totalCount, orphanCount, overlapCount, conflictCount, idDigest);
   }
 
   /** Returns the summary after a range changed; both ranges include the unchanged neighbors. */
@@ -49,6 +65,7 @@ record Summary(
         totalCount - before.totalCount + after.totalCount,
         orphanCount - before.orphanCount + after.orphanCount,
         overlapCount - before.overlapCount + after.overlapCount,
+        conflictCount - before.conflictCount + after.conflictCount,
         idDigest - before.idDigest + after.idDigest);
   }
 
@@ -66,9 +83,13 @@ record Summary(
     return !isSameValue && previous.hasCommonPrefix(next, pathLength);
   }
 
-  private static long hashId(Entry entry) {
-    Dot dot = entry.getDot();
-    return mixBits(mixBits(dot.sequence()) + ((long) dot.actor() << 32 | entry.ordinal()));
+  private static boolean isConflict(Entry previous, Entry overlapping) {
+    return EntryKey.isTopLevelRegister(previous.bytes(), previous.offset(), previous.keyLength())
+        && !previous.hasSameValue(overlapping);
+  }
+
+  private static long hashId(int actor, long sequence, int ordinal) {
+    return mixBits(mixBits(sequence) + ((long) actor << 32 | ordinal));
   }
 
   /** The finalizer of SplitMix64. */

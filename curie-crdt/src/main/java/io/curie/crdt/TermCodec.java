@@ -52,6 +52,12 @@ final class TermCodec {
     };
   }
 
+  /** Encodes the string at {@code reader}, which is in {@link ValueCodec}'s encoding. */
+  static byte[] encodeStoredString(ByteReader reader) {
+    reader.skip(1);
+    return encodeString(reader.readBytes());
+  }
+
   private static byte[] encodeString(byte[] text) {
     byte[] term = new byte[text.length + 2];
     term[0] = STRING;

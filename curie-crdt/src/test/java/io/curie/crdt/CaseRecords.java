@@ -67,6 +67,20 @@ final class CaseRecords {
     advanceSequences();
   }
 
+  /** Writes one text field at two sites concurrently, and delivers both deltas to all sites. */
+  void writeConcurrently() {
+    String field = "text_field_" + random.nextInt(TEXT_FIELD_COUNT);
+    Delta first = replicas.get(0).update(Update.builder().set(field, createText(24)));
+    Delta second = replicas.get(1).update(Update.builder().set(field, createText(24)));
+    replicas.get(0).receive(second);
+    replicas.get(1).receive(first);
+    for (Replica replica : replicas.subList(2, replicas.size())) {
+      replica.receive(first);
+      replica.receive(second);
+    }
+    advanceSequences();
+  }
+
   /** Accounts for the time that passes, and for the writes to the partition's other records. */
   private void advanceSequences() {
     VersionVector sequences = replicas.getFirst().sequences;

@@ -19,14 +19,15 @@ final class RecordBenchmark {
   private RecordBenchmark() {}
 
   static void main() {
-    measureCases(0);
-    measureCases(30);
+    measureCases(0, 0);
+    measureCases(30, 0);
+    measureCases(30, 5);
     for (int elementCount : new int[] {1_000, 10_000, 100_000}) {
       measureSet(elementCount);
     }
   }
 
-  private static void measureCases(int editCount) {
+  private static void measureCases(int editCount, int concurrentEditCount) {
     var records = new CrdtRecord[RECORD_COUNT];
     var edits = new Mutation[RECORD_COUNT];
     var deltas = new byte[RECORD_COUNT][];
@@ -36,6 +37,9 @@ final class RecordBenchmark {
       var cases = new CaseRecords(index);
       for (int count = 0; count < editCount; count++) {
         cases.writeToAll(cases.createEdit());
+      }
+      for (int count = 0; count < concurrentEditCount; count++) {
+        cases.writeConcurrently();
       }
       records[index] = cases.replicas.getFirst().record;
       edits[index] = Mutation.of(cases.createEdit().build());
@@ -47,8 +51,9 @@ final class RecordBenchmark {
     }
     System.out.printf("Diff of a 300-byte field, mean bytes: %.0f%n", diffSizes.getAverage());
     System.out.printf(
-        "Case after %d edits, mean bytes: record %.0f, causal metadata %.0f, delta %.0f%n",
+        "Case after %d edits and %d concurrent pairs, mean bytes: record %.0f, causal metadata %.0f, delta %.0f%n",
         editCount,
+        concurrentEditCount,
         Arrays.stream(records).mapToInt(CrdtRecord::getSizeBytes).average().orElseThrow(),
         Arrays.stream(records).mapToInt(EncodingSizeTest::getMetadataSize).average().orElseThrow(),
         Arrays.stream(deltas).mapToInt(delta -> delta.length).average().orElseThrow());
@@ -60,11 +65,24 @@ final class RecordBenchmark {
         "evaluate creation",
         _ -> CrdtRecord.EMPTY.evaluate(creation, null, dot, TIMESTAMP).toBytes().length);
     measure(
-        "evaluate edit", i -> records[i].evaluate(edits[i], null, dot, TIMESTAMP).toBytes().length);
-    measure("decode and apply", i -> records[i].apply(Delta.fromBytes(deltas[i])).getSizeBytes());
-    measure("render", i -> records[i].render(null, Replica.SITE_NAMES).length);
-    measure("sign context", i -> authenticator.sign(key, records[i].getContext()).length);
-    measure("extract terms", i -> index.extract(records[i]).size());
+        "evaluate edit",
+        i -> reload(records[i]).evaluate(edits[i], null, dot, TIMESTAMP).toBytes().length);
+    measure(
+        "decode and apply",
+        i -> reload(records[i]).apply(Delta.fromBytes(deltas[i])).getSizeBytes());
+    measure(
+        "render and sign context",
+        i -> {
+          CrdtRecord record = reload(records[i]);
+          return record.render(null, Replica.SITE_NAMES).length
+              + authenticator.sign(key, record.getContext()).length;
+        });
+    measure("extract terms", i -> index.extract(reload(records[i])).size());
+  }
+
+  /** Returns the record as a cache of bytes does: not yet parsed. */
+  private static CrdtRecord reload(CrdtRecord record) {
+    return CrdtRecord.fromBytes(record.toBytes());
   }
 
   private static void measureSet(int elementCount) {
