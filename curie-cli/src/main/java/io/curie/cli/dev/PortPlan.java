@@ -26,7 +26,7 @@ record PortPlan(ClusterShape shape) {
   private static final int MIN_CHOSEN_PORT = 10_000;
 
   /** Below the ephemeral range, where a connection could take the port of a node that is down. */
-  private static final int MAX_CHOSEN_PORT = 20_000;
+  private static final int MAX_CHOSEN_PORT = 16_000;
 
   private static final int MAX_ATTEMPT_COUNT = 100;
 

@@ -108,9 +108,7 @@ public final class JsonValues {
       String name = parser.currentName();
       parser.nextToken();
       if (members.put(name, readValue(parser, depth)) != null) {
-        throw createSyntaxError(
-            "has the duplicate member " + JsonObject.quoteName(name),
-            parser.currentTokenLocation());
+        throw createSyntaxError("has a duplicate member", parser.currentTokenLocation());
       }
     }
     return new Value.ObjectValue(members);

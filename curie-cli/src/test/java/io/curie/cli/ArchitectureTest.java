@@ -1,0 +1,81 @@
+package io.curie.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** The direction of dependencies between modules, and the purity of the protocol code. */
+final class ArchitectureTest {
+  private static final List<String> MODULES_FROM_BOTTOM =
+      List.of(
+          "protocol", "client", "crdt", "raft", "storage", "replication", "server", "bench", "cli");
+  private static final String[] PROTOCOL_PACKAGES = {
+    "io.curie.crdt..", "io.curie.raft..", "io.curie.replication.."
+  };
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("io.curie");
+
+  @Test
+  void modulesDependOnlyOnLowerOnes() {
+    for (int index = 0; index < MODULES_FROM_BOTTOM.size() - 1; index++) {
+      String[] higherPackages =
+          MODULES_FROM_BOTTOM.stream()
+              .skip(index + 1)
+              .map(ArchitectureTest::getPackage)
+              .toArray(String[]::new);
+      noClasses()
+          .that()
+          .resideInAPackage(getPackage(MODULES_FROM_BOTTOM.get(index)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(higherPackages)
+          .check(CLASSES);
+    }
+  }
+
+  @Test
+  void protocolCodeUsesNoInputOutputOrThreads() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PROTOCOL_PACKAGES)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.(io\\.File|net\\.|nio\\.(file|channels)\\.|lang\\.Thread|security\\.SecureRandom"
+                + "|util\\.concurrent\\.(?!TimeUnit)).*|(io\\.netty|org\\.rocksdb)\\..*")
+        .check(CLASSES);
+  }
+
+  @Test
+  void protocolCodeReadsNoClockAndNoUnseededRandomness() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PROTOCOL_PACKAGES)
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(Math.class, "random")
+        .orShould()
+        .callConstructor(Random.class)
+        .orShould()
+        .callConstructor(SplittableRandom.class)
+        .check(CLASSES);
+  }
+
+  private static String getPackage(String module) {
+    return "io.curie." + module + "..";
+  }
+}
