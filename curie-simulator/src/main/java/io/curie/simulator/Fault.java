@@ -10,6 +10,10 @@ enum Fault {
   LOCAL_CUT,
   /** Messages within a site are lost, duplicated and reordered. */
   LOCAL_PACKET_FAULTS,
+  /** One node is cut off from its site, and still reaches the other sites. */
+  ISOLATION,
+  /** A node that has missed writes is left alone with one that has just restarted. */
+  STALE_MAJORITY,
   SLOW_DISK,
   FULL_DISK,
   FAILING_DISK,

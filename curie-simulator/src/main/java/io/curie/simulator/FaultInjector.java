@@ -23,12 +23,16 @@ final class FaultInjector {
 
   private static final Duration MAX_MESSAGE_DELAY = Duration.ofMillis(1500);
 
+  private static final List<Fault> RESTARTS =
+      List.of(
+          Fault.CRASH, Fault.CRASH, Fault.CORRUPT_DISK, Fault.EMPTY_DISK, Fault.ROLLED_BACK_DISK);
+
   private static final class SiteState {
     /** The only node whose disk may lose data until the next call of {@link #start}. */
     @Nullable SimulatedNode damageableNode;
 
     @Nullable List<ShardDisk> diskImage;
-    boolean isImageWitnessed;
+
     int activeFaultCount;
     long lastFaultNanos;
   }
@@ -43,6 +47,7 @@ final class FaultInjector {
   private final List<Runnable> repairs = new ArrayList<>();
   private final long meanIntervalNanos;
   private final double transitionProbability;
+  private long startNanos;
   private long endNanos;
 
   FaultInjector(SimulatedCluster cluster, MembershipChanges membership, IntConsumer wipeListener) {
@@ -73,13 +78,15 @@ final class FaultInjector {
   /** Injects faults for {@code duration}, then ends them all. Every replica must be intact. */
   void start(Duration duration) {
     cluster.log(() -> "faults " + kinds);
+    boolean mayRollBack = kinds.contains(Fault.ROLLED_BACK_DISK);
+    startNanos = events.getNowNanos() + (mayRollBack ? WITNESS_DELAY.toNanos() : 0);
     endNanos = events.getNowNanos() + duration.toNanos();
     for (int site = 0; site < sites.size(); site++) {
       SiteState state = sites.get(site);
       state.damageableNode = random.chooseElement(cluster.getNodes(site));
-      state.diskImage = null;
+      state.diskImage = mayRollBack ? state.damageableNode.copyDisks() : null;
     }
-    scheduleFault();
+    events.schedule(startNanos - events.getNowNanos(), this::scheduleFault);
     events.schedule(duration, () -> List.copyOf(repairs).forEach(Runnable::run));
   }
 
@@ -91,7 +98,10 @@ final class FaultInjector {
 
   /** May start a fault at the node of {@code shard}, unless faults have ended. */
   void maybeStartFault(Address shard) {
-    if (events.getNowNanos() < endNanos && random.nextBoolean(transitionProbability)) {
+    long nowNanos = events.getNowNanos();
+    if (nowNanos >= startNanos
+        && nowNanos < endNanos
+        && random.nextBoolean(transitionProbability)) {
       cluster.getNodes(shard.site()).stream()
           .filter(node -> node.hasAddress(shard))
           .forEach(this::startFault);
@@ -118,15 +128,20 @@ final class FaultInjector {
           case CORRUPT_DISK, EMPTY_DISK, ROLLED_BACK_DISK -> requireNonNull(state.damageableNode);
           default -> target;
         };
-    Runnable undo = applyFault(kind, node);
-    if (undo == null) {
-      return;
-    }
     Duration duration =
         switch (kind) {
           case SPLIT, REMOTE_CUT, JITTER -> random.nextMillis(500, 8000);
           default -> random.nextMillis(20, 4000);
         };
+    startFault(kind, node, duration);
+  }
+
+  private void startFault(Fault kind, SimulatedNode node, Duration duration) {
+    SiteState state = sites.get(node.getSite());
+    Runnable undo = applyFault(kind, node);
+    if (undo == null) {
+      return;
+    }
     cluster.log(() -> kind + " at " + node + " for " + duration.toMillis() + " ms");
     int faultCount = kind.affectsAvailability() ? 1 : 0;
     state.activeFaultCount += faultCount;
@@ -170,6 +185,8 @@ final class FaultInjector {
               node::setClockOffset,
               random.nextMillis(100, 86_400_000).multipliedBy(random.nextBoolean() ? 1 : -1),
               Duration.ZERO);
+      case ISOLATION -> isolateNode(node);
+      case STALE_MAJORITY -> startStaleMajority(node);
       case LOCAL_CUT -> network.cut(drawDirections(drawLocalLinks(node)));
       case LOCAL_PACKET_FAULTS -> network.addFault(drawPacketFault(drawLocalLinks(node)));
       case JITTER ->
@@ -219,34 +236,39 @@ final class FaultInjector {
     return stopSite(site, () -> {});
   }
 
-  /** Takes a disk image, or restores one whose successor every peer has witnessed. */
   private @Nullable Runnable rollBackDisk(SimulatedNode node) {
-    SiteState state = sites.get(node.getSite());
-    List<ShardDisk> image = state.diskImage;
-    if (image != null && state.isImageWitnessed) {
-      state.diskImage = null;
-      return stopNode(node, () -> node.restoreDisks(image));
-    }
-    if (image == null) {
-      List<ShardDisk> copy = node.copyDisks();
-      state.diskImage = copy;
-      state.isImageWitnessed = false;
-      node.crash();
-      node.start();
-      state.lastFaultNanos = events.getNowNanos();
-      awaitWitnesses(node.getSite(), copy);
-    }
-    return null;
+    List<ShardDisk> image = sites.get(node.getSite()).diskImage;
+    return image == null ? null : stopNode(node, () -> node.restoreDisks(image));
   }
 
-  private void awaitWitnesses(int site, List<ShardDisk> image) {
-    SiteState state = sites.get(site);
-    if (image.equals(state.diskImage)) {
-      state.isImageWitnessed = isHealthySince(site, events.getNowNanos() - WITNESS_DELAY.toNanos());
-      if (!state.isImageWitnessed) {
-        events.schedule(WITNESS_DELAY.dividedBy(10), () -> awaitWitnesses(site, image));
-      }
+  /**
+   * Isolates {@code staleNode}. When that ends, the only other node that it can reach restarts,
+   * possibly without its data, so that the two must not form a majority that forgets a write.
+   */
+  private Runnable startStaleMajority(SimulatedNode staleNode) {
+    Runnable heal = isolateNode(staleNode);
+    SimulatedNode damaged = requireNonNull(sites.get(staleNode.getSite()).damageableNode);
+    if (random.nextBoolean()) {
+      startFault(Fault.SLOW_DISK, damaged, random.nextMillis(500, 4000));
     }
+    return () -> {
+      heal.run();
+      if (events.getNowNanos() < endNanos
+          && damaged.equals(sites.get(staleNode.getSite()).damageableNode)) {
+        startFault(random.chooseElement(RESTARTS), damaged, random.nextMillis(1, 50));
+        Duration duration = random.nextMillis(1000, 3000);
+        cluster.getNodes(staleNode.getSite()).stream()
+            .filter(node -> !node.equals(staleNode) && !node.equals(damaged))
+            .forEach(node -> startFault(Fault.ISOLATION, node, duration));
+      }
+    };
+  }
+
+  private Runnable isolateNode(SimulatedNode node) {
+    return cluster
+        .getNetwork()
+        .cut(
+            (from, to) -> from.site() == to.site() && node.hasAddress(from) != node.hasAddress(to));
   }
 
   private @Nullable Runnable changeMembership(int site, boolean isAllowed, Runnable change) {

@@ -17,7 +17,11 @@ final class SimulatedNode {
   private static final long WALL_START_MILLIS = 1_800_000_000_000L;
 
   /** The durable content of one shard's data directory. */
-  record ShardDisk(MemoryDisk log, MemoryStorage storage) {}
+  record ShardDisk(MemoryDisk log, MemoryStorage storage) {
+    ShardDisk copy() {
+      return new ShardDisk(log.copy(), storage.copy());
+    }
+  }
 
   private final SimulatedCluster cluster;
   private final int site;
@@ -103,15 +107,13 @@ final class SimulatedNode {
   }
 
   List<ShardDisk> copyDisks() {
-    return disks.stream()
-        .map(disk -> new ShardDisk(disk.log().copy(), disk.storage().copy()))
-        .toList();
+    return disks.stream().map(ShardDisk::copy).toList();
   }
 
   /** Crashes the node and replaces its disks with the result of {@link #copyDisks}. */
   void restoreDisks(List<ShardDisk> image) {
     crash();
-    disks = image;
+    disks = image.stream().map(ShardDisk::copy).toList();
     setDiskFull(isDiskFull);
   }
 

@@ -3,12 +3,16 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.RecordBody;
+import io.curie.protocol.Request;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.replication.catchup.CatchUpMessage;
 import io.curie.replication.runtime.Tuning;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Splits that heal by stream, relay, delta interval and full sync. */
@@ -86,6 +90,45 @@ final class HealingTest {
     }
     assertThat(sites.get(2, "y")).isNotNull();
     assertThat(sites.get(2, "x")).isNotNull();
+  }
+
+  /** The transfer outlasts the backlog, so the stream must continue from the pin onward. */
+  @Test
+  void oneCatchUpSufficesWhileWritesContinue() {
+    var tuning =
+        new Tuning(32 << 20, 32 << 20, 64, 1 << 20, 64 << 10, 256, 2000, Duration.ofDays(1));
+    var sites = new ScriptedCluster(6, 2, tuning);
+    sites.isolate(0);
+    for (int index = 0; index < KEY_COUNT; index++) {
+      sites.update(0, "large-" + index, Update.builder().set("note", "x".repeat(25_000)));
+    }
+    sites.runSeconds(4);
+    Set<Long> catchUpIds = new HashSet<>();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (_, _, message) -> {
+              if (message instanceof CatchUpMessage.RowChunk chunk) {
+                catchUpIds.add(chunk.catchUpId());
+              }
+            });
+    var clients =
+        new ConcurrentClients(
+            sites.cluster,
+            0,
+            20,
+            index ->
+                new Request.UpdateRecord(
+                    ScriptedCluster.TABLE,
+                    "case-" + index,
+                    Update.builder().set("note", "x".repeat(50)).build(),
+                    "w" + index));
+    sites.heal();
+    sites.runSeconds(10);
+    int writeCount = clients.stopClients();
+    assertThat(sites.awaitQuiescence()).hasSize(KEY_COUNT + writeCount);
+    assertThat(catchUpIds).hasSize(1);
   }
 
   /** Deletes every tenth record on the left side, and edits each other one on both sides. */
