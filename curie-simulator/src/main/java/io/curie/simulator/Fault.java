@@ -14,6 +14,8 @@ enum Fault {
   ISOLATION,
   /** A node that has missed writes is left alone with one that has just restarted. */
   STALE_MAJORITY,
+  /** A node loses all messages of one protocol, for example so that it leads in a stale term. */
+  PROTOCOL_LOSS,
   SLOW_DISK,
   FULL_DISK,
   FAILING_DISK,

@@ -2,7 +2,13 @@ package io.curie.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.curie.replication.control.ControlMessage;
+import io.curie.replication.control.coordinator.CoordinatorMessage;
+import io.curie.replication.group.GroupMessage;
+import io.curie.replication.request.RequestMessage;
 import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.Message;
+import io.curie.replication.runtime.PartitionMessage;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import io.curie.simulator.SimulatedNode.ShardDisk;
 import java.time.Duration;
@@ -26,6 +32,14 @@ final class FaultInjector {
   private static final List<Fault> RESTARTS =
       List.of(
           Fault.CRASH, Fault.CRASH, Fault.CORRUPT_DISK, Fault.EMPTY_DISK, Fault.ROLLED_BACK_DISK);
+
+  private static final List<Class<? extends Message>> PROTOCOLS =
+      List.of(
+          GroupMessage.class,
+          ControlMessage.class,
+          CoordinatorMessage.class,
+          PartitionMessage.class,
+          RequestMessage.class);
 
   private static final class SiteState {
     /** The only node whose disk may lose data until the next call of {@link #start}. */
@@ -185,6 +199,15 @@ final class FaultInjector {
               node::setClockOffset,
               random.nextMillis(100, 86_400_000).multipliedBy(random.nextBoolean() ? 1 : -1),
               Duration.ZERO);
+      case PROTOCOL_LOSS ->
+          network.addFault(
+              new LinkFault(
+                  drawDirections((from, to) -> node.hasAddress(from) && !node.hasAddress(to)),
+                  random.chooseElement(PROTOCOLS),
+                  1,
+                  0,
+                  0,
+                  0));
       case ISOLATION -> isolateNode(node);
       case STALE_MAJORITY -> startStaleMajority(node);
       case LOCAL_CUT -> network.cut(drawDirections(drawLocalLinks(node)));
@@ -193,6 +216,7 @@ final class FaultInjector {
           network.addFault(
               new LinkFault(
                   (from, to) -> from.site() == site && to.site() == site,
+                  Message.class,
                   0,
                   0,
                   random.nextDouble(0.3),
@@ -315,6 +339,7 @@ final class FaultInjector {
   private LinkFault drawPacketFault(BiPredicate<Address, Address> links) {
     return new LinkFault(
         drawDirections(links),
+        Message.class,
         random.nextBoolean() ? random.nextDouble(0.4) : 0,
         random.nextBoolean() ? random.nextDouble(0.4) : 0,
         random.nextDouble(),

@@ -24,11 +24,12 @@ final class SimulatedNetwork {
   }
 
   /**
-   * Affects the messages for whose source and destination {@code filter} holds. A delayed message
-   * arrives up to {@code maxDelayNanos} late, and others may pass it.
+   * Affects the messages of {@code protocol} for whose source and destination {@code filter} holds.
+   * A delayed message arrives up to {@code maxDelayNanos} late, and others may pass it.
    */
   record LinkFault(
       BiPredicate<Address, Address> filter,
+      Class<? extends Message> protocol,
       double lossProbability,
       double duplicationProbability,
       double delayProbability,
@@ -67,7 +68,7 @@ final class SimulatedNetwork {
 
   /** Drops the messages that match {@code filter}; returns the action that heals the cut. */
   Runnable cut(BiPredicate<Address, Address> filter) {
-    return addFault(new LinkFault(filter, 1, 0, 0, 0));
+    return addFault(new LinkFault(filter, Message.class, 1, 0, 0, 0));
   }
 
   void heal() {
@@ -105,7 +106,7 @@ final class SimulatedNetwork {
     }
     long extraNanos = 0;
     for (LinkFault fault : faults) {
-      if (fault.filter().test(source, destination)) {
+      if (fault.filter().test(source, destination) && fault.protocol().isInstance(message)) {
         if (random.nextBoolean(fault.lossProbability())) {
           return;
         }

@@ -11,6 +11,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import io.curie.replication.runtime.Message;
 import io.curie.replication.runtime.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,7 +55,7 @@ final class ScriptedCluster {
         .getNetwork()
         .addFault(
             new SimulatedNetwork.LinkFault(
-                (_, _) -> true, probability, probability, probability, 160_000_000));
+                (_, _) -> true, Message.class, probability, probability, probability, 160_000_000));
   }
 
   void heal() {
