@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.replication.runtime.Tuning;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreTable;
@@ -26,7 +27,17 @@ final class ScrubTest {
 
   private final ScriptedCluster sites =
       new ScriptedCluster(
-          1, 1, ScriptedCluster.SMALL_BOUNDS.withScrubPeriod(Duration.ofSeconds(PERIOD_SECONDS)));
+          1,
+          1,
+          new Tuning(
+              32 << 10,
+              16 << 10,
+              512,
+              1 << 20,
+              64 << 10,
+              256,
+              2000,
+              Duration.ofSeconds(PERIOD_SECONDS)));
   private final SiteOperator operator = new SiteOperator(sites, 0);
   private Map<String, RecordBody> expectedRecords;
 
