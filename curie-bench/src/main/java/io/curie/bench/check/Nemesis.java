@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Injects faults in rounds. A round has at most one link fault, and node faults in about half of
- * the sites. The next round starts soon after the heal, so its faults hit the catch-up.
+ * the sites. The next round starts soon after the heal, so its faults hit the catch-up. Every third
+ * round cuts no link, so that they also hit live replication.
  */
 final class Nemesis {
   private final ManagedCluster cluster;
@@ -52,7 +53,7 @@ final class Nemesis {
   void run(long endMicros) throws IOException, InterruptedException {
     Queue<FaultKind> linkQueue = new ArrayDeque<>();
     Queue<FaultKind> nodeQueue = new ArrayDeque<>();
-    while (recorder.getMicros() < endMicros) {
+    for (int round = 1; recorder.getMicros() < endMicros; round++) {
       Thread.sleep(random.nextInt(3000));
       List<Integer> sites = shuffle(IntStream.range(0, siteCount).boxed().toList());
       List<Tasks.Task> tasks = new ArrayList<>();
@@ -62,7 +63,8 @@ final class Nemesis {
         var siteFault = new SiteFault(cluster, site, http, recorder, findings, random.nextLong());
         tasks.add(() -> siteFault.inject(kind).ifPresent(failovers::add));
       }
-      runRound(tasks, linkFaults.isEmpty() ? null : drawFault(linkQueue, linkFaults));
+      boolean cutsLinks = !linkFaults.isEmpty() && round % 3 != 0;
+      runRound(tasks, cutsLinks ? drawFault(linkQueue, linkFaults) : null);
       for (int site : sites) {
         new SiteFault(cluster, site, http, recorder, findings, 0).restartCrashedNodes();
       }
