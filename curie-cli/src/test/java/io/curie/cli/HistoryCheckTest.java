@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs {@code curie check} briefly, with every default fault, on five sites of three processes. */
+/** Runs {@code curie check} for about two rounds of faults, on five sites of three processes. */
 @Timeout(900)
 final class HistoryCheckTest {
   @Test

@@ -1,0 +1,41 @@
+# Checking histories from outside
+
+## Problem
+
+The simulator shares the implementation's assumptions, and runs neither the real transport nor the clients. The guarantees
+needed a check that uses only the public API, written from the documents without reading the server, and fast enough for
+hundreds of thousands of operations, some of unknown outcome.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A search for a linearization | Exponential in the writes of unknown outcome, and covers one guarantee. Not built. |
+| A reference CRDT that replays the history | Needs to know what each write observed, which a client cannot see, and would repeat the server's merge rules. Not built. |
+| One workload per guarantee, with unique values | Chosen. Each value read names its write, so every checker is polynomial. 734,000 operations took seconds. |
+
+## Decisions
+
+**Counters carry their own proof.** Bounds from acknowledged and unknown increments would hide a double count among the
+unknown ones. Each increment instead adds its id to a set in the same update, so every read has an exact expected value,
+even after concurrent deletes.
+
+**A write without a context may remove almost anything**, which would excuse most lost edits. Half of the keys therefore
+always use contexts. On the others, the recorded splits rule out what cannot have crossed a cut.
+
+**A key is abandoned after a write of unknown outcome** wherever a checker needs its values in order, because that write may
+take effect after a later one.
+
+**Equal scans do not prove convergence.** A write and its removal can both be in flight. The final reads first wait, with
+`Curie-After`, for a new write from each site.
+
+## Wrong guesses
+
+- The first schedule cut links in every round, which left them up for at most 3 s at a time. A run of 150 s then had 93
+  successful `Curie-After` reads. With every third round uncut, and three such clients per site instead of one, it had 3,323.
+- A test expected a replayed write to return its first version. It returns a newer one, which no document rules out.
+
+## Can it fail?
+
+Besides the corrupted histories of the unit tests, one run left the fault model on purpose: it wiped all nodes of a cut-off
+site. The check reported violations of 12 guarantees, among them durability, linearizability, causal order and erasure.
