@@ -2,13 +2,12 @@ package io.curie.storage;
 
 import io.curie.crdt.TermRange;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor in key order. It reads a leaf's block only when it needs one of its postings. */
 final class AscendingCursor implements PostingCursor {
   private final PostingView view;
-  private final List<Leaf> leaves;
+  private final LeafList leaves;
   private final StepBudget budget;
   private final byte[] end;
 
@@ -26,7 +25,7 @@ final class AscendingCursor implements PostingCursor {
     leaves = view.leaves();
     start = range.from();
     end = range.toExclusive();
-    leafIndex = view.findLeaf(start);
+    leafIndex = leaves.find(start);
   }
 
   @Override
@@ -48,7 +47,7 @@ final class AscendingCursor implements PostingCursor {
     }
     start = boundary;
     if (hasNextLeafBelow(boundary)) {
-      leafIndex = view.findLeaf(boundary);
+      leafIndex = leaves.find(boundary);
       postings = null;
     } else if (postings != null) {
       postings.skipTo(boundary);
@@ -65,6 +64,9 @@ final class AscendingCursor implements PostingCursor {
     long postingCount = 0;
     while (true) {
       BlockMerger leafPostings = readLeaf();
+      if (!leaves.get(leafIndex).mayHaveFlags(stopFlags)) {
+        postingCount += leafPostings.countBelow(bound, partitions);
+      }
       for (BlockReader posting = leafPostings.peek();
           posting != null;
           posting = leafPostings.peek()) {
@@ -77,7 +79,7 @@ final class AscendingCursor implements PostingCursor {
       if (!hasNextLeafBelow(bound)) {
         return postingCount;
       }
-      int lastIndex = view.findLeaf(bound);
+      int lastIndex = leaves.find(bound);
       postings = null;
       while (++leafIndex < lastIndex && !leaves.get(leafIndex).mayHaveFlags(stopFlags)) {
         postingCount += leaves.get(leafIndex).countPostings(partitions);
@@ -97,14 +99,14 @@ final class AscendingCursor implements PostingCursor {
 
   private BlockMerger readLeaf() {
     if (postings == null) {
-      postings = view.readLeaf(leafIndex, budget);
+      budget.chargeRow(leaves.get(leafIndex).getBlockBytes());
+      postings = view.readLeaf(leafIndex);
       postings.skipTo(start);
     }
     return postings;
   }
 
   private boolean hasNextLeafBelow(byte[] key) {
-    return leafIndex + 1 < leaves.size()
-        && StoreKeys.isBelow(leaves.get(leafIndex + 1).getLowerBound(), key);
+    return leaves.startsBelow(leafIndex + 1, key);
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,11 @@ final class BlockMerger {
       return older;
     }
     return newer.isValid() ? newer : null;
+  }
+
+  /** Consumes the postings below {@code bound}, and returns how many are in {@code partitions}. */
+  int countBelow(byte[] bound, BitSet partitions) {
+    return older.countBelow(bound, partitions) + newer.countBelow(bound, partitions);
   }
 
   void skipTo(byte[] target) {

@@ -2,11 +2,14 @@ package io.curie.storage;
 
 import io.curie.protocol.ByteReader;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Iterates over the entries of a {@link BlockWriter} without allocating. It starts at the first.
  */
 final class BlockReader {
+  private static final BitSet NO_PARTITIONS = new BitSet();
+
   private final ByteReader input;
   private byte[] key = new byte[64];
   private int sharedLength;
@@ -47,13 +50,23 @@ final class BlockReader {
 
   /** Advances to the first key that is not below {@code target}. */
   void skipTo(byte[] target) {
+    countBelow(target, NO_PARTITIONS);
+  }
+
+  /** Like {@link #skipTo}; returns the skipped postings in {@code partitions}, minus removals. */
+  int countBelow(byte[] target, BitSet partitions) {
+    int postingCount = 0;
     while (isValid && isBelow(target)) {
       // A key that keeps the first byte in which this one differs from target is below it too.
       int matchedLength = Arrays.mismatch(key, 0, keyLength, target, 0, target.length);
       do {
+        if (partitions.get(getPartition())) {
+          postingCount += (flags & Posting.REMOVAL) == 0 ? 1 : -1;
+        }
         advance();
       } while (isValid && sharedLength > matchedLength);
     }
+    return postingCount;
   }
 
   boolean isBelow(byte[] bound) {

@@ -40,11 +40,10 @@ final class DescendingCursor implements PostingCursor {
   }
 
   private void decodePreviousLeaf() {
-    int leafIndex = view.findLeaf(end);
-    if (!StoreKeys.isBelow(view.leaves().get(leafIndex).getLowerBound(), end)) {
-      leafIndex--;
-    }
-    byte[] lowerBound = view.leaves().get(leafIndex).getLowerBound();
+    LeafList leaves = view.leaves();
+    int leafIndex = leaves.find(end);
+    byte[] lowerBound =
+        leaves.getLowerBound(leaves.startsBelow(leafIndex, end) ? leafIndex : leafIndex - 1);
     byte[] from = StoreKeys.isBelow(start, lowerBound) ? lowerBound : start;
     var cursor = new AscendingCursor(view, new TermRange(from, end), budget);
     for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * Compares an index with a full scan of some partitions. On a snapshot, a first pass reads the
@@ -132,7 +133,9 @@ public final class IndexCheck implements IndexTask {
   }
 
   private long sumLeafCounts() {
-    return view.leaves().stream().mapToLong(leaf -> leaf.countPostings(partitions)).sum();
+    return IntStream.range(0, view.leaves().size())
+        .mapToLong(index -> view.leaves().get(index).countPostings(partitions))
+        .sum();
   }
 
   private boolean isStored(Posting posting, StepBudget budget) {

@@ -28,17 +28,21 @@ public final class IndexStore {
   private static final int MAX_BLOCK_BYTES = 4 << 10;
 
   /** A small buffer collects few changes per block, so its blocks are smaller. */
-  private static final int MIN_BLOCKS_PER_BUFFER = 64;
+  private static final int MIN_BLOCKS_PER_BUFFER = 32;
 
   private final Store store;
   private final long bufferBytes;
+  private final ValueCache blockCache;
   private final List<IndexWriter> writers = new ArrayList<>();
   private int nextIndexId = FIRST_INDEX_ID;
 
-  /** {@code bufferBytes} bounds the changes that all indexes together keep in memory. */
-  IndexStore(Store store, long bufferBytes) {
+  /**
+   * Buffered changes get half of {@code memoryBytes}, up to a limit, and cached blocks the rest.
+   */
+  IndexStore(Store store, long memoryBytes) {
     this.store = store;
-    this.bufferBytes = Math.min(bufferBytes, MAX_BUFFER_BYTES);
+    bufferBytes = Math.min(memoryBytes / 2, MAX_BUFFER_BYTES);
+    blockCache = new ValueCache(memoryBytes - bufferBytes, MAX_BLOCK_BYTES / 4);
     byte[] state = store.get(StoreTable.METADATA, STATE_KEY);
     if (state != null) {
       var reader = new ByteReader(state);
@@ -135,7 +139,8 @@ public final class IndexStore {
    */
   public IndexCheck startLiveCheck(IndexDefinition definition, BitSet partitions) {
     IndexWriter writer = getReadyWriter(definition);
-    return new IndexCheck(writer.getTree().getView(), writer.getLayout(), partitions);
+    return new IndexCheck(
+        writer.getTree().getView().withoutCache(), writer.getLayout(), partitions);
   }
 
   /** Returns whether the index of {@code check} has been neither dropped nor reset since. */
@@ -201,7 +206,7 @@ public final class IndexStore {
   private IndexWriter openWriter(IndexLayout layout, byte @Nullable [] buildPosition) {
     byte[] idPrefix = new ByteWriter().writeVarInt(layout.getId()).toByteArray();
     int blockBytes = Math.clamp(bufferBytes / MIN_BLOCKS_PER_BUFFER, 64, MAX_BLOCK_BYTES);
-    var tree = new PostingTree(store, idPrefix, blockBytes);
+    var tree = new PostingTree(store, blockCache, idPrefix, blockBytes);
     return new IndexWriter(layout, store, tree, buildPosition);
   }
 

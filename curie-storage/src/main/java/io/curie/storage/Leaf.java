@@ -19,8 +19,6 @@ final class Leaf {
   private static final byte[] NO_CHANGES = {};
   private static final long NO_POSITION = -1;
 
-  private final byte[] lowerBound;
-
   /** The block contains exactly the changes below this position of the {@link PostingLog}. */
   private final long blockPosition;
 
@@ -34,16 +32,15 @@ final class Leaf {
   /** The number of snapshots that the tree had opened when it last owned this leaf alone. */
   private int generation;
 
-  private Leaf(byte[] lowerBound, long blockPosition, int blockBytes, int flags, int[] counts) {
-    this.lowerBound = lowerBound;
+  private Leaf(long blockPosition, int blockBytes, int flags, int[] counts) {
     this.blockPosition = blockPosition;
     this.blockBytes = blockBytes;
     this.flags = flags;
     this.counts = counts;
   }
 
-  static Leaf summarize(byte[] lowerBound, byte[] block, long blockPosition) {
-    var leaf = new Leaf(lowerBound, blockPosition, block.length, 0, new int[0]);
+  static Leaf summarize(byte[] block, long blockPosition) {
+    var leaf = new Leaf(blockPosition, block.length, 0, new int[0]);
     for (var posting = new BlockReader(block); posting.isValid(); posting.advance()) {
       if ((posting.getFlags() & Posting.REMOVAL) != 0) {
         throw new StoreCorruptedException("an index lacks the posting of a stored record", null);
@@ -53,7 +50,7 @@ final class Leaf {
     return leaf;
   }
 
-  static Leaf decodeHeader(byte[] lowerBound, byte[] header) {
+  static Leaf decodeHeader(byte[] header) {
     var reader = new ByteReader(header);
     long blockPosition = reader.readVarLong();
     int blockBytes = reader.readVarInt();
@@ -62,7 +59,7 @@ final class Leaf {
     for (int index = 0; index < counts.length; index++) {
       counts[index] = reader.readInt();
     }
-    return new Leaf(lowerBound, blockPosition, blockBytes, flags, counts);
+    return new Leaf(blockPosition, blockBytes, flags, counts);
   }
 
   /** Encodes a leaf that has no changes yet. */
@@ -73,10 +70,6 @@ final class Leaf {
       writer.writeInt(cell);
     }
     return writer.toByteArray();
-  }
-
-  byte[] getLowerBound() {
-    return lowerBound;
   }
 
   long getBlockPosition() {
@@ -106,7 +99,7 @@ final class Leaf {
     if (generation == treeGeneration) {
       return this;
     }
-    var copy = new Leaf(lowerBound, blockPosition, blockBytes, flags, counts.clone());
+    var copy = new Leaf(blockPosition, blockBytes, flags, counts.clone());
     copy.sortedChanges = sortChanges();
     copy.firstChangePosition = firstChangePosition;
     copy.generation = treeGeneration;

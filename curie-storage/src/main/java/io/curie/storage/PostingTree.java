@@ -3,9 +3,7 @@ package io.curie.storage;
 import static io.curie.storage.StoreKeys.concatenate;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Queue;
 
 /**
@@ -33,9 +31,10 @@ final class PostingTree {
   private record ChangedLeaf(byte[] lowerBound, long firstChangePosition) {}
 
   private final Store store;
+  private final ValueCache blockCache;
   private final byte[] headerPrefix;
   private final int maxBlockBytes;
-  private final List<Leaf> leaves = new ArrayList<>();
+  private final LeafList leaves = new LeafList();
   private final PostingView view;
   private final PostingLog log;
 
@@ -47,17 +46,21 @@ final class PostingTree {
   private int generation;
 
   /** Opens the tree whose keys start with {@code idPrefix}, as the last checkpoint left it. */
-  PostingTree(Store store, byte[] idPrefix, int maxBlockBytes) {
+  PostingTree(Store store, ValueCache blockCache, byte[] idPrefix, int maxBlockBytes) {
     this.store = store;
+    this.blockCache = blockCache;
     this.maxBlockBytes = maxBlockBytes;
     headerPrefix = concatenate(idPrefix, new byte[] {'h'});
-    view = new PostingView(store, idPrefix, leaves);
+    view = new PostingView(store, blockCache, idPrefix, leaves);
     loadLeaves();
-    long lastPosition = leaves.stream().mapToLong(Leaf::getBlockPosition).max().orElseThrow();
+    long lastPosition = 0;
+    for (int leafIndex = 0; leafIndex < leaves.size(); leafIndex++) {
+      lastPosition = Math.max(lastPosition, leaves.get(leafIndex).getBlockPosition());
+    }
     log = new PostingLog(store, concatenate(idPrefix, new byte[] {'l'}), lastPosition);
     log.replay(
         (change, position) -> {
-          int leafIndex = view.findLeaf(change.key());
+          int leafIndex = leaves.find(change.key());
           if (position >= leaves.get(leafIndex).getBlockPosition()) {
             addToLeaf(leafIndex, change, position);
           }
@@ -77,12 +80,12 @@ final class PostingTree {
   /** Returns the postings and records as of this call. Leaves are copied on their next change. */
   PostingView openSnapshot() {
     generation++;
-    return new PostingView(store.openSnapshot(), view.idPrefix(), new ArrayList<>(leaves));
+    return new PostingView(store.openSnapshot(), null, view.idPrefix(), leaves.copy());
   }
 
   /** Adds a posting that is absent, or applies the removal of one that is present. */
   void applyChange(Posting change) {
-    int leafIndex = view.findLeaf(change.key());
+    int leafIndex = leaves.find(change.key());
     Leaf leaf = addToLeaf(leafIndex, change, log.getEndPosition());
     log.append(change);
     // Relative to the block's size, so that removals cannot leave a long run of emptied leaves.
@@ -120,11 +123,11 @@ final class PostingTree {
       while (rows.next()) {
         byte[] key = rows.getKey();
         byte[] lowerBound = Arrays.copyOfRange(key, headerPrefix.length, key.length);
-        leaves.add(Leaf.decodeHeader(lowerBound, rows.getValue()));
+        leaves.insert(leaves.size(), lowerBound, Leaf.decodeHeader(rows.getValue()));
       }
     }
-    if (leaves.isEmpty()) {
-      leaves.add(Leaf.summarize(new byte[0], new byte[0], 0));
+    if (leaves.size() == 0) {
+      leaves.insert(0, new byte[0], Leaf.summarize(new byte[0], 0));
     }
   }
 
@@ -136,7 +139,7 @@ final class PostingTree {
     }
     leaf.addChange(change, position);
     if (leaf.getFirstChangePosition() == position) {
-      changedLeaves.add(new ChangedLeaf(leaf.getLowerBound(), position));
+      changedLeaves.add(new ChangedLeaf(leaves.getLowerBound(leafIndex), position));
     }
     if (leaf.getUnsortedBytes() > maxBlockBytes / 4) {
       leaf.sortChanges();
@@ -148,7 +151,7 @@ final class PostingTree {
   private void truncateLog(long position, int maxLeafCount) {
     for (int leafCount = 0; leafCount < maxLeafCount && hasChangeBelow(position); leafCount++) {
       ChangedLeaf oldest = changedLeaves.remove();
-      int leafIndex = view.findLeaf(oldest.lowerBound());
+      int leafIndex = leaves.find(oldest.lowerBound());
       if (leaves.get(leafIndex).getFirstChangePosition() == oldest.firstChangePosition()) {
         rewriteLeaf(leafIndex);
       }
@@ -163,69 +166,64 @@ final class PostingTree {
 
   /** Applies a leaf's changes to its block. A block that becomes small joins its neighbor. */
   private void rewriteLeaf(int leafIndex) {
-    int start = leafIndex;
-    int end = leafIndex + 1;
-    byte[] postings = mergeLeaves(start, end);
-    if (postings.length < maxBlockBytes / 4 && leaves.size() > 1) {
-      start = Math.max(0, leafIndex - 1);
-      end = start + 2;
-      postings = mergeLeaves(start, end);
-      Leaf joined = leaves.remove(start + 1);
-      store.delete(StoreTable.POSTING_BLOCKS, view.encodeBlockKey(joined));
-      store.delete(StoreTable.POSTINGS, encodeHeaderKey(joined));
+    byte[] postings = mergeLeaves(leafIndex, 1);
+    if (postings.length >= maxBlockBytes / 4 || leaves.size() == 1) {
+      replaceLeaf(leafIndex, postings);
+      return;
     }
-    List<Leaf> parts = writeBlocks(leaves.get(start).getLowerBound(), postings);
-    leaves.set(start, parts.getFirst());
-    if (parts.size() > 1) {
-      leaves.addAll(start + 1, parts.subList(1, parts.size()));
-    }
+    int firstIndex = Math.max(0, leafIndex - 1);
+    postings = mergeLeaves(firstIndex, 2);
+    byte[] removedBound = leaves.getLowerBound(firstIndex + 1);
+    store.delete(StoreTable.POSTING_BLOCKS, view.encodeBlockKey(removedBound));
+    store.delete(StoreTable.POSTINGS, concatenate(headerPrefix, removedBound));
+    leaves.remove(firstIndex + 1);
+    replaceLeaf(firstIndex, postings);
   }
 
-  private byte[] mergeLeaves(int start, int end) {
+  private byte[] mergeLeaves(int firstIndex, int leafCount) {
     var block = new BlockWriter(2 * maxBlockBytes);
-    for (int leafIndex = start; leafIndex < end; leafIndex++) {
-      block.appendAll(view.readLeaf(leafIndex));
+    for (int leafIndex = firstIndex; leafIndex < firstIndex + leafCount; leafIndex++) {
+      block.appendAll(view.withoutCache().readLeaf(leafIndex));
     }
     return block.toBytes();
   }
 
   /** Stores {@code postings} as one block if they fit, and otherwise as blocks of equal size. */
-  private List<Leaf> writeBlocks(byte[] lowerBound, byte[] postings) {
+  private void replaceLeaf(int leafIndex, byte[] postings) {
+    byte[] lowerBound = leaves.getLowerBound(leafIndex);
     if (postings.length <= maxBlockBytes) {
-      return List.of(writeBlock(lowerBound, postings));
+      leaves.set(leafIndex, writeBlock(lowerBound, postings));
+      return;
     }
-    int partBytes = Math.ceilDiv(postings.length, Math.ceilDiv(postings.length, maxBlockBytes));
-    List<Leaf> parts = new ArrayList<>();
+    int partCount = Math.ceilDiv(postings.length, maxBlockBytes);
     var reader = new BlockReader(postings);
-    byte[] partBound = lowerBound;
-    while (reader.isValid()) {
-      var block = new BlockWriter(maxBlockBytes);
-      int endOffset = reader.getEndOffset() + partBytes;
-      for (int postingCount = 0;
-          reader.isValid()
-              && (postingCount < MIN_SPLIT_POSTING_COUNT
-                  || reader.getEndOffset() <= endOffset
-                  || postings.length - endOffset < partBytes / 2);
-          postingCount++) {
-        reader.appendTo(block);
-        reader.advance();
-      }
-      parts.add(writeBlock(partBound, block.toBytes()));
-      if (reader.isValid()) {
-        partBound = block.getSeparator(reader.toPosting().key());
-      }
+    BlockWriter part = copyPart(reader, postings.length / partCount);
+    leaves.set(leafIndex, writeBlock(lowerBound, part.toBytes()));
+    for (int partIndex = 1; reader.isValid(); partIndex++) {
+      lowerBound = part.getSeparator(reader.toPosting().key());
+      part = copyPart(reader, postings.length * (partIndex + 1L) / partCount);
+      leaves.insert(leafIndex + partIndex, lowerBound, writeBlock(lowerBound, part.toBytes()));
     }
-    return parts;
+  }
+
+  /** Consumes the postings of {@code reader} up to {@code endOffset}, or more if those are few. */
+  private BlockWriter copyPart(BlockReader reader, long endOffset) {
+    var part = new BlockWriter(maxBlockBytes);
+    int postingCount = 0;
+    while (reader.isValid()
+        && (postingCount++ < MIN_SPLIT_POSTING_COUNT || reader.getEndOffset() <= endOffset)) {
+      reader.appendTo(part);
+      reader.advance();
+    }
+    return part;
   }
 
   private Leaf writeBlock(byte[] lowerBound, byte[] block) {
-    Leaf leaf = Leaf.summarize(lowerBound, block, log.getEndPosition());
-    store.put(StoreTable.POSTING_BLOCKS, view.encodeBlockKey(leaf), block);
-    store.put(StoreTable.POSTINGS, encodeHeaderKey(leaf), leaf.encodeHeader());
+    Leaf leaf = Leaf.summarize(block, log.getEndPosition());
+    byte[] blockKey = view.encodeBlockKey(lowerBound);
+    blockCache.remove(blockKey);
+    store.put(StoreTable.POSTING_BLOCKS, blockKey, block);
+    store.put(StoreTable.POSTINGS, concatenate(headerPrefix, lowerBound), leaf.encodeHeader());
     return leaf;
-  }
-
-  private byte[] encodeHeaderKey(Leaf leaf) {
-    return concatenate(headerPrefix, leaf.getLowerBound());
   }
 }

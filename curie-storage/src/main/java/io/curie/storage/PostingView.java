@@ -1,36 +1,21 @@
 package io.curie.storage;
 
 import io.curie.crdt.IndexTerms;
-import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Read access to a {@link PostingTree}: to the live one within a task, or to a snapshot.
  *
  * @param store has the blocks, and the records that the postings agree with
- * @param leaves in ascending order; the first one's lower bound is empty
+ * @param cache holds recently read blocks of the live tree, or is null
  */
-record PostingView(StoreReader store, byte[] idPrefix, List<Leaf> leaves) implements AutoCloseable {
+record PostingView(StoreReader store, @Nullable ValueCache cache, byte[] idPrefix, LeafList leaves)
+    implements AutoCloseable {
   private static final byte[] EMPTY_BLOCK = {};
 
-  /** Returns the index of the leaf whose range contains {@code key}. */
-  int findLeaf(byte[] key) {
-    int low = 0;
-    int high = leaves.size() - 1;
-    while (low < high) {
-      int middle = (low + high + 1) >>> 1;
-      if (Arrays.compareUnsigned(leaves.get(middle).getLowerBound(), key) <= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
-  }
-
-  BlockMerger readLeaf(int leafIndex, StepBudget budget) {
-    budget.chargeRow(leaves.get(leafIndex).getBlockBytes());
-    return readLeaf(leafIndex);
+  /** Returns this view for reads that should neither use the cache nor fill it. */
+  PostingView withoutCache() {
+    return new PostingView(store, null, idPrefix, leaves);
   }
 
   /** Returns the postings of a leaf: its block with its changes. */
@@ -39,22 +24,19 @@ record PostingView(StoreReader store, byte[] idPrefix, List<Leaf> leaves) implem
     byte[] block =
         leaf.getBlockBytes() == 0
             ? EMPTY_BLOCK
-            : store.get(StoreTable.POSTING_BLOCKS, encodeBlockKey(leaf));
-    if (block == null) {
-      throw new StoreCorruptedException("a block of an index is missing", null);
-    }
+            : readBlock(encodeBlockKey(leaves.getLowerBound(leafIndex)));
     return new BlockMerger(block, leaf.sortChanges());
   }
 
-  byte[] encodeBlockKey(Leaf leaf) {
-    return StoreKeys.concatenate(idPrefix, leaf.getLowerBound());
+  byte[] encodeBlockKey(byte[] lowerBound) {
+    return StoreKeys.concatenate(idPrefix, lowerBound);
   }
 
   /** Returns false only if there is no overflow posting. These sort after all others. */
   boolean mayHaveOverflowPostings() {
-    Leaf last = leaves.getLast();
-    return last.mayHaveFlags(Posting.OVERFLOW)
-        || StoreKeys.isBelow(IndexTerms.OVERFLOW_TERM, last.getLowerBound());
+    int lastIndex = leaves.size() - 1;
+    return leaves.get(lastIndex).mayHaveFlags(Posting.OVERFLOW)
+        || !leaves.startsBelow(lastIndex, IndexTerms.OVERFLOW_TERM);
   }
 
   boolean isSnapshot() {
@@ -67,5 +49,20 @@ record PostingView(StoreReader store, byte[] idPrefix, List<Leaf> leaves) implem
     if (store instanceof StoreSnapshot snapshot) {
       snapshot.close();
     }
+  }
+
+  private byte[] readBlock(byte[] key) {
+    byte[] block = cache == null ? null : cache.get(key);
+    if (block != null) {
+      return block;
+    }
+    block = store.get(StoreTable.POSTING_BLOCKS, key);
+    if (block == null) {
+      throw new StoreCorruptedException("a block of an index is missing", null);
+    }
+    if (cache != null) {
+      cache.put(key, block);
+    }
+    return block;
   }
 }

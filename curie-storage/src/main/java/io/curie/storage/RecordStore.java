@@ -21,12 +21,12 @@ public final class RecordStore {
   private final RecordList conflictList;
   private final RecordList orphanFloorList;
 
-  /** {@code cacheBytes} bounds the heap that cached records and index changes use together. */
+  /** {@code cacheBytes} bounds the heap that cached records and indexes use together. */
   public RecordStore(Store store, long cacheBytes) {
-    long indexBufferBytes = cacheBytes / 4;
+    long indexBytes = cacheBytes / 4;
     this.store = store;
-    cache = new RecordCache(cacheBytes - indexBufferBytes);
-    indexes = new IndexStore(store, indexBufferBytes);
+    cache = new RecordCache(cacheBytes - indexBytes);
+    indexes = new IndexStore(store, indexBytes);
     conflictList = new RecordList(store, CONFLICT_LIST_ID, CrdtRecord::hasConflicts);
     orphanFloorList = new RecordList(store, ORPHAN_FLOOR_LIST_ID, CrdtRecord::hasOrphanFloors);
   }
