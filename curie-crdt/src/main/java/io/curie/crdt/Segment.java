@@ -74,6 +74,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     stampsOffset = bytes.length - stampCount * (dotWidth + TIMESTAMP_BYTES);
     if (Math.clamp(entryCount, 1, MAX_ENTRY_COUNT) != entryCount
         || Math.clamp(dotWidth, 1, Long.BYTES) != dotWidth
+        || stampCount == 0
         || stampsOffset < header.position()) {
       throw new MalformedDataException("segment has an invalid header");
     }
@@ -93,28 +94,51 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   }
 
   private void locateEntries(int offset, int stampCount) {
-    var reader = new ByteReader(bytes, offset, stampsOffset - offset);
+    int position = offset;
     int stampIndex = stampCount;
     int ordinal = 0;
     for (int row = 0; row < layout.length; row += COLUMN_COUNT) {
-      int header = reader.readVarInt();
-      int valueLength = reader.readVarInt();
-      layout[row + ID_OFFSET] = reader.position();
+      // Most headers have one-byte fields, and the stamps keep these reads inside the array.
+      int header = bytes[position];
+      int valueLength = bytes[position + 1];
+      if ((header | valueLength) >= 0) {
+        position += 2;
+      } else {
+        ByteReader reader = openReader(position);
+        header = reader.readVarInt();
+        valueLength = reader.readVarInt();
+        position = reader.position();
+      }
+      layout[row + ID_OFFSET] = position;
       ordinal++;
       if ((header & 1) == 1) {
-        int id = reader.readByte();
+        int id = bytes[position++] & 0xFF;
         stampIndex = id / 4;
-        ordinal = id % 4 == EXTENDED_ORDINAL ? EXTENDED_ORDINAL + reader.readVarInt() : id % 4;
+        ordinal = id % 4;
+        if (ordinal == EXTENDED_ORDINAL) {
+          ByteReader reader = openReader(position);
+          ordinal += reader.readVarInt();
+          position = reader.position();
+        }
       }
-      if (stampIndex >= stampCount || ordinal < 0 || ordinal >= ORDINAL_LIMIT || header < 2) {
+      if (stampIndex >= stampCount
+          || ordinal < 0
+          || ordinal >= ORDINAL_LIMIT
+          || header < 2
+          || (long) header / 2 + valueLength > stampsOffset - position) {
         throw new MalformedDataException("entry of a segment has an invalid header");
       }
-      layout[row + KEY_OFFSET] = reader.skip(header / 2 + valueLength);
+      layout[row + KEY_OFFSET] = position;
       layout[row + KEY_LENGTH] = header / 2;
-      layout[row + END_OFFSET] = reader.position();
+      position += header / 2 + valueLength;
+      layout[row + END_OFFSET] = position;
       layout[row + STAMP_INDEX] = stampIndex;
       layout[row + ORDINAL] = ordinal;
     }
+  }
+
+  private ByteReader openReader(int position) {
+    return new ByteReader(bytes, position, bytes.length - position);
   }
 
   private long findPlainEntries() {
@@ -251,7 +275,9 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
 
   private boolean startsWith(int index, byte[] prefix, int offset, int length) {
     int start = getKeyOffset(index);
+    // Neighboring keys tend to differ late, so the last byte is compared first.
     return length <= getKeyLength(index)
+        && (length == 0 || bytes[start + length - 1] == prefix[offset + length - 1])
         && Arrays.equals(bytes, start, start + length, prefix, offset, offset + length);
   }
 

@@ -10,6 +10,10 @@ final class SegmentWriter {
   private final int headerOffset;
   private final long[] packedDots;
   private final long[] timestamps;
+
+  /** By a stamp's index in the source of a splice, one more than its index here, or 0. */
+  private final byte[] copiedStamps = new byte[Segment.MAX_ENTRY_COUNT];
+
   private int entryCount;
   private int stampCount;
   private int lastStampIndex = -1;
@@ -53,16 +57,19 @@ final class SegmentWriter {
   private void append(Entry entry) {
     Dot dot = entry.getDot();
     int stampIndex = addStamp(dot.actor(), dot.sequence(), entry.stamp().timestampMillis());
-    int ordinal = entry.ordinal();
+    writeHeader(entry.keyLength(), entry.valueLength(), stampIndex, entry.ordinal());
+    writer.writeRaw(entry.bytes(), entry.offset(), entry.getLength());
+  }
+
+  private void writeHeader(int keyLength, int valueLength, int stampIndex, int ordinal) {
     boolean hasId = stampIndex != lastStampIndex || ordinal != lastOrdinal + 1;
-    writer.writeVarInt(2 * entry.keyLength() + (hasId ? 1 : 0)).writeVarInt(entry.valueLength());
+    writer.writeVarInt(2 * keyLength + (hasId ? 1 : 0)).writeVarInt(valueLength);
     if (hasId) {
       writer.writeByte(4 * stampIndex + Math.min(ordinal, Segment.EXTENDED_ORDINAL));
       if (ordinal >= Segment.EXTENDED_ORDINAL) {
         writer.writeVarInt(ordinal - Segment.EXTENDED_ORDINAL);
       }
     }
-    writer.writeRaw(entry.bytes(), entry.offset(), entry.getLength());
     lastStampIndex = stampIndex;
     lastOrdinal = ordinal;
     entryCount++;
@@ -81,22 +88,33 @@ final class SegmentWriter {
 
   /** Only the first entry has a new predecessor; in the others only stamp indexes can change. */
   private void copyRun(Segment source, int start, int end) {
-    append(source.get(start));
-    int offset = source.getEndOffset(start);
+    int offset = source.getKeyOffset(start);
+    int keyLength = source.getKeyLength(start);
+    int valueLength = source.getEndOffset(start) - offset - keyLength;
+    writeHeader(keyLength, valueLength, copyStamp(source, start), source.getOrdinal(start));
     int shift = writer.size() - offset;
     writer.writeRaw(source.getBytes(), offset, source.getEndOffset(end - 1) - offset);
     byte[] output = writer.array();
     for (int index = start + 1; index < end; index++) {
       int idOffset = source.getIdOffset(index);
       if (idOffset >= 0) {
-        int stamp = source.getStampIndex(index);
-        lastStampIndex =
-            addStamp(source.getActor(stamp), source.getSequence(stamp), source.getTimestamp(stamp));
+        lastStampIndex = copyStamp(source, index);
         output[idOffset + shift] = (byte) (4 * lastStampIndex + (output[idOffset + shift] & 3));
       }
     }
     lastOrdinal = source.getOrdinal(end - 1);
     entryCount += end - start - 1;
+  }
+
+  /** Returns the index that the stamp of one of {@code source}'s entries has in this segment. */
+  private int copyStamp(Segment source, int entryIndex) {
+    int stamp = source.getStampIndex(entryIndex);
+    if (copiedStamps[stamp] == 0) {
+      int index =
+          addStamp(source.getActor(stamp), source.getSequence(stamp), source.getTimestamp(stamp));
+      copiedStamps[stamp] = (byte) (index + 1);
+    }
+    return copiedStamps[stamp] - 1;
   }
 
   /** Returns the index of the stamp, which it adds if it is new. */
