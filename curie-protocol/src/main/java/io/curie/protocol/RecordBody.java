@@ -32,11 +32,16 @@ public record RecordBody(
     if (!(Value.readFrom(reader) instanceof Value.ObjectValue fields)) {
       throw new MalformedDataException("fields of a record are not an object");
     }
+    return new RecordBody(fields, readConflicts(reader), reader.readBoolean());
+  }
+
+  /** Decodes the conflicts of a body whose fields {@code reader} has passed. */
+  public static Map<FieldPath, List<Candidate>> readConflicts(ByteReader reader) {
     Map<FieldPath, List<Candidate>> conflicts = new TreeMap<>();
     while (reader.readBoolean()) {
       conflicts.put(FieldPath.readFrom(reader), readCandidates(reader));
     }
-    return new RecordBody(fields, Collections.unmodifiableMap(conflicts), reader.readBoolean());
+    return Collections.unmodifiableMap(conflicts);
   }
 
   private static List<Candidate> readCandidates(ByteReader reader) {

@@ -1,6 +1,7 @@
 package io.curie.server.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.curie.protocol.ByteReader;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordData;
@@ -158,12 +159,13 @@ public final class JsonResponses {
   }
 
   private void writeRecordMembers(RecordData record) throws IOException {
-    RecordBody body = record.decodeBody();
+    var body = new ByteReader(record.body());
     json.writeStringField("key", record.key());
     json.writeFieldName("fields");
-    JsonValues.write(body.fields(), json);
+    JsonValues.writeEncoded(body, json);
     json.writeObjectFieldStart("conflicts");
-    for (Map.Entry<FieldPath, List<RecordBody.Candidate>> conflict : body.conflicts().entrySet()) {
+    for (Map.Entry<FieldPath, List<RecordBody.Candidate>> conflict :
+        RecordBody.readConflicts(body).entrySet()) {
       writeObjects(
           conflict.getKey().toString(),
           conflict.getValue(),
@@ -175,7 +177,7 @@ public final class JsonResponses {
           });
     }
     json.writeEndObject();
-    json.writeBooleanField("deleted_concurrently", body.deletedConcurrently());
+    json.writeBooleanField("deleted_concurrently", body.readBoolean());
     writeOpaque("context", record.context());
     writeOpaque("version", record.version());
   }

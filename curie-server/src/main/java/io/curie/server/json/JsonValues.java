@@ -10,10 +10,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Limits;
+import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Utf8;
 import io.curie.protocol.Value;
+import io.curie.protocol.ValueCodec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -154,6 +157,43 @@ public final class JsonValues {
         }
         json.writeEndObject();
       }
+    }
+  }
+
+  /**
+   * Consumes one value in {@link ValueCodec}'s encoding that the server wrote, and writes it
+   * without decoding its strings. Members keep their encoded order.
+   */
+  static void writeEncoded(ByteReader reader, JsonGenerator json) throws IOException {
+    writeEncoded(reader.readByte(), reader, json);
+  }
+
+  private static void writeEncoded(int tag, ByteReader reader, JsonGenerator json)
+      throws IOException {
+    switch (tag) {
+      case ValueCodec.NULL -> json.writeNull();
+      case ValueCodec.FALSE, ValueCodec.TRUE -> json.writeBoolean(tag == ValueCodec.TRUE);
+      case ValueCodec.NUMBER, ValueCodec.COUNTER -> json.writeNumber(reader.readString());
+      case ValueCodec.STRING -> {
+        int length = reader.readVarInt();
+        json.writeUTF8String(reader.array(), reader.skip(length), length);
+      }
+      case ValueCodec.ARRAY, ValueCodec.SET -> {
+        json.writeStartArray();
+        for (int next = reader.readByte(); next != ValueCodec.END; next = reader.readByte()) {
+          writeEncoded(next, reader, json);
+        }
+        json.writeEndArray();
+      }
+      case ValueCodec.OBJECT -> {
+        json.writeStartObject();
+        for (int size = reader.readVarInt(); size != ValueCodec.END; size = reader.readVarInt()) {
+          json.writeFieldName(new String(reader.array(), reader.skip(size - 1), size - 1, UTF_8));
+          writeEncoded(reader, json);
+        }
+        json.writeEndObject();
+      }
+      default -> throw new MalformedDataException("value has the unknown tag=" + tag);
     }
   }
 
