@@ -21,7 +21,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class Scrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
-  private static final Duration TICK = Duration.ofMillis(100);
+
+  /** Keeps the scrub below 1% of the shard's time; see journal/scrub.md. */
+  private static final Duration MAX_TICK = Duration.ofMillis(500);
+
+  private static final int MIN_TICKS_PER_PERIOD = 100;
   private static final Duration MISMATCH_RETENTION = Duration.ofHours(24);
 
   private final Environment environment;
@@ -51,10 +55,11 @@ public final class Scrubber {
 
   /** Starts the timer. {@code statusListener} receives the status at each tick. */
   public void start(Consumer<ScrubStatus> statusListener) {
+    Duration tick = environment.tuning().scrubPeriod().dividedBy(MIN_TICKS_PER_PERIOD);
     environment
         .scheduler()
         .repeat(
-            TICK,
+            tick.compareTo(MAX_TICK) < 0 ? tick : MAX_TICK,
             () -> {
               int pendingCount = runReplicaStep() + runIndexStep();
               statusListener.accept(
