@@ -143,18 +143,19 @@ final class TransferCommands {
     }
 
     private Importer.Paths choosePaths(Format fileFormat) throws IOException {
-      String prefix = (isPipe() ? table : file.toString()) + (isDryRun ? ".dry-run" : "");
+      boolean isRegularFile = !isPipe() && Files.isRegularFile(file);
+      String prefix = (isRegularFile ? file.toString() : table) + (isDryRun ? ".dry-run" : "");
       Path rejects =
           Objects.requireNonNullElse(
               rejectsFile, Path.of(prefix + ".rejected." + fileFormat.getExtension()));
-      if (!isPipe() && Files.exists(rejects) && Files.isSameFile(file, rejects)) {
+      if (isRegularFile && Files.exists(rejects) && Files.isSameFile(file, rejects)) {
         throw new IllegalArgumentException("--rejects must differ from the input file");
       }
       if (Files.exists(rejects) && !Files.isRegularFile(rejects)) {
         throw new IllegalArgumentException("--rejects must be a regular file, but is " + rejects);
       }
       Path checkpoint = Objects.requireNonNullElse(checkpointFile, Path.of(prefix + ".checkpoint"));
-      boolean isResumable = !isPipe() && !isDryRun && Files.isRegularFile(file);
+      boolean isResumable = isRegularFile && !isDryRun;
       return new Importer.Paths(isPipe() ? null : file, rejects, isResumable ? checkpoint : null);
     }
   }

@@ -150,6 +150,16 @@ final class TransferTest {
             "\uFEFF\"key\",\"n:counter\",\"_extra\"", "\"a\",\"3\",", "\"b\",\"2\",");
   }
 
+  @Test
+  void oversizedRowRejectsOnlyItself() throws IOException {
+    client.getTable("large").create();
+    List<String> lines = List.of("key,text", "a,x", "b," + "x".repeat(17 << 20), "c,x");
+    Path file = Files.write(directory.resolve("large.csv"), lines);
+
+    execute("import large " + file).assertFailure(2, "line 3: too_large");
+    assertThat(readTable("large")).containsOnlyKeys("a", "c");
+  }
+
   /** The resumed command has new idempotency keys, as if the old ones had expired. */
   @Test
   void interruptedImportAndExportResume() throws IOException {

@@ -119,7 +119,13 @@ public final class ContentWriter {
       Update update = task.updates.get(updateIndex);
       writes.add(new Request.UpdateRecord(table, task.record.key(), update, null));
     }
-    Response response = client.execute(new Request.Bulk(table, writes, null));
+    Response response;
+    try {
+      response = client.execute(new Request.Bulk(table, writes, null));
+    } catch (CurieException e) {
+      // The client refuses a request that exceeds the frame size.
+      response = Response.Failure.of(e);
+    }
     if (Responses.isTooLarge(response) && tasks.size() > 1) {
       sendBulk(tasks.subList(0, tasks.size() / 2), updateIndex);
       sendBulk(tasks.subList(tasks.size() / 2, tasks.size()), updateIndex);

@@ -71,6 +71,7 @@ public final class Exporter {
 
   /** Creates or replaces {@code file} once it is complete, and returns the number of records. */
   public long exportToFile(Path file) throws IOException {
+    Responses.checkTable(client, table);
     Path partialFile = Path.of(file + ".partial");
     var checkpointFile = new CheckpointFile<>(Path.of(file + ".checkpoint"), Checkpoint.class);
     Checkpoint start = chooseStart(checkpointFile.read(), partialFile);

@@ -4,7 +4,6 @@ import io.curie.cli.transfer.ContentWriter.Outcome;
 import io.curie.cli.transfer.ContentWriter.Status;
 import io.curie.client.CurieClient;
 import io.curie.protocol.Request;
-import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,8 +70,7 @@ public final class Importer {
             case CSV -> new CsvReader(input, options, progress::printRemark);
             case JSONL -> new JsonLinesReader(input, options);
           };
-      Responses.cast(
-          client.execute(new Request.GetTable(options.table())), Response.TableInfo.class);
+      Responses.checkTable(client, options.table());
       Checkpoint saved = checkpointFile.read();
       Checkpoint start = chooseStart(saved);
       try (var rejects = new AppendFile(paths.rejects(), start.rejectsSize())) {

@@ -1,7 +1,9 @@
 package io.curie.cli.transfer;
 
 import io.curie.cli.api.ApiException;
+import io.curie.client.CurieClient;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 
 /** Reports the Java client's failures like those of the HTTP client, with the same exit codes. */
@@ -13,6 +15,11 @@ final class Responses {
       throw toException(failure);
     }
     return type.cast(response);
+  }
+
+  /** Fails before any file is created, if {@code table} is not declared. */
+  static void checkTable(CurieClient client, String table) throws ApiException {
+    cast(client.execute(new Request.GetTable(table)), Response.TableInfo.class);
   }
 
   static boolean isTooLarge(Response response) {
