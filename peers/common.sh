@@ -49,7 +49,7 @@ start_cluster() {
   cluster_directory=$(mktemp -d "$output_directory/$1.XXXXXX")
   trap stop_cluster EXIT
   if [[ $1 == cassandra ]]; then
-    CPUS_PER_NODE=$CPUS_PER_NODE "$root/peers/cassandra/cluster.sh" up "$cluster_directory" \
+    "$root/peers/cassandra/cluster.sh" up "$cluster_directory" \
       "$SITE_COUNT" "$nodes_per_site" >&2
   else
     # Builds, if necessary, with all cores.

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.curie</groupId>
-      <artifactId>curie-bench</artifactId>
+      <artifactId>curie-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

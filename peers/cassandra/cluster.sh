@@ -9,7 +9,6 @@ script_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 : "${COMMITLOG_SYNC:=batch}"
 : "${COMMITLOG_GROUP_WINDOW:=2ms}"
 : "${COMMITLOG_ACCESS_MODE:=direct}"
-: "${CPUS_PER_NODE:=}"
 : "${ROW_CACHE_SIZE:=0MiB}"
 : "${ADDRESS_PREFIX:=127.77}"
 : "${JMX_BASE_PORT:=17000}"
@@ -70,11 +69,9 @@ write_node_config() {
 }
 
 start_node() {
-  local node_directory=$1 jmx_port=$2 node_index=$3
-  local jamm_jars=("$state_directory"/lib/jamm-*.jar) affinity=()
-  [[ -n $CPUS_PER_NODE ]] &&
-    affinity=(taskset -c $((node_index * CPUS_PER_NODE))-$(((node_index + 1) * CPUS_PER_NODE - 1)))
-  LD_PRELOAD=$jemalloc nohup "${affinity[@]}" "$java_home/bin/java" "@$script_directory/conf/jvm.options" \
+  local node_directory=$1 jmx_port=$2
+  local jamm_jars=("$state_directory"/lib/jamm-*.jar)
+  LD_PRELOAD=$jemalloc nohup "$java_home/bin/java" "@$script_directory/conf/jvm.options" \
     "-Xms$HEAP_SIZE" "-Xmx$HEAP_SIZE" "-XX:ActiveProcessorCount=$PROCESSOR_COUNT" \
     "-Xlog:gc:file=$node_directory/gc.log" "-javaagent:${jamm_jars[0]}" \
     "-Dcassandra.storagedir=$node_directory" "-Dcassandra.jmx.local.port=$jmx_port" \
@@ -109,7 +106,7 @@ start_cluster() {
     for node in $(seq "$nodes_per_data_center"); do
       node_directory=$state_directory/dc$data_center-node$node
       write_node_config "$node_directory" "$data_center" "$node"
-      start_node "$node_directory" $((JMX_BASE_PORT + 100 * data_center + node)) "${#node_directories[@]}"
+      start_node "$node_directory" $((JMX_BASE_PORT + 100 * data_center + node))
       node_directories+=("$node_directory")
     done
   done
@@ -146,8 +143,6 @@ case $1 in
       exit_with_error "ADDRESS_PREFIX must have the form 127.N, got '$ADDRESS_PREFIX'"
     [[ $COMMITLOG_SYNC =~ ^(batch|group)$ ]] ||
       exit_with_error "COMMITLOG_SYNC must be batch or group, got '$COMMITLOG_SYNC'"
-    [[ $CPUS_PER_NODE =~ ^([1-9][0-9]*)?$ ]] ||
-      exit_with_error "CPUS_PER_NODE must be a positive integer, got '$CPUS_PER_NODE'"
     mkdir -p "$state_directory"
     start_cluster
     ;;

@@ -28,6 +28,9 @@ public final class CassandraBench implements Callable<Integer> {
   @Option(names = "--rounds", description = "Repetitions of the timed phases.")
   private int roundCount = 1;
 
+  @Option(names = "--cpus-per-node", description = "For the timed phases; 0 for no pinning.")
+  private int cpusPerNode;
+
   @Option(names = "--seed", description = "Seed of the data (default: random).")
   private long seed = ThreadLocalRandom.current().nextLong(1L << 48);
 
@@ -54,7 +57,7 @@ public final class CassandraBench implements Callable<Integer> {
                 report.phases().add(result);
                 System.out.println(result.describe());
               })) {
-        run.execute(roundCount);
+        run.execute(roundCount, cpusPerNode);
       } finally {
         report.writeTo(jsonFile);
       }

@@ -23,6 +23,8 @@ import javax.management.remote.JMXServiceURL;
 /** A running cluster that {@code cluster.sh} started on this machine. */
 public final class Cluster implements CpuMeter {
   private static final int CQL_PORT = 9042;
+  private static final int MAX_CPU = 1023;
+  private static final int MAX_PIN_ATTEMPTS = 5;
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final List<String> WRITE_POOLS =
       List.of("MutationStage", "CounterMutationStage", "ViewMutationStage");
@@ -96,6 +98,24 @@ public final class Cluster implements CpuMeter {
             Collectors.toMap(
                 ProcessHandle::toString,
                 process -> process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3));
+  }
+
+  /** Gives each node {@code cpusPerNode} CPUs of its own, from CPU 0; with 0, all share all. */
+  void pinNodes(int cpusPerNode) throws IOException, InterruptedException {
+    for (int index = 0; index < nodes.size(); index++) {
+      int lastCpu = cpusPerNode == 0 ? MAX_CPU : (index + 1) * cpusPerNode - 1;
+      String cpus = index * cpusPerNode + "-" + lastCpu;
+      String pid = Long.toString(nodes.get(index).process().pid());
+      var taskset =
+          new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", cpus, pid)
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD);
+      // A pass fails if a thread exits during it.
+      for (int attempt = 1; taskset.start().waitFor() != 0; attempt++) {
+        if (attempt == MAX_PIN_ATTEMPTS) {
+          throw new IOException("taskset cannot pin process " + pid + " to CPUs " + cpus);
+        }
+      }
+    }
   }
 
   /** Returns the CPU time that the JIT compiler threads of all nodes have used. */

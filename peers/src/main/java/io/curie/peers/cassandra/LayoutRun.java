@@ -87,8 +87,9 @@ final class LayoutRun implements AutoCloseable {
     random = new SplittableRandom(seed);
   }
 
-  /** Loads, warms up, and runs the timed phases {@code roundCount} times. */
-  void execute(int roundCount) throws IOException, InterruptedException {
+  /** Loads and warms up on all CPUs, then runs the timed phases {@code roundCount} times. */
+  void execute(int roundCount, int cpusPerNode) throws IOException, InterruptedException {
+    cluster.pinNodes(0);
     createSchema();
     var nextId = new AtomicInteger();
     Load.Source cases =
@@ -99,6 +100,7 @@ final class LayoutRun implements AutoCloseable {
     runPhase("load", false, cases, options.getPacing(), null);
     boolean hasIndexes = layout != Layout.UNINDEXED;
     warmUp(registry.createSource(hasIndexes ? List.of() : List.of("read=3", "write=1")));
+    cluster.pinNodes(cpusPerNode);
     for (int round = 0; round < roundCount; round++) {
       for (String name : hasIndexes ? ClassesWorkload.PHASE_NAMES : List.of("read", "write")) {
         Load.Source source = ClassesWorkload.createSource(registry, name);
@@ -112,6 +114,7 @@ final class LayoutRun implements AutoCloseable {
       phase.addFigure("count_error_sum", stores.getFirst().sumCountErrors());
       resultListener.accept(phase.finish());
     }
+    close();
     cluster.dropKeyspace(keyspace);
   }
 
