@@ -155,9 +155,9 @@ final class PostingTree {
       if (leaves.get(leafIndex).getFirstChangePosition() == oldest.firstChangePosition()) {
         rewriteLeaf(leafIndex);
       }
-      ChangedLeaf next = changedLeaves.peek();
-      log.truncate(next == null ? log.getEndPosition() : next.firstChangePosition());
     }
+    ChangedLeaf next = changedLeaves.peek();
+    log.truncate(next == null ? log.getEndPosition() : next.firstChangePosition());
   }
 
   private boolean hasChangeBelow(long position) {
