@@ -14,6 +14,7 @@ public final class Main {
   private static final long MAX_FAILURE_COUNT = Long.getLong("maxFailureCount", Long.MAX_VALUE);
 
   private final AtomicLong nextSeed;
+  private final AtomicLong traceHash = new AtomicLong();
   private final AtomicLong runCount = new AtomicLong();
   private final long endSeed;
   private final AtomicLong failureCount = new AtomicLong();
@@ -59,11 +60,12 @@ public final class Main {
     }
     System.out.printf(
         Locale.ROOT,
-        "%d seeds, %d failed, %.1f simulated hours in %.0f s%n",
+        "%d seeds, %d failed, %.1f simulated hours in %.0f s, trace hash %016x%n",
         runCount.get(),
         failureCount.get(),
         simulatedMillis.get() / 3.6e6,
-        (System.nanoTime() - startNanos) / 1e9);
+        (System.nanoTime() - startNanos) / 1e9,
+        traceHash.get());
     return failureCount.get() == 0;
   }
 
@@ -81,6 +83,7 @@ public final class Main {
             seed, failure instanceof Violation ? failure.getMessage() : failure);
       }
       runCount.incrementAndGet();
+      traceHash.addAndGet(simulation.getCluster().getNetwork().getTraceHash());
       simulatedMillis.addAndGet(simulation.getCluster().getEvents().getNowNanos() / 1_000_000);
     }
   }

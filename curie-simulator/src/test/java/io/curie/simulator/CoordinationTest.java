@@ -74,30 +74,35 @@ final class CoordinationTest {
   }
 
   @Test
-void historyWithoutDeltasIsAdmittedFasterThanIdleEpochs() {
-startSites(1, 2, Tuning.DEFAULT);
-sites.isolate(0);
-sites.runSeconds(5200);
-sites.heal();
-sites.runSeconds(3);
-assertThat(operators.get(0).getStatus("peers", 0, "lag_ms").asLong()).isLessThan(4000);
-}
+  void historyWithoutDeltasIsAdmittedFasterThanIdleEpochs() {
+    startSites(1, 2, Tuning.DEFAULT);
+    sites.isolate(0);
+    sites.runSeconds(5200);
+    sites.heal();
+    sites.runSeconds(3);
+    assertThat(operators.get(0).getStatus("peers", 0, "lag_ms").asLong()).isLessThan(4000);
+  }
 
-@Test
-void deltasThatCannotBeAdmittedStartNoEpochs() {
-startSites(1, 2, Tuning.DEFAULT);
-sites.cluster.getNetwork().addFault(new SimulatedNetwork.LinkFault((from, to) -> from.site() != to.site(), ControlMessage.class, 1, 0, 0, 0));
-sites.runSeconds(2);
-operators.get(0).increment("case-0", "staged");
-sites.runSeconds(5);
-assertThat(operators.get(1).getStatus("partitions", "backlog_bytes").asLong()).isPositive();
-long firstEpoch = operators.get(1).getStatus("epoch").asLong();
-sites.runSeconds(20);
-assertThat(operators.get(1).getStatus("epoch").asLong() - firstEpoch).isBetween(18L, 22L);
-}
+  @Test
+  void deltasThatCannotBeAdmittedStartNoEpochs() {
+    startSites(1, 2, Tuning.DEFAULT);
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (from, to) -> from.site() != to.site(), ControlMessage.class, 1, 0, 0, 0));
+    sites.runSeconds(2);
+    operators.get(0).increment("case-0", "staged");
+    sites.runSeconds(5);
+    assertThat(operators.get(1).getStatus("partitions", "backlog_bytes").asLong()).isPositive();
+    long firstEpoch = operators.get(1).getStatus("epoch").asLong();
+    sites.runSeconds(20);
+    assertThat(operators.get(1).getStatus("epoch").asLong() - firstEpoch).isBetween(18L, 22L);
+  }
 
-@Test
-void oneWayCutIsReportedAndRelayed() {
+  @Test
+  void oneWayCutIsReportedAndRelayed() {
     startSites(2, 3, Tuning.DEFAULT);
     sites.cluster.getNetwork().cut((from, to) -> from.site() == 0 && to.site() == 2);
     sites.runSeconds(5);

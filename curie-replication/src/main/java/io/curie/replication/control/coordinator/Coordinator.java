@@ -152,7 +152,6 @@ public final class Coordinator {
         && (getNowNanos() - epochStartNanos >= MAX_EPOCH_NANOS
             || progress.hasWork()
             || planner.hasLargeAdmission()
-            || planner.hasAdmissionBacklog()
             || planner.isCatchUpStepDue())) {
       proposeEpoch();
     } else if (hasNewLeaderHints && !isEpochInFlight) {

@@ -55,15 +55,6 @@ final class EpochPlanner {
         || !planPins(current, catchUp).equals(current.pins());
   }
 
-  /** Returns whether so many remote epochs are admissible that idle epochs would be too slow. */
-  boolean hasAdmissionBacklog() {
-    Epoch current = state.getEpoch();
-    VersionVector closed =
-        received.getClosedVector(current.vector(), progress.getStagedVector(), current.actor());
-    return !state.isRolledBack()
-        && closed.getSum() - current.vector().getSum() >= HistorySegment.MAX_EPOCH_COUNT / 4;
-  }
-
   /** Returns the command that starts the epoch after the last committed one. */
   StartEpoch planEpoch() {
     int actor = state.getLayout().actor();

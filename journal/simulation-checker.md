@@ -1,0 +1,59 @@
+# Checking simulated histories, and what the simulator found
+
+## Problem
+
+A checker needs to know what each write observed. Clients do not see that, and taking it from the system's own dots and
+epochs would let a wrong epoch excuse a wrong answer.
+
+| Option | Result |
+| --- | --- |
+| Decode version tokens, and compare with an exact specification | Not built. It trusts the mechanism under test, and a retry returns a later version than its write's. |
+| Search for a linearization | Not built. Sites are not linearizable with each other, and the search is exponential in the unknown outcomes. |
+| Each update adds its id to a set in the record; bound what it observed from both sides | Chosen. |
+
+The lower bound is everything that the site had acknowledged or shown when the write started. The upper bound is the
+write's context if it has one. Otherwise it is what the network could have carried to the site, which the simulated
+network tracks as one time per pair of sites, narrowed by every read that shows the write. During a split the bounds meet.
+
+## Bugs in the system
+
+The first 1,000 seeds had 8 failures. No run has shown a wrong answer or a lost write.
+
+| Bug | Found by | Fix | Regression test |
+| --- | --- | --- | --- |
+| A rebuilt site never started. One Raft batch of its previous incarnation made the empty shards believe that they had lost data, so they founded no group. A surviving added node does the same. | `availability`, 1 of 1,000 seeds | Batches name the site's founding actor | `siteIsRebuiltWhileANodeOfItsPreviousIncarnationRuns` |
+| Deltas of a site that vanished within an epoch stayed staged and counted as work, so all other sites ran 50 epochs a second for good. | `liveness`; 7 of 1,000 seeds kept such deltas, and 2 of the 4 examined also spun | Staged deltas count as work for 2 s | `deltasThatCannotBeAdmittedStartNoEpochs` |
+| Catch-up rows that were applied after the last pruning stayed in the change index until the next write. | `liveness`, in a scenario with 10,000 keys; random runs have too few rows | Rows below the horizon are not indexed | `deletesSurviveANodeAdditionDuringTheHeal` |
+
+Not fixed: the staged deltas themselves stay. Dropping them needs all sites to agree on the dead incarnation's last epoch.
+
+## Bugs in the checker
+
+- **A context observes more than its record shows.** A read of a record that was deleted and created again has observed
+  the deleted updates. In a site that lacks the delete, a write with that context rightly removes their values. The
+  checker reported a lost edit in 1 of 4,000 seeds.
+- **It also names less than it observed.** An empty record keeps no dots, so that context covers only some of the deleted
+  updates. A delete with it can remove an update and leave an older one, until the first delete arrives. The alternative,
+  contexts with the partition's whole vector, would answer `site_behind` for unrelated keys during every split. The
+  behavior is documented instead, and the checker allows it for exactly those updates.
+- **Stopping a removed node** leaves its requests unanswered, which the availability check blamed on the site.
+
+## Making it find things
+
+Mutations, one broken rule each, measured the simulator. Seeds are the first that failed.
+
+| Change | Mutation | Before | After |
+| --- | --- | --- | --- |
+| Leave a stale replica alone with a restarted one | A replica that lost data votes | Survived 200 seeds | Seed 2 |
+| Also slow the disk of the one that restarts | A leader counts entries before its sync | Survived 200 | Seed 107 |
+| Drop one protocol's messages at one node | A deposed leader seals | Survived 200 | Survived 400; now scripted |
+| Aim faults and requests at elections, snapshots and catch-up steps, with lower bounds | A catch-up is not indexed | Seed 9 | Seed 3 |
+
+Uniform faults rarely line up three events, so the compound fault mattered most. The gain of aiming at transitions is not
+established: one seed number is within the noise.
+
+One mutation was withdrawn because it is equivalent: joining a catch-up before the stream admissions that precede it. Dots
+are gap-free sequences, so the rows supply any unapplied delta that the source has, and the others apply after the join.
+
+A first test of the stream beyond a catch-up's gap only required the lag to fall, and its mutant passed, because a short
+second transfer succeeds. The test now counts the catch-ups.
