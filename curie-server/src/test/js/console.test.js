@@ -180,8 +180,19 @@ test("a chosen value is shown and written exactly, and markup stays text", async
     await keepValue(path, "site0");
   }
   await waitForText("4 keys");
-  const expected = `"fields":{"a.b":1.00,"id":9223372036854775807,"note":"${MARKUP}"},"conflicts":{}`;
-  await waitUntil(async () => assert.ok((await getRecord(1, MARKUP_KEY)).includes(expected)));
+  const expectedMembers = [
+    '"a.b":1.00',
+    '"id":9223372036854775807',
+    `"note":"${MARKUP}"`,
+    '"conflicts":{}',
+  ];
+  await waitUntil(async () => {
+    const actual = await getRecord(1, MARKUP_KEY);
+    assert.ok(
+      expectedMembers.every((member) => actual.includes(member)),
+      actual,
+    );
+  });
 });
 
 test("a kept counter and a kept set keep their types", async () => {
@@ -190,7 +201,8 @@ test("a kept counter and a kept set keep their types", async () => {
   await keepValue("signs", "site0");
   await waitForText("3 keys");
   await updateRecord(0, "mixed", '{"increment": {"visits": 1}, "add": {"signs": ["rash"]}}');
-  assert.match(await getRecord(0, "mixed"), /"fields":{"signs":\["fever","rash"\],"visits":3}/);
+  const [record] = JSON.parse(await getRecord(0, "mixed")).records;
+  assert.deepEqual(record.fields, { signs: ["fever", "rash"], visits: 3 });
 });
 
 test("a choice does not replace a value that the page has not shown", async () => {

@@ -41,10 +41,9 @@ export class RecordView {
 
   /** @param {CurieRecord} record */
   #createSections(record) {
-    const fields = Object.entries(record.fields).map(([name, value]) => [
-      createCode(name),
-      createValue(value),
-    ]);
+    const fields = Object.keys(record.fields)
+      .sort()
+      .map((name) => [createCode(name), createValue(record.fields[name])]);
     return [
       ...(record.deleted_concurrently ? [this.#createDeletionChoice(record)] : []),
       ...Object.keys(record.conflicts).map((path) => this.#createValueChoice(record, path)),
