@@ -3,6 +3,7 @@ package io.curie.cli;
 import io.curie.bench.BenchOptions;
 import io.curie.bench.Benchmark;
 import io.curie.cli.bench.Testbeds;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
@@ -22,12 +23,18 @@ final class BenchCommand extends BaseCommand {
       description = "Directory with cluster.json (default: CURIE_DIRECTORY).")
   private Path directory;
 
+  @Option(
+      names = "--fault-program",
+      paramLabel = "FILE",
+      description = "A program that cuts links and stops nodes on separate machines.")
+  private @Nullable Path faultProgram;
+
   @Mixin private BenchOptions options;
 
   @Override
   void run() throws IOException, InterruptedException {
     new Benchmark(options)
         .execute(
-            Testbeds.open(directory, options.getInterface()), this::printResult, this::printRemark);
+            Testbeds.open(directory, options.getInterface(), faultProgram), this::printResult, this::printRemark);
   }
 }

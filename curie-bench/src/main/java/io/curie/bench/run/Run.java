@@ -213,7 +213,7 @@ public final class Run implements AutoCloseable {
   /** Returns the fault injector, or throws {@link IllegalArgumentException} if there is none. */
   public FaultInjector getFaultInjector() {
     if (testbed.faultInjector() == null) {
-      throw new IllegalArgumentException("faults need a cluster that `curie dev up` started");
+      throw new IllegalArgumentException("faults need `curie dev up` or --fault-program");
     }
     return testbed.faultInjector();
   }

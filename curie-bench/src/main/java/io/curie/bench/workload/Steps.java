@@ -137,7 +137,7 @@ final class Steps {
   static void checkCanSplit(Run run) {
     if (!canSplit(run)) {
       throw new IllegalArgumentException(
-          "this workload needs two or more sites that `curie dev up` started");
+          "this workload needs two or more sites, and `curie dev up` or --fault-program");
     }
   }
 
@@ -164,10 +164,8 @@ final class Steps {
   /** Restores the links and waits for convergence; returns the bytes sent across the split. */
   static long healSplit(Run run) throws IOException, InterruptedException {
     Map<FaultInjector.Link, Long> bytesBefore = run.getFaultInjector().readLinkBytes();
-    long startNanos = Clock.getNanos();
     run.healLinks();
-    run.awaitConvergence();
-    run.getPhase().addFigure("convergence_seconds", Clock.getSecondsSince(startNanos));
+    run.getPhase().addFigure("convergence_seconds", run.awaitConvergence());
     Map<FaultInjector.Link, Long> bytes = new HashMap<>(run.getFaultInjector().readLinkBytes());
     bytesBefore.forEach((link, count) -> bytes.merge(link, -count, Long::sum));
     long splitBytes =

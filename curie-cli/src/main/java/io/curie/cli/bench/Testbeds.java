@@ -9,6 +9,8 @@ import io.curie.cli.api.ClusterFile;
 import io.curie.cli.dev.DevCluster;
 import io.curie.cli.verify.Difference;
 import io.curie.cli.verify.Verifier;
+import io.curie.bench.run.FaultInjector;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,20 +23,30 @@ public final class Testbeds {
 
   private Testbeds() {}
 
-  /** Opens the cluster in {@code cluster.json}. Only one that `curie dev` runs can have faults. */
-  public static Testbed open(Path directory, BenchOptions.Interface clientInterface)
+  /**
+   * Opens the cluster in {@code cluster.json}. One that `curie dev` does not run can have faults
+   * only through {@code faultProgram}.
+   */
+  public static Testbed open(Path directory, BenchOptions.Interface clientInterface, @Nullable Path faultProgram)
       throws IOException {
     ClusterFile cluster = ClusterFile.read(directory);
     Endpoints endpoints = toEndpoints(cluster);
     var javaDriver = new JavaClientDriver(endpoints);
     boolean isLocal = DevCluster.exists(directory);
+    var metrics = new NodeMetrics(cluster);
+    FaultInjector faultInjector = null;
+    if (faultProgram != null) {
+      faultInjector = new ProgramFaultInjector(faultProgram, cluster.sites(), metrics);
+    } else if (isLocal) {
+      faultInjector = new DevFaultInjector(DevCluster.open(directory));
+    }
     return new Testbed(
         cluster.sites().size(),
         clientInterface == BenchOptions.Interface.HTTP ? new HttpDriver(endpoints) : javaDriver,
         javaDriver,
-        isLocal ? new ProcessCpuMeter(directory) : new MetricsCpuMeter(cluster),
+        isLocal ? new ProcessCpuMeter(directory) : () -> metrics.readSeries(listNodes(cluster), "process_cpu_seconds_total"),
         table -> findDifferences(cluster, table),
-        isLocal ? new DevFaultInjector(DevCluster.open(directory)) : null,
+        faultInjector,
         isLocal
             ? listNodes(cluster).stream()
                 .map(ClusterFile.Node::dataDirectory)

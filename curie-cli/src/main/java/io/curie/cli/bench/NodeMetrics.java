@@ -1,6 +1,5 @@
 package io.curie.cli.bench;
 
-import io.curie.bench.measure.CpuMeter;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.HttpClients;
 import java.io.IOException;
@@ -11,41 +10,37 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads the CPU time of nodes on other machines from their metrics. Skips a node that is down. */
-final class MetricsCpuMeter implements CpuMeter {
-  private static final String METRIC_PREFIX = "process_cpu_seconds_total ";
+/** Reads the metrics of nodes on other machines. Skips a node that is down. */
+final class NodeMetrics {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  private final ClusterFile cluster;
   private final HttpClient client;
 
-  MetricsCpuMeter(ClusterFile cluster) throws IOException {
-    this.cluster = cluster;
+  NodeMetrics(ClusterFile cluster) throws IOException {
     client =
         HttpClients.getClient(
             cluster.caCertificate() == null ? null : Path.of(cluster.caCertificate()));
   }
 
-  @Override
-  public Map<String, Double> readCpuSeconds() {
+  /** Returns the value of {@code series}, a name with its labels, by the URL of each node. */
+  Map<String, Double> readSeries(List<ClusterFile.Node> nodes, String series) {
+    String prefix = series + " ";
     Map<String, CompletableFuture<String>> metricsByUrl = new HashMap<>();
-    Testbeds.listNodes(cluster)
-        .forEach(node -> metricsByUrl.put(node.http(), fetchMetrics(node.http())));
-    Map<String, Double> secondsByUrl = new HashMap<>();
+    nodes.forEach(node -> metricsByUrl.put(node.http(), fetchMetrics(node.http())));
+    Map<String, Double> valuesByUrl = new HashMap<>();
     metricsByUrl.forEach(
         (url, metrics) ->
             metrics
                 .join()
                 .lines()
-                .filter(line -> line.startsWith(METRIC_PREFIX))
+                .filter(line -> line.startsWith(prefix))
                 .forEach(
-                    line ->
-                        secondsByUrl.put(
-                            url, Double.valueOf(line.substring(METRIC_PREFIX.length())))));
-    return secondsByUrl;
+                    line -> valuesByUrl.put(url, Double.valueOf(line.substring(prefix.length())))));
+    return valuesByUrl;
   }
 
   private CompletableFuture<String> fetchMetrics(String url) {
