@@ -3,9 +3,9 @@ package io.curie.cli;
 import io.curie.bench.BenchOptions;
 import io.curie.bench.Benchmark;
 import io.curie.cli.bench.Testbeds;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,6 +35,8 @@ final class BenchCommand extends BaseCommand {
   void run() throws IOException, InterruptedException {
     new Benchmark(options)
         .execute(
-            Testbeds.open(directory, options.getInterface(), faultProgram), this::printResult, this::printRemark);
+            Testbeds.open(directory, options.getInterface(), faultProgram),
+            this::printResult,
+            this::printRemark);
   }
 }

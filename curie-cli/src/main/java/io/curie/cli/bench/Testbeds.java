@@ -4,18 +4,18 @@ import io.curie.bench.BenchOptions;
 import io.curie.bench.driver.Endpoints;
 import io.curie.bench.driver.HttpDriver;
 import io.curie.bench.driver.JavaClientDriver;
+import io.curie.bench.run.FaultInjector;
 import io.curie.bench.run.Testbed;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.dev.DevCluster;
 import io.curie.cli.verify.Difference;
 import io.curie.cli.verify.Verifier;
-import io.curie.bench.run.FaultInjector;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Presents the cluster of a directory to the benchmark. */
 public final class Testbeds {
@@ -27,7 +27,8 @@ public final class Testbeds {
    * Opens the cluster in {@code cluster.json}. One that `curie dev` does not run can have faults
    * only through {@code faultProgram}.
    */
-  public static Testbed open(Path directory, BenchOptions.Interface clientInterface, @Nullable Path faultProgram)
+  public static Testbed open(
+      Path directory, BenchOptions.Interface clientInterface, @Nullable Path faultProgram)
       throws IOException {
     ClusterFile cluster = ClusterFile.read(directory);
     Endpoints endpoints = toEndpoints(cluster);
@@ -44,7 +45,9 @@ public final class Testbeds {
         cluster.sites().size(),
         clientInterface == BenchOptions.Interface.HTTP ? new HttpDriver(endpoints) : javaDriver,
         javaDriver,
-        isLocal ? new ProcessCpuMeter(directory) : () -> metrics.readSeries(listNodes(cluster), "process_cpu_seconds_total"),
+        isLocal
+            ? new ProcessCpuMeter(directory)
+            : () -> metrics.readSeries(listNodes(cluster), "process_cpu_seconds_total"),
         table -> findDifferences(cluster, table),
         faultInjector,
         isLocal

@@ -15,7 +15,7 @@ public final class CatchUpReceiver {
   public interface Proposer {
     void proposeStage(RowChunk chunk, Runnable onApplied);
 
-    void proposeApplyRows(Runnable onApplied);
+    void proposeApplyRows(int keyCount, Runnable onApplied);
   }
 
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
@@ -23,7 +23,12 @@ public final class CatchUpReceiver {
   /** Entries that wait for an fsync at a time, which hides its latency. */
   private static final int PIPELINE_DEPTH = 4;
 
-  private static final int CHUNKS_PER_ACKNOWLEDGMENT = 4;
+  /** Keys applied per entry. A request that arrives meanwhile waits for all of them. */
+  private static final int LIVE_STEP_KEY_COUNT = 12;
+
+  private static final int IDLE_STEP_KEY_COUNT = 64;
+
+  private static final int CHUNKS_PER_ACKNOWLEDGMENT = 8;
 
   private final Environment environment;
   private final BackgroundQueue background;
@@ -119,6 +124,7 @@ public final class CatchUpReceiver {
       background.submit(
           () ->
               proposer.proposeApplyRows(
+                  background.hasLiveTraffic() ? LIVE_STEP_KEY_COUNT : IDLE_STEP_KEY_COUNT,
                   () -> {
                     applyEntryCount--;
                     applyRows();

@@ -111,7 +111,13 @@ public final class ChangeIndex {
     indexBacklog(overflow);
     VersionVector connectedOverflow =
         deltas.findBacklogBoundary(CONNECTED_BACKLOG_FACTOR * tuning.backlogBytes());
-    deltas.truncate(overflow.min(delivered).max(connectedOverflow).max(acknowledged));
+    VersionVector truncation = overflow.min(delivered).max(connectedOverflow).max(acknowledged);
+    if (!acknowledged.covers(truncation)) {
+      // A catch-up will follow. Its pin would otherwise index the backlog of all partitions at
+      // once.
+      complete();
+    }
+    deltas.truncate(truncation);
     if (writeCount > tuning.changeIndexWriteCount()) {
       raiseHorizon(newestChange);
     }

@@ -17,11 +17,16 @@ record Row(RecordKey key, RecordDiff diff) {
     return writer.toByteArray();
   }
 
-  static List<Row> decodeAll(byte[] bytes) {
+  /** Decodes at most {@code limit} of the rows whose keys follow {@code after}. */
+  static List<Row> decodeRange(byte[] bytes, @Nullable RecordKey after, int limit) {
     var reader = new ByteReader(bytes);
     List<Row> rows = new ArrayList<>();
     for (RecordKey key : reader.readList(RecordKey::decode)) {
-      rows.add(new Row(key, RecordDiff.fromBytes(reader.readBytes())));
+      if (after != null && key.compareTo(after) <= 0) {
+        reader.skip(reader.readVarInt());
+      } else if (rows.size() < limit) {
+        rows.add(new Row(key, RecordDiff.fromBytes(reader.readBytes())));
+      }
     }
     return rows;
   }

@@ -7,17 +7,21 @@ import io.curie.replication.catchup.CatchUpMessage.RowRequest;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.Environment;
 import io.curie.replication.stream.SendWindow;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one generation of a transfer from a pinned state, one chunk per background step. */
 final class RowSender {
-  /** Bounds the time for which a step blocks the shard, here and at the receiver. */
-  private static final int MAX_CHUNK_ROW_COUNT = 128;
+  /** Bounds the time of a step, and that of finding one row among the receiver's staged chunks. */
+  private static final int MAX_CHUNK_ROW_COUNT = 32;
 
   /** Keys counted per step, for the receiver's estimate of the time left. */
   private static final int COUNT_STEP_KEY_COUNT = 8 * MAX_CHUNK_ROW_COUNT;
+
+  /** Below that of the streams, which therefore have priority on the link. */
+  private static final Duration TARGET_DELAY = Duration.ofMillis(100);
 
   private final Environment environment;
   private final BackgroundQueue background;
@@ -46,7 +50,7 @@ final class RowSender {
     this.request = request;
     position = request.position();
     isFullSync = position.isFullSync() || state.needsFullSync(request.sequences());
-    window = new SendWindow(environment);
+    window = new SendWindow(environment, TARGET_DELAY);
     lastCountedKey = position.lastKey();
     totalRowCount = position.rowCount();
   }

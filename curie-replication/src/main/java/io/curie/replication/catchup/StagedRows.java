@@ -46,7 +46,6 @@ public final class StagedRows {
     void write(RecordKey key, CrdtRecord before, CrdtRecord after);
   }
 
-  private static final int STEP_KEY_COUNT = 64;
   private static final char CHUNK_TAG = 'c';
   private static final char MARKER_TAG = 'm';
 
@@ -186,24 +185,24 @@ public final class StagedRows {
     }
   }
 
-  /** Applies the next few keys, and becomes idle after the last one. */
-  public void applyNextRows() {
+  /** Applies the next {@code keyCount} keys, and becomes idle after the last one. */
+  public void applyNextRows(int keyCount) {
     if (phase != Phase.APPLYING) {
       return;
     }
     var pending = new TreeMap<RecordKey, RecordDiff>();
     if (position.isFullSync()) {
-      StoredKeys.list(store, partition, lastAppliedKey, STEP_KEY_COUNT)
+      StoredKeys.list(store, partition, lastAppliedKey, keyCount)
           .forEach(key -> pending.put(key, RecordDiff.EMPTY));
     }
-    listRows(lastAppliedKey, STEP_KEY_COUNT).forEach(row -> pending.put(row.key(), row.diff()));
+    listRows(lastAppliedKey, keyCount).forEach(row -> pending.put(row.key(), row.diff()));
     // Each list is complete only up to its own last key, and so up to the merged list's n-th.
-    while (pending.size() > STEP_KEY_COUNT) {
+    while (pending.size() > keyCount) {
       pending.pollLastEntry();
     }
     if (!pending.isEmpty()) {
       lastAppliedKey = pending.lastKey();
-      boolean isLastStep = pending.size() < STEP_KEY_COUNT;
+      boolean isLastStep = pending.size() < keyCount;
       removeMarkedKeys(pending);
       pending.forEach(this::join);
       if (!isLastStep) {
@@ -254,11 +253,7 @@ public final class StagedRows {
     List<Row> rows = new ArrayList<>();
     try (StoreCursor cursor = openChunks(after)) {
       while (rows.size() < limit && cursor.next()) {
-        for (Row row : Row.decodeAll(cursor.getValue())) {
-          if (rows.size() < limit && (after == null || row.key().compareTo(after) > 0)) {
-            rows.add(row);
-          }
-        }
+        rows.addAll(Row.decodeRange(cursor.getValue(), after, limit - rows.size()));
       }
     }
     return rows;

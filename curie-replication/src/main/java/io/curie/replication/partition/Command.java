@@ -27,8 +27,8 @@ sealed interface Command {
   /** Stages rows of a catch-up. */
   record StageRows(RowChunk chunk) implements Command {}
 
-  /** Applies the next rows of an admitted catch-up. */
-  record ApplyRows() implements Command {}
+  /** Applies the next {@code keyCount} keys of an admitted catch-up. */
+  record ApplyRows(int keyCount) implements Command {}
 
   /** Prunes the backlog and the change index; see {@link ChangeIndex#prune}. */
   record PruneBacklog(VersionVector acknowledged, VersionVector delivered) implements Command {}
@@ -60,7 +60,7 @@ sealed interface Command {
       case Advance(Epoch epoch) -> epoch.encode(writer.writeByte(1));
       case StageDeltas(DeltaRun run) -> run.encode(writer.writeByte(2));
       case StageRows(RowChunk chunk) -> chunk.encode(writer.writeByte(3));
-      case ApplyRows _ -> writer.writeByte(4);
+      case ApplyRows(int keyCount) -> writer.writeByte(4).writeVarInt(keyCount);
       case PruneBacklog(VersionVector acknowledged, VersionVector delivered) -> {
         acknowledged.encode(writer.writeByte(5));
         delivered.encode(writer);
@@ -88,7 +88,7 @@ sealed interface Command {
       case 1 -> new Advance(Epoch.decode(reader));
       case 2 -> new StageDeltas(DeltaRun.decode(reader));
       case 3 -> new StageRows((RowChunk) CatchUpMessage.decode(reader));
-      case 4 -> new ApplyRows();
+      case 4 -> new ApplyRows(reader.readVarInt());
       case 5 -> new PruneBacklog(VersionVector.decode(reader), VersionVector.decode(reader));
       case 6 ->
           new PruneFloors(

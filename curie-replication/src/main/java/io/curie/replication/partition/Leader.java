@@ -159,8 +159,8 @@ final class Leader implements CatchUpReceiver.Proposer {
   }
 
   @Override
-  public void proposeApplyRows(Runnable onApplied) {
-    propose(new Command.ApplyRows(), _ -> onApplied.run(), () -> {});
+  public void proposeApplyRows(int keyCount, Runnable onApplied) {
+    propose(new Command.ApplyRows(keyCount), _ -> onApplied.run(), () -> {});
   }
 
   private void proposeDeltas(DeltaRun run) {
@@ -268,7 +268,8 @@ final class Leader implements CatchUpReceiver.Proposer {
 
   private PartitionProgress getProgress() {
     StagedRows rows = state.getRows();
-    VersionVector admissibleEpochs = streams.getAdmissibleEpochs();
+    VersionVector admissibleEpochs =
+        streams.getAdmissibleEpochs(services.background().hasLiveTraffic());
     boolean hasWork =
         state.getLastWriteEpoch() >= latestEpoch.number()
             || !watchers.isEmpty()

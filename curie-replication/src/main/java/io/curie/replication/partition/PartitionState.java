@@ -160,7 +160,7 @@ final class PartitionState {
       case Command.Advance(Epoch next) -> advance(next);
       case Command.StageDeltas(DeltaRun run) -> deltas.stage(run);
       case Command.StageRows stage -> rows.stage(stage.chunk());
-      case Command.ApplyRows _ -> rows.applyNextRows();
+      case Command.ApplyRows(int keyCount) -> rows.applyNextRows(keyCount);
       case Command.PruneBacklog prune -> changes.prune(prune.acknowledged(), prune.delivered());
       case Command.PruneFloors prune -> pruneFloors(prune);
       case Command.RotateIdempotency _ -> idempotency.rotate();

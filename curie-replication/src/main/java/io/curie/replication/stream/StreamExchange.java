@@ -122,8 +122,8 @@ public final class StreamExchange {
   }
 
   /** Returns, per remote actor, the last epoch that the coordinator may admit. */
-  public VersionVector getAdmissibleEpochs() {
-    return collect(StreamReceiver::getAdmissibleEpoch);
+  public VersionVector getAdmissibleEpochs(boolean hasLiveTraffic) {
+    return collect(receiver -> receiver.getAdmissibleEpoch(hasLiveTraffic));
   }
 
   /** Returns whether a new epoch is likely to admit staged deltas. */

@@ -16,7 +16,10 @@ final class StreamReceiver {
   private static final int STAGING_BOUND_FACTOR = 1024;
 
   /** One admission takes at most this many deltas or this many epochs, whichever is more. */
-  private static final int ADMISSION_DELTA_COUNT = 64;
+  private static final int IDLE_ADMISSION_DELTA_COUNT = 64;
+
+  /** All partitions of a shard apply an admission at once, and live requests wait for them. */
+  private static final int LIVE_ADMISSION_DELTA_COUNT = 4;
 
   private static final int ADMISSION_EPOCH_COUNT = 4;
 
@@ -82,14 +85,15 @@ final class StreamReceiver {
    * Returns the last epoch that the coordinator may admit next. It paces the replay of a backlog:
    * the limit moves on only when the previous admission has been applied.
    */
-  long getAdmissibleEpoch() {
+  long getAdmissibleEpoch(boolean hasLiveTraffic) {
+    int deltaCount = hasLiveTraffic ? LIVE_ADMISSION_DELTA_COUNT : IDLE_ADMISSION_DELTA_COUNT;
     long nextSequence = deltas.getAppliedSequences().get(actor) + 1;
-    if (deltas.getStagedSequence(actor) < nextSequence + ADMISSION_DELTA_COUNT) {
+    if (deltas.getStagedSequence(actor) < nextSequence + deltaCount) {
       return getSealedEpoch();
     }
     long endEpoch =
         Math.max(
-            deltas.getEpoch(actor, nextSequence + ADMISSION_DELTA_COUNT),
+            deltas.getEpoch(actor, nextSequence + deltaCount),
             deltas.getEpoch(actor, nextSequence) + ADMISSION_EPOCH_COUNT);
     return Math.min(getSealedEpoch(), endEpoch - 1);
   }
@@ -162,9 +166,9 @@ final class StreamReceiver {
     unavailableSequence = unavailable.sequence();
   }
 
-  /** Returns true once per eighth of the sender's window, when an acknowledgment is due. */
+  /** Returns true once per smallest window of the sender, when an acknowledgment is due. */
   boolean pollAcknowledgment() {
-    boolean isDue = unacknowledgedBytes >= SendWindow.getCapacityBytes(environment) / 8;
+    boolean isDue = unacknowledgedBytes >= SendWindow.getMinBytes(environment);
     if (isDue) {
       unacknowledgedBytes = 0;
     }

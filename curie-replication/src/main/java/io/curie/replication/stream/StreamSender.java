@@ -5,10 +5,14 @@ import io.curie.replication.runtime.Environment;
 import io.curie.replication.stream.StreamMessage.Batch;
 import io.curie.replication.stream.StreamMessage.Status;
 import io.curie.replication.stream.StreamMessage.Unavailable;
+import java.time.Duration;
 import java.util.TreeMap;
 
 /** Serves one other site's subscriptions, to the local actor's deltas and to relayed ones alike. */
 final class StreamSender {
+  /** Above the period of the statuses that acknowledge a stream, and below the link timeout. */
+  private static final Duration TARGET_DELAY = Duration.ofMillis(300);
+
   private static final class Subscription {
     final long generation;
     final SendWindow window;
@@ -44,7 +48,7 @@ final class StreamSender {
       long generation = generations.getCounter(index);
       Subscription subscription =
           subscriptions.computeIfAbsent(
-              actor, _ -> new Subscription(generation, new SendWindow(environment)));
+              actor, _ -> new Subscription(generation, new SendWindow(environment, TARGET_DELAY)));
       long receivedSequence = status.receivedSequences().get(actor);
       subscription.window.acknowledge(receivedSequence);
       subscription.sentSequence = Math.max(subscription.sentSequence, receivedSequence);
@@ -68,7 +72,8 @@ final class StreamSender {
     subscription.sentEpoch = sealedEpoch;
     long stagedSequence = deltas.getStagedSequence(actor);
     do {
-      long maxBytes = subscription.window.isOpen() ? environment.tuning().chunkBytes() : 0;
+      long maxBytes =
+          Math.min(subscription.window.getAvailableBytes(), environment.tuning().chunkBytes());
       DeltaRun run = deltas.read(actor, subscription.sentSequence + 1, maxBytes);
       if (run == null) {
         link.send(new Unavailable(partition, actor, subscription.sentSequence + 1));
