@@ -1,6 +1,5 @@
 package io.curie.crdt;
 
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -142,13 +141,18 @@ public final class CrdtRecord {
     if (!isPresent() && !isErased()) {
       return 0;
     }
-    Hasher hasher = Hashing.murmur3_128().newHasher();
+    long digest = 0;
     for (Entry entry : removeOrphanFloors(openReader().listAll())) {
-      hasher.putInt(entry.getLength()).putBytes(entry.bytes(), entry.offset(), entry.getLength());
-      hasher.putInt(entry.getDot().actor()).putLong(entry.getDot().sequence());
-      hasher.putLong(entry.stamp().timestampMillis());
+      long contentHash =
+          Hashing.farmHashFingerprint64()
+              .hashBytes(entry.bytes(), entry.offset(), entry.getLength())
+              .asLong();
+      digest = Summary.mixBits(digest + contentHash);
+      digest = Summary.mixBits(digest + entry.getDot().actor());
+      digest = Summary.mixBits(digest + entry.getDot().sequence());
+      digest = Summary.mixBits(digest + entry.stamp().timestampMillis());
     }
-    return hasher.hash().asLong();
+    return digest;
   }
 
   /** Returns what a read of this record observes. */

@@ -93,7 +93,7 @@ record Summary(
   }
 
   /** The finalizer of SplitMix64. */
-  private static long mixBits(long value) {
+  static long mixBits(long value) {
     long mixed = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
     mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
     return mixed ^ (mixed >>> 31);

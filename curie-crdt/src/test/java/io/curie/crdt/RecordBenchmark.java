@@ -77,6 +77,7 @@ final class RecordBenchmark {
           return record.render(null, Replica.SITE_NAMES).length
               + authenticator.sign(key, record.getContext()).length;
         });
+    measure("digest", i -> (int) reload(records[i]).getDigest());
     measure("extract terms", i -> index.extract(reload(records[i])).size());
   }
 
