@@ -54,7 +54,8 @@ final class InitCommand extends BaseCommand {
 
   @Override
   void run() throws IOException {
-    List<ClusterConfig.Site> sites = siteSpecifications.stream().map(this::parseSite).toList();
+    List<ClusterConfig.Site> sites =
+        siteSpecifications.stream().map(text -> parseSite(text, noTls)).toList();
     ClusterInitializer.Result result =
         ClusterInitializer.initialize(directory, sites, partitionCount, shardCount, !noTls);
 
@@ -76,7 +77,7 @@ final class InitCommand extends BaseCommand {
             .formatted(directory));
   }
 
-  private ClusterConfig.Site parseSite(String text) {
+  static ClusterConfig.Site parseSite(String text, boolean noTls) {
     String[] parts = text.split("=", 2);
     if (parts.length < 2) {
       throw new IllegalArgumentException("--site must be NAME=NODE,..., but is " + text);

@@ -32,6 +32,7 @@ public final class Main {
           UpdateCommand.class,
           RecordCommands.Delete.class,
           RecordCommands.Erase.class,
+          ErasureStatusCommand.class,
           QueryCommands.Query.class,
           QueryCommands.Count.class,
           ListCommands.Scan.class,
@@ -44,7 +45,9 @@ public final class Main {
           CheckCommand.class,
           BenchCommand.class,
           TokenCommand.class,
-          NodeCommand.class);
+          NodeCommand.class,
+          SiteAdminCommand.class,
+          BackupCommand.class);
 
   private Main() {}
 

@@ -1,9 +1,12 @@
 package io.curie.cli;
 
 import io.curie.cli.api.ApiRequest;
+import io.curie.cli.api.ErasureReport;
 import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -26,7 +29,7 @@ final class RecordCommands {
     abstract ApiRequest createRequest() throws IOException;
 
     @Override
-    final void run() throws IOException {
+    void run() throws IOException {
       printResponse(createRequest().withIdempotencyKey(idempotencyKey).withAfter(after));
     }
   }
@@ -61,6 +64,18 @@ final class RecordCommands {
   static final class Erase extends WriteCommand {
     @Option(names = "--yes", description = "Confirm that the key can never be used again.")
     private boolean isConfirmed;
+
+    @Mixin private ErasureStatusCommand.Wait waitOption;
+
+    @Override
+    void run() throws IOException {
+      super.run();
+      if (waitOption.seconds > 0) {
+        Duration timeout = Duration.ofSeconds(waitOption.seconds);
+        ErasureStatusCommand.printReport(
+            this, ErasureReport.awaitPurge(target.connectToAllSites(), table, key, timeout));
+      }
+    }
 
     @Override
     ApiRequest createRequest() {

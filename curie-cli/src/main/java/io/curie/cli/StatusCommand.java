@@ -43,6 +43,10 @@ final class StatusCommand extends SiteCommand {
                   getText(scrub, "replica_mismatch_count"),
                   getText(scrub, "index_mismatch_count")));
     }
+    if (status.path("awaiting_first_sync").asBoolean()) {
+      sections.add(
+          "This site has received nothing from the other sites yet, so it may lack their records.");
+    }
     sections.add(tabulateNodes(status).toString());
     if (!status.path("peers").isEmpty()) {
       sections.add(tabulatePeers(status).toString());

@@ -1,6 +1,7 @@
 package io.curie.cli;
 
 import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
 import io.curie.client.CurieClient;
 import io.curie.client.CurieClientBuilder;
@@ -8,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -84,6 +87,19 @@ final class Target {
       throw new IllegalArgumentException("--url needs --token-file or " + TOKEN_VARIABLE);
     }
     return new ClusterFile(token.strip(), caFile, List.of());
+  }
+
+  /** Returns a client for each site of the directory by name, or one for the given URLs. */
+  Map<String, ApiClient> connectToAllSites() throws IOException {
+    Map<String, ApiClient> clients = new LinkedHashMap<>();
+    if (!getUrls().isEmpty()) {
+      ApiClient client = connectToSite(null);
+      return Map.of(client.send(ApiRequest.getStatus()).path("site").asText(), client);
+    }
+    for (ClusterFile.Site site : describeCluster().sites()) {
+      clients.put(site.name(), connectToSite(site.name()));
+    }
+    return clients;
   }
 
   ApiClient connectToSite(@Nullable String site) throws IOException {

@@ -29,7 +29,7 @@ final class Renderer {
         for (Field value : values) {
           Stamp stamp = value.getStamp();
           writer.beginCandidate(
-              siteNames.get(Actor.getSite(stamp.dot().actor())), stamp.timestampMillis());
+              getSiteName(siteNames, Actor.getSite(stamp.dot().actor())), stamp.timestampMillis());
           writeValue(value, writer);
         }
         writer.endConflict();
@@ -176,5 +176,10 @@ final class Renderer {
   private static void writeStoredValue(Entry entry, RecordBodyWriter writer) {
     writer.writeEncodedValue(
         entry.bytes(), entry.offset() + entry.keyLength(), entry.valueLength());
+  }
+
+  /** While a site is being added, its writes can be relayed to a node that lacks its name. */
+  private static String getSiteName(List<String> siteNames, int site) {
+    return site < siteNames.size() ? siteNames.get(site) : "#" + site;
   }
 }

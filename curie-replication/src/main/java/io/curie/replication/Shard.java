@@ -11,6 +11,8 @@ import io.curie.replication.group.Group;
 import io.curie.replication.group.GroupHost;
 import io.curie.replication.group.GroupMessage;
 import io.curie.replication.group.StateMachine;
+import io.curie.replication.partition.PurgeQueue;
+import io.curie.replication.partition.Purger;
 import io.curie.replication.partition.Replicas;
 import io.curie.replication.partition.ScrubDigest;
 import io.curie.replication.partition.ScrubFindings;
@@ -40,6 +42,7 @@ public final class Shard {
   private final RequestRouter router;
   private final GroupHost groups;
   private final Scrubber scrubber;
+  private final Purger purger;
 
   /** Creates a shard on its log and store; {@code recordCacheBytes} bounds its cached records. */
   public Shard(Environment environment, WriteAheadLog log, Store store, long recordCacheBytes) {
@@ -47,21 +50,23 @@ public final class Shard {
     control = new ControlPlane(environment, store);
     EpochService epochs = control.getEpochService();
     SiteDirectory directory = control.getDirectory();
-    replicas =
-        new Replicas(
-            new ShardServices(
-                environment,
-                store,
-                records,
-                epochs,
-                directory,
-                new BackgroundQueue(environment),
-                new ScrubForwarder()));
+    var services =
+        new ShardServices(
+            environment,
+            store,
+            records,
+            epochs,
+            directory,
+            new BackgroundQueue(environment),
+            new ScrubForwarder(),
+            new PurgeQueue(store));
+    replicas = new Replicas(services);
     router =
         new RequestRouter(
             environment,
             store,
             records,
+            replicas,
             replicas,
             epochs,
             directory,
@@ -70,6 +75,7 @@ public final class Shard {
     groups = new GroupHost(environment, log, store, this::createStateMachine);
     scrubber =
         new Scrubber(environment, replicas, groups, records.getIndexes(), router::rebuildIndex);
+    purger = new Purger(services, replicas, groups, log);
   }
 
   /** Recovers from the log and the store, and starts the timers. */
@@ -79,6 +85,7 @@ public final class Shard {
     control.start(groups);
     router.start();
     scrubber.start(control::reportScrub);
+    purger.start();
   }
 
   /** Handles a message from the authenticated shard {@code sender}. */

@@ -95,6 +95,30 @@ public final class ClusterInitializer {
     return writeNode(directory, template, site, node, authority);
   }
 
+  /**
+   * Writes the files of the nodes of {@code site}, and appends it to the sites in each of {@code
+   * existingFiles}, which are the configurations of the cluster's other nodes.
+   */
+  public static List<NodeFile> addSite(
+      Path directory, List<Path> existingFiles, ClusterConfig.Site site) throws IOException {
+    NodeConfig template = NodeConfig.read(existingFiles.getFirst());
+    ClusterConfig before = template.cluster();
+    List<ClusterConfig.Site> sites = new ArrayList<>(before.sites());
+    sites.add(site);
+    var after =
+        new ClusterConfig(
+            List.copyOf(sites), before.partitionCount(), before.shardCount(), before.secret());
+    // Writing the new nodes validates the site before any existing file changes.
+    List<NodeFile> nodes = new ArrayList<>();
+    for (ClusterConfig.Node node : site.nodes()) {
+      nodes.add(addNode(directory, template.withCluster(after), before.sites().size(), node));
+    }
+    for (Path file : existingFiles) {
+      NodeConfig.read(file).withCluster(after).write(file);
+    }
+    return nodes;
+  }
+
   /** Replaces a node's key and certificate, which then also names {@code extraHosts}. */
   public static NodeConfig.Tls renewCertificate(
       Path directory, String siteName, int nodeId, List<String> extraHosts) throws IOException {

@@ -73,6 +73,21 @@ public record NodeConfig(
         dialOverrides);
   }
 
+  public NodeConfig withCluster(ClusterConfig newCluster) {
+    return new NodeConfig(
+        site,
+        node,
+        dataDirectory,
+        newCluster,
+        adminTokenSha256,
+        listenHost,
+        tls,
+        cacheMebibytes,
+        auditMebibytes,
+        scrubPeriodMinutes,
+        dialOverrides);
+  }
+
   public NodeConfig withTls(@Nullable Tls newTls) {
     return new NodeConfig(
         site,

@@ -16,6 +16,9 @@ interface Engine extends StoreReader, AutoCloseable {
   /** Starts to rewrite the files that hold the range, without its deleted and replaced values. */
   void compact(StoreTable table, byte[] from, byte @Nullable [] toExclusive, Runnable onCompacted);
 
+  /** After the earlier compactions, starts to drop the engine's notes of their deleted files. */
+  void rewriteMetadata(Runnable onRewritten);
+
   /** Returns whether the write in progress is waiting for disk space. */
   boolean isOutOfSpace();
 

@@ -19,6 +19,9 @@ final class Leaf {
   private static final byte[] NO_CHANGES = {};
   private static final long NO_POSITION = -1;
 
+  /** Beside the postings' flags: the lower bound is not a prefix of the block's first key. */
+  private static final int HAS_ORPHAN_BOUND = 1 << 6;
+
   /** The block contains exactly the changes below this position of the {@link PostingLog}. */
   private final long blockPosition;
 
@@ -39,13 +42,19 @@ final class Leaf {
     this.counts = counts;
   }
 
-  static Leaf summarize(byte[] block, long blockPosition) {
+  static Leaf summarize(byte[] lowerBound, byte[] block, long blockPosition) {
     var leaf = new Leaf(blockPosition, block.length, 0, new int[0]);
     for (var posting = new BlockReader(block); posting.isValid(); posting.advance()) {
       if ((posting.getFlags() & Posting.REMOVAL) != 0) {
         throw new StoreCorruptedException("an index lacks the posting of a stored record", null);
       }
       leaf.addToSummary(posting.getPartition(), posting.getFlags());
+    }
+    var first = new BlockReader(block);
+    byte[] boundEnd = StoreKeys.getPrefixEnd(lowerBound);
+    if (lowerBound.length > 0
+        && (!first.isValid() || (boundEnd != null && !first.isBelow(boundEnd)))) {
+      leaf.flags |= HAS_ORPHAN_BOUND;
     }
     return leaf;
   }
@@ -88,6 +97,11 @@ final class Leaf {
   /** Returns false only if no posting has any of {@code postingFlags}. */
   boolean mayHaveFlags(int postingFlags) {
     return (flags & postingFlags) != 0;
+  }
+
+  /** Returns whether the lower bound is a part of a posting that has been removed. */
+  boolean hasOrphanBound() {
+    return (flags & HAS_ORPHAN_BOUND) != 0;
   }
 
   int countPostings(BitSet partitions) {

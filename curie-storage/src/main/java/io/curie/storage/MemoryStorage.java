@@ -84,6 +84,11 @@ public final class MemoryStorage {
     }
 
     @Override
+    public void rewriteMetadata(Runnable onRewritten) {
+      executeUnlessCrashed(onRewritten);
+    }
+
+    @Override
     public boolean isOutOfSpace() {
       return blockedWrite != null;
     }

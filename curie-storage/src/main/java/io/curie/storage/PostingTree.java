@@ -43,6 +43,10 @@ final class PostingTree {
 
   private long maxLogBytes;
   private long flushPosition;
+
+  /** The flush has yet to check the bounds up to this key; empty once it has checked all. */
+  private byte[] sweepKey = {};
+
   private int generation;
 
   /** Opens the tree whose keys start with {@code idPrefix}, as the last checkpoint left it. */
@@ -99,12 +103,31 @@ final class PostingTree {
   void startFlush() {
     log.flush();
     flushPosition = log.getEndPosition();
+    sweepKey = leaves.getLowerBound(leaves.size() - 1);
   }
 
-  /** Moves some selected changes from the log to the blocks; returns true if none is left. */
+  /**
+   * Moves some selected changes from the log to the blocks, then replaces the bounds that removed
+   * postings left. Returns true if nothing is left.
+   */
   boolean flushStep() {
-    truncateLog(flushPosition, FLUSHED_LEAVES_PER_STEP);
-    return !hasChangeBelow(flushPosition);
+    if (hasChangeBelow(flushPosition)) {
+      truncateLog(flushPosition, FLUSHED_LEAVES_PER_STEP);
+      sweepKey = leaves.getLowerBound(leaves.size() - 1);
+      return false;
+    }
+    log.truncate(flushPosition);
+    int leafIndex = leaves.find(sweepKey);
+    for (int rewriteCount = 0;
+        leafIndex > 0 && rewriteCount < FLUSHED_LEAVES_PER_STEP;
+        leafIndex--) {
+      if (leaves.get(leafIndex).hasOrphanBound()) {
+        joinLeaves(leafIndex - 1);
+        rewriteCount++;
+      }
+    }
+    sweepKey = leaves.getLowerBound(leafIndex);
+    return leafIndex == 0;
   }
 
   /** Makes the store's content complete; must precede each checkpoint. */
@@ -127,7 +150,7 @@ final class PostingTree {
       }
     }
     if (leaves.size() == 0) {
-      leaves.insert(0, new byte[0], Leaf.summarize(new byte[0], 0));
+      leaves.insert(0, new byte[0], Leaf.summarize(new byte[0], new byte[0], 0));
     }
   }
 
@@ -169,10 +192,14 @@ final class PostingTree {
     byte[] postings = mergeLeaves(leafIndex, 1);
     if (postings.length >= maxBlockBytes / 4 || leaves.size() == 1) {
       replaceLeaf(leafIndex, postings);
-      return;
+    } else {
+      joinLeaves(Math.max(0, leafIndex - 1));
     }
-    int firstIndex = Math.max(0, leafIndex - 1);
-    postings = mergeLeaves(firstIndex, 2);
+  }
+
+  /** Rewrites the leaf at {@code firstIndex} and the next one without the bound between them. */
+  private void joinLeaves(int firstIndex) {
+    byte[] postings = mergeLeaves(firstIndex, 2);
     byte[] removedBound = leaves.getLowerBound(firstIndex + 1);
     store.delete(StoreTable.POSTING_BLOCKS, view.encodeBlockKey(removedBound));
     store.delete(StoreTable.POSTINGS, concatenate(headerPrefix, removedBound));
@@ -219,7 +246,7 @@ final class PostingTree {
   }
 
   private Leaf writeBlock(byte[] lowerBound, byte[] block) {
-    Leaf leaf = Leaf.summarize(block, log.getEndPosition());
+    Leaf leaf = Leaf.summarize(lowerBound, block, log.getEndPosition());
     byte[] blockKey = view.encodeBlockKey(lowerBound);
     blockCache.remove(blockKey);
     store.put(StoreTable.POSTING_BLOCKS, blockKey, block);

@@ -42,6 +42,9 @@ final class RocksEngine implements Engine {
   private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(US_ASCII);
   private static final Duration OUT_OF_SPACE_RETRY_INTERVAL = Duration.ofMillis(500);
 
+  /** A key whose file adds twice this many bytes to the manifest. */
+  private static final int PADDING_KEY_BYTES = 256 << 10;
+
   private final RocksDB database;
 
   /** The default family, which holds only the format version, then one family per table. */
@@ -132,6 +135,15 @@ final class RocksEngine implements Engine {
           }
         };
     runInBackground(compactionExecutor, "compact table=" + table, compaction, onCompacted);
+  }
+
+  @Override
+  public void rewriteMetadata(Runnable onRewritten) {
+    runInBackground(
+        compactionExecutor,
+        "replace the manifest",
+        () -> retryWhileOutOfSpace(this::replaceManifest, () -> {}),
+        onRewritten);
   }
 
   @Override
@@ -226,6 +238,31 @@ final class RocksEngine implements Engine {
   @SuppressWarnings("EnumOrdinal") // RocksStorage lists the families in the order of the tables.
   private ColumnFamilyHandle getFamily(StoreTable table) {
     return families.get(1 + table.ordinal());
+  }
+
+  /**
+   * The manifest lists the first and last key of every file since it was started, and such a key
+   * can be an index term. RocksDB starts a new manifest only at a size limit, so this pads it with
+   * files that hold one large deleted key.
+   */
+  private void replaceManifest() throws RocksDBException {
+    String oldManifest = findManifest();
+    try (var writeOptions = new WriteOptions();
+        var compactOptions = new CompactRangeOptions()) {
+      writeOptions.setDisableWAL(true);
+      compactOptions.setBottommostLevelCompaction(BottommostLevelCompaction.kForce);
+      do {
+        database.delete(writeOptions, new byte[PADDING_KEY_BYTES]);
+        database.compactRange(families.getFirst(), null, null, compactOptions);
+      } while (findManifest().equals(oldManifest));
+    }
+  }
+
+  private String findManifest() throws RocksDBException {
+    return database.getLiveFiles(false).files.stream()
+        .filter(name -> name.contains("MANIFEST"))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void writeBuffers(List<WriteBuffer> buffers)

@@ -66,7 +66,7 @@ public final class RocksStorage implements AutoCloseable {
             // Bounds the dirty pages that an fsync of the write-ahead log can queue behind.
             .setBytesPerSync(1 << 20)
             .setAllowFAllocate(false)
-            .setMaxManifestFileSize(16 << 20)
+            .setMaxManifestFileSize(1 << 20)
             // The INFO level logs the keys of compacted ranges.
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setMaxLogFileSize(1 << 20)

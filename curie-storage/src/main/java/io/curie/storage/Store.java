@@ -2,6 +2,8 @@ package io.curie.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,10 @@ public final class Store implements StoreReader, AutoCloseable {
   private final List<WriteBuffer> buffers = new ArrayList<>();
 
   private final List<Runnable> waitingCallbacks = new ArrayList<>();
+
+  /** The ordinals of the open snapshots, counted from 0. */
+  private final NavigableSet<Long> openSnapshots = new TreeSet<>();
+
   private WriteBuffer activeBuffer = new WriteBuffer();
   private OverlayReader reader;
   private long frozenBytes;
@@ -30,6 +36,7 @@ public final class Store implements StoreReader, AutoCloseable {
 
   private boolean isWriting;
   private Runnable checkpointListener = () -> {};
+  private long openedSnapshotCount;
 
   Store(Engine engine) {
     this.engine = engine;
@@ -101,7 +108,18 @@ public final class Store implements StoreReader, AutoCloseable {
     freezeActiveBuffer();
     StoreSnapshot base = engine.openSnapshot();
     var overlay = new OverlayReader(List.copyOf(buffers.subList(0, buffers.size() - 1)), base);
-    return new Snapshot(overlay, base);
+    long ordinal = openedSnapshotCount++;
+    openSnapshots.add(ordinal);
+    return new Snapshot(overlay, base, () -> openSnapshots.remove(ordinal));
+  }
+
+  /** Returns how many snapshots were ever opened. */
+  public long getOpenedSnapshotCount() {
+    return openedSnapshotCount;
+  }
+
+  public boolean hasOpenSnapshotAmongFirst(long snapshotCount) {
+    return openSnapshots.lower(snapshotCount) != null;
   }
 
   /**
@@ -147,6 +165,24 @@ public final class Store implements StoreReader, AutoCloseable {
     engine.compact(table, from, toExclusive, onCompacted);
   }
 
+  /**
+   * Like {@link #compactRange}, for everything that can hold field data of {@code partitions}, the
+   * engine's own metadata included. Index rows are not grouped by partition, so all are rewritten.
+   */
+  public void purge(List<Integer> partitions, Runnable onPurged) {
+    for (int partition : partitions) {
+      byte[] prefix = StoreKeys.getPartitionPrefix(partition);
+      for (StoreTable table : List.of(StoreTable.RECORDS, StoreTable.STREAMS, StoreTable.STAGING)) {
+        compactRange(table, prefix, StoreKeys.getPrefixEnd(prefix), () -> {});
+      }
+    }
+    for (StoreTable table :
+        List.of(StoreTable.POSTINGS, StoreTable.POSTING_BLOCKS, StoreTable.METADATA)) {
+      compactRange(table, new byte[0], null, () -> {});
+    }
+    engine.rewriteMetadata(onPurged);
+  }
+
   /** Discards the buffered writes and invalidates all cursors and snapshots. */
   @Override
   public void close() {
@@ -186,7 +222,8 @@ public final class Store implements StoreReader, AutoCloseable {
     startWrite();
   }
 
-  private record Snapshot(StoreReader overlay, StoreSnapshot base) implements StoreSnapshot {
+  private record Snapshot(StoreReader overlay, StoreSnapshot base, Runnable onClosed)
+      implements StoreSnapshot {
     @Override
     public byte @Nullable [] get(StoreTable table, byte[] key) {
       return overlay.get(table, key);
@@ -201,6 +238,7 @@ public final class Store implements StoreReader, AutoCloseable {
     @Override
     public void close() {
       base.close();
+      onClosed.run();
     }
   }
 }

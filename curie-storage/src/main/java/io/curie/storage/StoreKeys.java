@@ -35,7 +35,7 @@ public final class StoreKeys {
     return result;
   }
 
-  static int readPartition(byte[] key, int offset) {
+  public static int readPartition(byte[] key, int offset) {
     return (key[offset] & 0xFF) << Byte.SIZE | (key[offset + 1] & 0xFF);
   }
 

@@ -56,6 +56,13 @@ public record ClusterFile(String token, @Nullable String caCertificate, List<Sit
     return withEditedNodes(config.site(), nodes -> nodes.add(node));
   }
 
+  /** Returns a copy that also lists a site without nodes. */
+  public ClusterFile withSite(String name) {
+    List<Site> extendedSites = new ArrayList<>(sites);
+    extendedSites.add(new Site(name, List.of()));
+    return new ClusterFile(token, caCertificate, extendedSites);
+  }
+
   public ClusterFile withoutNode(int siteIndex, int nodeId) {
     return withEditedNodes(siteIndex, nodes -> nodes.removeIf(node -> node.id() == nodeId));
   }

@@ -44,7 +44,7 @@ public sealed interface CatchUpMessage extends PartitionMessage {
    *     is empty there
    */
   record Position(long rowCount, @Nullable RecordKey lastKey, boolean isFullSync, boolean isEnd) {
-    static final Position START = new Position(0, null, false, false);
+    public static final Position START = new Position(0, null, false, false);
 
     void encode(ByteWriter writer) {
       writer.writeVarLong(rowCount).writeNullable(lastKey, RecordKey::encode);

@@ -8,6 +8,7 @@ import io.curie.replication.runtime.Environment;
 import io.curie.replication.stream.DeltaLog;
 import io.curie.replication.stream.PeerLink;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Drives one catch-up on a partition's leader: requests its rows, then has them applied. */
 public final class CatchUpReceiver {
@@ -36,7 +37,7 @@ public final class CatchUpReceiver {
   private final long catchUpId;
   private final DeltaLog deltas;
   private final StagedRows rows;
-  private final PeerLink source;
+  private final @Nullable PeerLink source;
   private final Proposer proposer;
   private long generation;
   private Position proposedPosition;
@@ -47,14 +48,17 @@ public final class CatchUpReceiver {
   private int applyEntryCount;
   private boolean hasFailed;
 
-  /** Creates the driver of the catch-up that {@code rows} currently holds. */
+  /**
+   * Creates the driver of the catch-up that {@code rows} currently holds. {@code source} is null
+   * for a restore, whose rows a client pushes.
+   */
   public CatchUpReceiver(
       Environment environment,
       BackgroundQueue background,
       int partition,
       DeltaLog deltas,
       StagedRows rows,
-      PeerLink source,
+      @Nullable PeerLink source,
       Proposer proposer) {
     this.environment = environment;
     this.background = background;
@@ -146,7 +150,7 @@ public final class CatchUpReceiver {
   }
 
   private void sendRequest() {
-    if (isTransferring()) {
+    if (source != null && isTransferring()) {
       unacknowledgedChunkCount = 0;
       source.send(
           new RowRequest(

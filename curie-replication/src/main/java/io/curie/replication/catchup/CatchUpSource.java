@@ -1,5 +1,7 @@
 package io.curie.replication.catchup;
 
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
 import io.curie.replication.catchup.CatchUpMessage.PinLost;
 import io.curie.replication.catchup.CatchUpMessage.Position;
 import io.curie.replication.catchup.CatchUpMessage.RowRequest;
@@ -9,6 +11,8 @@ import io.curie.replication.runtime.Environment;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The pinned states of one replica, and the transfers that it serves from them. */
 public final class CatchUpSource {
@@ -60,6 +64,19 @@ public final class CatchUpSource {
       senders.put(catchUpId, sender);
     }
     sender.acknowledge(request.stagedRowCount());
+  }
+
+  /** Reads a page in a background step. {@code callback} gets null without that pinned state. */
+  public void readPage(
+      long pinId,
+      VersionVector knownSequences,
+      @Nullable RecordKey after,
+      Consumer<@Nullable BackupPage> callback) {
+    background.submit(
+        () -> {
+          PinnedState state = pinnedStates.get(pinId);
+          callback.accept(state == null ? null : state.readPage(knownSequences, after));
+        });
   }
 
   /** Another replica, with a lower horizon, may have started the transfer as a delta interval. */

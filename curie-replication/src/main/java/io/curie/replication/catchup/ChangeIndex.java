@@ -123,6 +123,12 @@ public final class ChangeIndex {
     }
   }
 
+  /** Drops the backlog that {@code sequences} covers, and keeps only its keys. */
+  public void dropBacklog(VersionVector sequences) {
+    indexBacklog(sequences);
+    deltas.truncate(sequences);
+  }
+
   /** Indexes the whole backlog, and returns the horizon below which the index is incomplete. */
   VersionVector complete() {
     indexBacklog(deltas.getAppliedSequences());

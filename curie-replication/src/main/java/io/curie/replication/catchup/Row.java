@@ -9,12 +9,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One key of a catch-up, with the source's record relative to what the receiver has applied. */
-record Row(RecordKey key, RecordDiff diff) {
+public record Row(RecordKey key, RecordDiff diff) {
   /** Writes all keys before all diffs, because each column compresses better alone. */
-  static byte[] encodeAll(List<Row> rows) {
+  public static byte[] encodeAll(List<Row> rows) {
     var writer = new ByteWriter(4096).writeList(rows, (row, output) -> row.key().encode(output));
     rows.forEach(row -> writer.writeBytes(row.diff().toBytes()));
     return writer.toByteArray();
+  }
+
+  public static List<Row> decodeAll(byte[] bytes) {
+    return decodeRange(bytes, null, Integer.MAX_VALUE);
   }
 
   /** Decodes at most {@code limit} of the rows whose keys follow {@code after}. */

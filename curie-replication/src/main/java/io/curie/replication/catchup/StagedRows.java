@@ -154,6 +154,14 @@ public final class StagedRows {
     phase = position.isEnd() ? Phase.STAGED : Phase.TRANSFERRING;
   }
 
+  /** Returns whether {@code chunk} was staged, now or earlier. */
+  public boolean hasStaged(RowChunk chunk) {
+    return chunk.catchUpId() == appliedCatchUpId
+        || (chunk.catchUpId() == catchUpId
+            && (position.isEnd()
+                || (!chunk.end().isEnd() && position.rowCount() >= chunk.end().rowCount())));
+  }
+
   /** Makes the staged rows visible. Every earlier admission must be applied. */
   public void admit(long id) {
     if (phase != Phase.STAGED || id != catchUpId) {

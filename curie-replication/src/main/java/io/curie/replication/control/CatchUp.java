@@ -23,6 +23,11 @@ public record CatchUp(
     return admittedEpoch != 0;
   }
 
+  /** Returns whether a client pushes the rows from a backup. */
+  public boolean isRestore() {
+    return sourceSite == Pin.BACKUP_SITE;
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeLong(id).writeVarInt(sourceSite).writeVarLong(admittedEpoch);
     vectorBefore.encode(writer);

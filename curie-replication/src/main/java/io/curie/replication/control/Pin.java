@@ -1,5 +1,6 @@
 package io.curie.replication.control;
 
+import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -11,6 +12,9 @@ import io.curie.protocol.ByteWriter;
  * @param vector the site's vector in {@code epoch}
  */
 public record Pin(long catchUpId, int receiverSite, long epoch, VersionVector vector) {
+  /** The site index that stands for a backup, as a pin's receiver and as a catch-up's source. */
+  public static final int BACKUP_SITE = Actor.MAX_SITE_COUNT;
+
   public void encode(ByteWriter writer) {
     writer.writeLong(catchUpId).writeVarInt(receiverSite).writeVarLong(epoch);
     vector.encode(writer);

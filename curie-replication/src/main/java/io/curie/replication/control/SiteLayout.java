@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param actor the site's incarnation
  * @param version rises with each change within the incarnation
  * @param siteNodes per site index, its nodes; those of other sites are the last that they reported
+ * @param retiredSites the sites for which nothing is retained, until they are heard from again
  * @param drainedNodeIds the nodes that are to hold no replica
  * @param controlMembers the node ids of the control group
  * @param replicas per partition, its node ids, with the preferred leader first
@@ -23,6 +24,7 @@ public record SiteLayout(
     int actor,
     long version,
     List<List<Node>> siteNodes,
+    List<Integer> retiredSites,
     List<Integer> drainedNodeIds,
     List<Integer> controlMembers,
     List<List<Integer>> replicas,
@@ -70,6 +72,10 @@ public record SiteLayout(
     return siteNodes.get(Actor.getSite(actor));
   }
 
+  public boolean isRetired(int site) {
+    return retiredSites.contains(site);
+  }
+
   public @Nullable Node findNode(int nodeId) {
     return nodes().stream().filter(node -> node.id() == nodeId).findFirst().orElse(null);
   }
@@ -99,6 +105,7 @@ public record SiteLayout(
 
   public void encode(ByteWriter writer) {
     writer.writeInt(actor).writeVarLong(version).writeList(siteNodes, Codecs::writeNodes);
+    Codecs.writeIds(retiredSites, writer);
     Codecs.writeIds(drainedNodeIds, writer);
     Codecs.writeIds(controlMembers, writer);
     writer.writeList(replicas, Codecs::writeIds).writeList(moves, Move::encode);
@@ -110,6 +117,7 @@ public record SiteLayout(
         reader.readInt(),
         reader.readVarLong(),
         reader.readList(Codecs::readNodes),
+        Codecs.readIds(reader),
         Codecs.readIds(reader),
         Codecs.readIds(reader),
         reader.readList(Codecs::readIds),

@@ -166,6 +166,19 @@ public final class GroupHost {
     driver.requestRun();
   }
 
+  /** Returns whether the local replica's log, and so the next checkpoint, may hold that entry. */
+  public boolean holdsEntry(int groupId, long index) {
+    return requireNonNull(replicasById.get(groupId)).raft.getLog().getBaseIndex() < index;
+  }
+
+  /** Drops the applied entries up to {@code index}, unless a snapshot in transfer needs them. */
+  public void discardEntries(int groupId, long index) {
+    Replica<?> replica = requireNonNull(replicasById.get(groupId));
+    if (!snapshotSenders.isSending(replica)) {
+      replica.raft.getLog().compact(index);
+    }
+  }
+
   /** Returns whether this shard has ever found its disk wiped, rolled back or corrupt. */
   public boolean hasLostData() {
     return log.state.lineage.hasLostData();

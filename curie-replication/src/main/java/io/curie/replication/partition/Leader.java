@@ -96,6 +96,27 @@ final class Leader implements CatchUpReceiver.Proposer {
     learnEpoch(latestEpoch);
   }
 
+  /** See {@link Maintenance#stageRestoredChunk}. */
+  void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback) {
+    CatchUp listed = latestEpoch.catchUp();
+    Runnable reply = () -> callback.accept(state.getRows().hasStaged(chunk));
+    if (listed != null
+        && listed.isRestore()
+        && listed.id() == chunk.catchUpId()
+        && group.hasDiskSpace()
+        && !claimsUnwrittenDeltas(chunk)) {
+      propose(new Command.StageRows(chunk), _ -> reply.run(), reply);
+    } else {
+      reply.run();
+    }
+  }
+
+  private boolean claimsUnwrittenDeltas(RowChunk chunk) {
+    int actor = latestEpoch.actor();
+    return chunk.pinSequences() != null
+        && chunk.pinSequences().get(actor) > state.getDeltas().getAppliedSequences().get(actor);
+  }
+
   void learnEpoch(Epoch epoch) {
     latestEpoch = epoch;
     if (!watchers.isEmpty() || state.needsAdvance(epoch)) {
@@ -257,7 +278,7 @@ final class Leader implements CatchUpReceiver.Proposer {
               group.getId(),
               state.getDeltas(),
               rows,
-              streams.getLink(listed.sourceSite()),
+              listed.isRestore() ? null : streams.getLink(listed.sourceSite()),
               this);
       catchUp.sendHeartbeat();
     }

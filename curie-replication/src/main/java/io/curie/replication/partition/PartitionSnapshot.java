@@ -58,10 +58,11 @@ final class PartitionSnapshot implements SnapshotSource {
       byte[] key = reader.readBytes();
       byte[] value = reader.readBytes();
       if (table == StoreTable.RECORDS) {
-        services
-            .records()
-            .put(
-                partition, RecordKey.fromBytes(key), CrdtRecord.EMPTY, CrdtRecord.fromBytes(value));
+        CrdtRecord record = CrdtRecord.fromBytes(value);
+        services.records().put(partition, RecordKey.fromBytes(key), CrdtRecord.EMPTY, record);
+        if (record.isErased()) {
+          services.purges().add(partition);
+        }
       } else {
         services.store().put(table, key, value);
       }

@@ -48,6 +48,7 @@ final class PartitionState {
   private final IdempotencyTable idempotency;
   private final ChangeFeed feed;
   private final CatchUpSource catchUpSource;
+  private final PurgeQueue purges;
 
   /**
    * The epoch of the current log position. It lags behind the site's while nothing happens here.
@@ -61,6 +62,7 @@ final class PartitionState {
     this.partition = partition;
     store = services.store();
     records = services.records();
+    purges = services.purges();
     Tuning tuning = services.environment().tuning();
     byte[] row = store.get(StoreTable.METADATA, getMetadataKey(partition));
     ByteReader saved = row == null ? null : new ByteReader(row);
@@ -103,6 +105,10 @@ final class PartitionState {
     return deltas;
   }
 
+  ChangeIndex getChanges() {
+    return changes;
+  }
+
   StagedRows getRows() {
     return rows;
   }
@@ -138,6 +144,13 @@ final class PartitionState {
         || (key == null ? deltas.hasUnapplied() : deltas.mayHaveStaged(key));
   }
 
+  /** Returns whether {@code key} is erased, and nothing that waits for admission can name it. */
+  boolean holdsOnlyErasure(RecordKey key) {
+    return records.get(partition, key).isErased()
+        && rows.getPhase() == StagedRows.Phase.IDLE
+        && !deltas.hasUnappliedChange(key);
+  }
+
   /** Returns whether advancing to {@code next} would change any record. */
   boolean isChangedBy(Epoch next) {
     return next.number() > getEpochNumber()
@@ -171,9 +184,13 @@ final class PartitionState {
 
   private WriteResult applyWrite(WriteCommand write, long timestampMillis) {
     Outcome outcome = idempotency.find(write.idempotencyKey());
+    if (outcome != null) {
+      purgeIfErased(records.get(partition, write.key()));
+    }
     if (outcome == null) {
       ReadContext context = write.context();
       if (context != null && !deltas.getAppliedSequences().covers(context.getFrontier())) {
+        purgeIfErased(records.get(partition, write.key()));
         // Not recorded, so that a retry succeeds once the changes have arrived.
         return WriteResult.reject(
             ErrorCode.SITE_BEHIND,
@@ -199,6 +216,7 @@ final class PartitionState {
     try {
       delta = before.evaluate(write.mutation(), write.context(), dot, timestampMillis);
     } catch (CurieException rejection) {
+      purgeIfErased(before);
       return rejection;
     }
     if (!delta.isEmpty()) {
@@ -232,7 +250,12 @@ final class PartitionState {
       admitDeltas(admitted.vectorBefore());
       rows.admit(admitted.id());
     } else if (listed == null || !listed.isAdmitted()) {
-      rows.expect(listed == null ? 0 : listed.id());
+      long id = listed == null ? 0 : listed.id();
+      if (id != rows.getCatchUpId() && rows.getByteCount() > 0) {
+        // The aborted rows are never joined, so it is unknown whether they name an erased key.
+        purges.add(partition);
+      }
+      rows.expect(id);
     }
     admitDeltas(next.vector());
     setEpoch(next);
@@ -269,7 +292,15 @@ final class PartitionState {
     return records.get(partition, key);
   }
 
+  /** A change to an erased record has no effect, but it brings field data into the logs. */
+  private void purgeIfErased(CrdtRecord record) {
+    if (record.isErased()) {
+      purges.add(partition);
+    }
+  }
+
   private void writeRecord(RecordKey key, CrdtRecord before, CrdtRecord after) {
+    purgeIfErased(after);
     if (!after.equals(before)) {
       records.put(partition, key, before, after);
       feed.append(key);

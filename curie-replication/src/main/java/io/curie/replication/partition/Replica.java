@@ -3,6 +3,7 @@ package io.curie.replication.partition;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.replication.catchup.CatchUpMessage.RowChunk;
 import io.curie.replication.catchup.StagedRows;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.group.Group;
@@ -67,6 +68,18 @@ final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
       leader.receive(sender, message);
     }
     return leader != null;
+  }
+
+  PartitionState getState() {
+    return state;
+  }
+
+  void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback) {
+    if (leader == null) {
+      callback.accept(state.getRows().hasStaged(chunk));
+    } else {
+      leader.stageRestoredChunk(chunk, callback);
+    }
   }
 
   void runPeriodicTasks() {
@@ -149,6 +162,8 @@ final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
   @Override
   public void close() {
     closeState();
+    // This shard will not learn of later erasures, so its files must lose the cleared data now.
+    services.purges().add(partition);
     onClosed.accept(this);
   }
 

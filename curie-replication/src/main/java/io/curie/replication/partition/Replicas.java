@@ -1,5 +1,9 @@
 package io.curie.replication.partition;
 
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.replication.catchup.BackupPage;
+import io.curie.replication.catchup.CatchUpMessage.RowChunk;
 import io.curie.replication.group.Group;
 import io.curie.replication.group.StateMachine;
 import io.curie.replication.runtime.Address;
@@ -11,10 +15,11 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one shard. */
-public final class Replicas implements Partitions {
+public final class Replicas implements Partitions, Maintenance {
   private static final Duration HEARTBEAT_PERIOD = Duration.ofMillis(200);
 
   /** A status goes to any node, from there to a replica, and from there to the leader. */
@@ -88,5 +93,48 @@ public final class Replicas implements Partitions {
       int leaderNode = services.directory().getLeaderNode(status.partition());
       environment.network().send(environment.address().withNode(leaderNode), status.forward());
     }
+  }
+
+  @Override
+  public void readBackupPage(
+      int partition,
+      long pinId,
+      VersionVector knownSequences,
+      @Nullable RecordKey after,
+      Consumer<@Nullable BackupPage> callback) {
+    PartitionState state = findState(partition);
+    if (state == null) {
+      callback.accept(null);
+    } else {
+      state.getCatchUpSource().readPage(pinId, knownSequences, after, callback);
+    }
+  }
+
+  @Override
+  public void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback) {
+    services
+        .background()
+        .submit(
+            () -> {
+              Replica replica = replicasByPartition[chunk.partition()];
+              if (replica == null) {
+                callback.accept(false);
+              } else {
+                replica.stageRestoredChunk(chunk, callback);
+              }
+            });
+  }
+
+  @Override
+  public boolean isPurged(int partition, RecordKey key) {
+    PartitionState state = findState(partition);
+    return !services.purges().contains(partition)
+        && (state == null ? get(partition) == null : state.holdsOnlyErasure(key));
+  }
+
+  /** Returns the state of the local replica of {@code partition}, if there is an intact one. */
+  @Nullable PartitionState findState(int partition) {
+    Replica replica = replicasByPartition[partition];
+    return replica != null && replica.isIntact() ? replica.getState() : null;
   }
 }

@@ -15,4 +15,5 @@ public record ShardServices(
     EpochService epochs,
     SiteDirectory directory,
     BackgroundQueue background,
-    ScrubFindings scrubFindings) {}
+    ScrubFindings scrubFindings,
+    PurgeQueue purges) {}

@@ -8,7 +8,8 @@ record ReplicaExecutor(
     QueryExecutor queries,
     ChangeExecutor changes,
     CatalogExecutor catalog,
-    ShardVerifier verifier) {
+    ShardVerifier verifier,
+    MaintenanceExecutor maintenance) {
   void execute(ReplicaRequest request, Consumer<ReplicaReply> callback) {
     switch (request) {
       case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);
@@ -21,6 +22,10 @@ record ReplicaExecutor(
       case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, callback);
       case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, callback);
       case ReplicaRequest.VerifyShard verify -> verifier.verifyShard(verify, callback);
+      case ReplicaRequest.ReadBackupPage read -> maintenance.readBackupPage(read, callback);
+      case ReplicaRequest.StageRestoredChunk stage -> maintenance.stageChunk(stage, callback);
+      case ReplicaRequest.FindErasedKeys find -> maintenance.findErasedKeys(find, callback);
+      case ReplicaRequest.CheckPurge check -> maintenance.checkPurge(check, callback);
     }
   }
 }

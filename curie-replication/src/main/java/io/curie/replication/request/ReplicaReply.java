@@ -1,5 +1,6 @@
 package io.curie.replication.request;
 
+import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
@@ -8,6 +9,7 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Change;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
+import io.curie.replication.catchup.BackupPage;
 import io.curie.storage.IndexDefinition;
 import io.curie.storage.IndexHit;
 import java.util.BitSet;
@@ -45,6 +47,9 @@ interface ReplicaReply {
       case 13 -> new Definitions(reader.readNullable(Value::readFrom));
       case 14 -> new CatalogSynced(reader.readList(IndexDefinition::readFrom));
       case 15 -> ShardReport.decode(reader);
+      case 20 -> new BackedUp(BackupPage.decode(reader));
+      case 21 -> new Confirmed();
+      case 22 -> new ErasedKeys(reader.readList(RecordKey::decode));
       default -> throw new MalformedDataException("replica reply has an unknown tag");
     };
   }
@@ -223,6 +228,30 @@ interface ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(14).writeList(buildingIndexes, IndexDefinition::writeTo);
+    }
+  }
+
+  /** A page of a pinned state. */
+  record BackedUp(BackupPage page) implements ReplicaReply {
+    @Override
+    public void encode(ByteWriter writer) {
+      page.encode(writer.writeByte(20));
+    }
+  }
+
+  /** What the request asked for is done. */
+  record Confirmed() implements ReplicaReply {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(21);
+    }
+  }
+
+  /** The requested keys whose records are erased. */
+  record ErasedKeys(List<RecordKey> keys) implements ReplicaReply {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(22).writeList(keys, RecordKey::encode);
     }
   }
 }

@@ -1,11 +1,14 @@
 package io.curie.replication.request;
 
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Where;
+import io.curie.replication.catchup.CatchUpMessage;
+import io.curie.replication.catchup.CatchUpMessage.RowChunk;
 import io.curie.replication.partition.WriteCommand;
 import io.curie.storage.IndexDefinition;
 import io.curie.storage.IndexHit;
@@ -54,6 +57,15 @@ sealed interface ReplicaRequest {
       case 7 -> new ReadCatalog(reader.readLong());
       case 8 -> new SyncCatalog(reader.readBoolean());
       case 9 -> new VerifyShard(Codecs.readPartitions(reader));
+      case 20 ->
+          new ReadBackupPage(
+              reader.readVarInt(),
+              reader.readLong(),
+              VersionVector.decode(reader),
+              reader.readNullable(RecordKey::decode));
+      case 21 -> new StageRestoredChunk((RowChunk) CatchUpMessage.decode(reader));
+      case 22 -> new FindErasedKeys(reader.readList(PartitionKey::decode));
+      case 23 -> new CheckPurge(PartitionKey.decode(reader));
       default -> throw new MalformedDataException("replica request has an unknown tag");
     };
   }
@@ -180,6 +192,43 @@ sealed interface ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(8).writeBoolean(awaitsBuild);
+    }
+  }
+
+  /** Reads from the state that {@code pinId} keeps; {@link ReplicaReply.BackedUp}. */
+  record ReadBackupPage(
+      int partition, long pinId, VersionVector knownSequences, @Nullable RecordKey after)
+      implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      knownSequences.encode(writer.writeByte(20).writeVarInt(partition).writeLong(pinId));
+      writer.writeNullable(after, RecordKey::encode);
+    }
+  }
+
+  /** Asks the leader to stage a chunk of a restore; {@link ReplicaReply.Confirmed}. */
+  record StageRestoredChunk(RowChunk chunk) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      chunk.encode(writer.writeByte(21));
+    }
+  }
+
+  /** Selects the erased ones of {@code keys}; {@link ReplicaReply.ErasedKeys}. */
+  record FindErasedKeys(List<PartitionKey> keys) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(22).writeList(keys, PartitionKey::encode);
+    }
+  }
+
+  /**
+   * Asks whether the shard's files are free of an erased record; {@link ReplicaReply.Confirmed}.
+   */
+  record CheckPurge(PartitionKey key) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      key.encode(writer.writeByte(23));
     }
   }
 }

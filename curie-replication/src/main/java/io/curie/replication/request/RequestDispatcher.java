@@ -5,6 +5,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.replication.control.AdminArguments;
 import io.curie.replication.control.EpochService;
 import io.curie.replication.control.SiteDirectory;
 import io.curie.storage.IndexDefinition;
@@ -23,6 +24,7 @@ final class RequestDispatcher {
   private final QueryService queries;
   private final CatalogService catalogService;
   private final CredentialService credentials;
+  private final MaintenanceService maintenance;
 
   RequestDispatcher(
       Gateway gateway,
@@ -42,11 +44,14 @@ final class RequestDispatcher {
     queries = new QueryService(gateway, epochs, tokens, termDirectory);
     catalogService = new CatalogService(gateway, catalogs, writes);
     credentials = new CredentialService(catalogService);
+    maintenance = new MaintenanceService(gateway, directory);
   }
 
   /** Returns whether {@link #dispatch} serves {@code request}, rather than the control plane. */
   static boolean serves(Request.Admin request) {
-    return request.operation().startsWith("credential.") || request.operation().equals("verify");
+    return request.operation().startsWith("credential.")
+        || request.operation().equals("verify")
+        || MaintenanceService.serves(request.operation());
   }
 
   void dispatch(Request request, Consumer<Response> callback) {
@@ -72,7 +77,9 @@ final class RequestDispatcher {
       case "credential.list" -> credentials.listCredentials(callback);
       case "credential.revoke" -> credentials.revokeCredential(request.arguments(), callback);
       case "verify" -> SiteVerification.start(gateway, callback);
-      default -> throw CurieException.invalidRequest("unknown operation " + request.operation());
+      default ->
+          maintenance.execute(
+              request.operation(), new AdminArguments(request.arguments()), callback);
     }
   }
 

@@ -9,6 +9,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.replication.control.EpochService;
 import io.curie.replication.control.SiteDirectory;
+import io.curie.replication.partition.Maintenance;
 import io.curie.replication.partition.Partitions;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.ClusterConfig;
@@ -59,6 +60,7 @@ public final class RequestRouter {
       Store store,
       RecordStore records,
       Partitions partitions,
+      Maintenance maintenance,
       EpochService epochs,
       SiteDirectory directory,
       BiConsumer<Request.Admin, Consumer<Response>> controlHandler) {
@@ -88,7 +90,8 @@ public final class RequestRouter {
             new QueryExecutor(scheduler, gate, renderer, records, catalogs),
             new ChangeExecutor(gate, renderer, environment.random()),
             new CatalogExecutor(gate, siteNames, catalogs, indexBuilder),
-            new ShardVerifier(scheduler, gate, store, records.getIndexes()));
+            new ShardVerifier(scheduler, gate, store, records.getIndexes()),
+            new MaintenanceExecutor(maintenance, gate));
     callServer = new CallServer(environment, executor::execute);
     dispatcher =
         new RequestDispatcher(gateway, epochs, directory, renderer, catalogs, executor.records());

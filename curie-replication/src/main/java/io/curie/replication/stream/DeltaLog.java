@@ -96,6 +96,29 @@ public final class DeltaLog {
     return unappliedCounts[getBucket(key)] != 0 || !appliedSequences.covers(uncounted);
   }
 
+  /** Returns whether an entry for {@code key} is not applied yet. It may read all such entries. */
+  public boolean hasUnappliedChange(RecordKey key) {
+    if (!mayHaveStaged(key)) {
+      return false;
+    }
+    for (Map.Entry<Integer, SequenceLog> each : logs.entrySet()) {
+      SequenceLog log = each.getValue();
+      long sequence = log.getNextSequence(appliedSequences.get(each.getKey()));
+      for (; sequence != Long.MAX_VALUE; sequence = log.getNextSequence(sequence)) {
+        if (StreamEntry.readKey(log.get(sequence)).equals(key)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the backlog holds an entry that {@code sequences} covers. */
+  public boolean hasBacklogWithin(VersionVector sequences) {
+    return logs.entrySet().stream()
+        .anyMatch(log -> log.getValue().getNextSequence(0) <= sequences.get(log.getKey()));
+  }
+
   /** Returns whether {@code epochs} covers a staged entry. */
   public boolean hasStagedWithin(VersionVector epochs) {
     for (int index = 0; index < epochs.size(); index++) {

@@ -84,6 +84,10 @@ public final class PeerLink {
     return status != null && status.isHearing() && isHeard();
   }
 
+  boolean isRetired() {
+    return !isHeard() && directory.getLayout().isRetired(site);
+  }
+
   boolean isDisconnected() {
     return getSilenceNanos() >= DISCONNECT_TIMEOUT_NANOS;
   }

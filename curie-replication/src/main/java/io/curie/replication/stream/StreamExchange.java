@@ -147,12 +147,14 @@ public final class StreamExchange {
     return -1;
   }
 
-  /** Returns the sequences that every site has applied. */
+  /** Returns the sequences that every site which is not retired has applied. */
   public VersionVector getAcknowledgedSequences() {
     VersionVector sequences = deltas.getAppliedSequences();
     for (PeerLink link : links) {
       Status status = link.getStatus();
-      sequences = sequences.min(status == null ? VersionVector.EMPTY : status.appliedSequences());
+      if (!link.isRetired()) {
+        sequences = sequences.min(status == null ? VersionVector.EMPTY : status.appliedSequences());
+      }
     }
     return sequences;
   }

@@ -151,6 +151,11 @@ final class StreamReceiver {
       return true;
     }
     if (run.getLastSequence() > proposedSequence) {
+      byte[] firstNewEntry = run.entries().get((int) (proposedSequence + 1 - run.firstSequence()));
+      if (StreamEntry.readEpoch(firstNewEntry) <= getSealedEpoch()) {
+        // Only a site that was rolled back writes in a sealed epoch, which may be admitted already.
+        return false;
+      }
       proposedSequence = run.getLastSequence();
       unacknowledgedBytes += run.getByteCount();
       stager.accept(run);

@@ -96,6 +96,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
             1,
             List.of(nodes, nodes),
             List.of(),
+            List.of(),
             register.members(),
             placement,
             List.of(),
@@ -127,6 +128,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
               store,
               records,
               partition -> replicas[partition],
+              /* maintenance= */ null,
               this,
               this,
               (admin, callback) -> callback.accept(new Response.Admin(admin.arguments())));

@@ -65,11 +65,11 @@ final class Handshake {
   Handshake(ClusterConfig cluster) {
     this.cluster = cluster;
     constants =
-        "partition_count=%d shard_count=%d sites=%s"
+        "partition_count=%d shard_count=%d sites=%s,"
             .formatted(
                 cluster.partitionCount(),
                 cluster.shardCount(),
-                cluster.sites().stream().map(ClusterConfig.Site::name).toList());
+                String.join(",", cluster.sites().stream().map(ClusterConfig.Site::name).toList()));
   }
 
   byte[] createHello(Hello hello) {
@@ -98,7 +98,9 @@ final class Handshake {
             Address.decode(reader),
             reader.readBoolean(),
             reader.readString());
-    if (!reader.readString().equals(constants)) {
+    // While a site is being added, one list of sites extends the other.
+    String dialerConstants = reader.readString();
+    if (!dialerConstants.startsWith(constants) && !constants.startsWith(dialerConstants)) {
       throw new RefusedException("the cluster settings differ; the acceptor has " + constants);
     }
     Address destination = hello.destination();

@@ -27,7 +27,7 @@ public interface Disk {
    */
   void write(String name, int offset, byte[] data, int length, Runnable onDurable);
 
-  /** Deletes a file in the background. A crash may undo the deletion. */
+  /** Deletes a file in the background. Until a later creation is done, a crash may undo that. */
   void deleteFile(String name);
 
   /** Returns whether the file system has more free space than the reserve. */

@@ -37,6 +37,9 @@ public final class WriteAheadLog {
     final String name;
     long endPosition;
 
+    /** Whether the segment is to be deleted instead of recycled. */
+    boolean isObsolete;
+
     Segment(long id) {
       this.id = id;
       name = HexFormat.of().toHexDigits(id) + ".wal";
@@ -55,6 +58,12 @@ public final class WriteAheadLog {
   private long durablePosition;
   private int segmentOffset;
   private boolean isAllocating;
+
+  /** Whether a spare segment is needed, even if one is free. */
+  private boolean isAllocationDue;
+
+  private boolean hasUnsyncedDeletion;
+  private long truncatedPosition;
   private boolean hasAllocationFailed;
   private boolean hasFreeSpace = true;
 
@@ -143,14 +152,50 @@ public final class WriteAheadLog {
 
   /** Releases the segments that end at or before the durable {@code checkpointPosition}. */
   public void truncate(long checkpointPosition) {
-    while (usedSegments.size() > 1 && usedSegments.element().endPosition <= checkpointPosition) {
+    truncatedPosition = checkpointPosition;
+    // A checkpoint may run ahead of the log, and the segment of the write in progress must stay.
+    long releasedPosition = Math.min(checkpointPosition, durablePosition);
+    while (usedSegments.size() > 1 && usedSegments.element().endPosition <= releasedPosition) {
       Segment segment = usedSegments.remove();
-      if (freeSegments.size() < MAX_FREE_SEGMENT_COUNT) {
+      if (!segment.isObsolete && freeSegments.size() < MAX_FREE_SEGMENT_COUNT) {
         freeSegments.add(segment);
       } else {
         disk.deleteFile(segment.name);
       }
     }
+  }
+
+  /**
+   * Starts to replace every existing segment, so that no file keeps a record that is durable now.
+   * The owner waits for {@link #hasLeftObsoleteSegments}, checkpoints and truncates, and then calls
+   * {@link #finishReplacingSegments} until it returns true.
+   */
+  public void startReplacingSegments() {
+    usedSegments.forEach(segment -> segment.isObsolete = true);
+    freeSegments.forEach(segment -> segment.isObsolete = true);
+    hasUnsyncedDeletion = true;
+    isAllocationDue = true;
+    allocateSpareSegment();
+  }
+
+  /** Returns whether new records go to a segment that is not obsolete. */
+  public boolean hasLeftObsoleteSegments() {
+    return !usedSegments.isEmpty() && !usedSegments.getLast().isObsolete;
+  }
+
+  /** Returns whether the obsolete segments are durably deleted, and otherwise works toward that. */
+  public boolean finishReplacingSegments() {
+    truncate(truncatedPosition);
+    if (usedSegments.element().isObsolete || isAllocating) {
+      return false;
+    }
+    if (hasUnsyncedDeletion) {
+      // Creating a file syncs the directory, after the deletions that were requested before it.
+      hasUnsyncedDeletion = false;
+      isAllocationDue = true;
+      allocateSpareSegment();
+    }
+    return !isAllocationDue;
   }
 
   /**
@@ -211,7 +256,7 @@ public final class WriteAheadLog {
   }
 
   private void allocateSpareSegment() {
-    if (isAllocating || !freeSegments.isEmpty()) {
+    if (isAllocating || !(freeSegments.isEmpty() || isAllocationDue)) {
       return;
     }
     isAllocating = true;
@@ -223,9 +268,25 @@ public final class WriteAheadLog {
           isAllocating = false;
           hasAllocationFailed = !isCreated;
           if (isCreated) {
-            freeSegments.add(segment);
+            addNewSegment(segment);
             flush();
           }
         });
+  }
+
+  private void addNewSegment(Segment segment) {
+    isAllocationDue = false;
+    // The free segments are either all obsolete or none is.
+    while (!freeSegments.isEmpty()
+        && (freeSegments.element().isObsolete || freeSegments.size() >= MAX_FREE_SEGMENT_COUNT)) {
+      disk.deleteFile(freeSegments.remove().name);
+    }
+    if (hasUnsyncedDeletion && !hasLeftObsoleteSegments()) {
+      usedSegments.add(segment);
+      segmentOffset = 0;
+      allocateSpareSegment();
+    } else {
+      freeSegments.add(segment);
+    }
   }
 }

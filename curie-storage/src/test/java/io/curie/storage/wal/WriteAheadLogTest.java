@@ -130,6 +130,29 @@ final class WriteAheadLogTest {
     assertThat(replayed).isEqualTo(listRange(0, 30));
   }
 
+  @Test
+  void replacesUsedAndRecycledSegments() {
+    recover(0);
+    IntStream.range(0, 40).forEach(this::appendAndSync);
+    log.truncate(appendAndSync(40));
+    List<String> oldFiles = disk.listFiles();
+    assertThat(oldFiles).hasSizeGreaterThan(3);
+
+    log.startReplacingSegments();
+    assertThat(log.hasLeftObsoleteSegments()).isFalse();
+    runCompletions(100);
+    assertThat(log.hasLeftObsoleteSegments()).isTrue();
+    long checkpointPosition = appendAndSync(41);
+    log.truncate(checkpointPosition);
+    assertThat(log.finishReplacingSegments()).isFalse();
+    appendAndSync(42);
+
+    assertThat(log.finishReplacingSegments()).isTrue();
+    assertThat(disk.listFiles()).doesNotContainAnyElementsOf(oldFiles);
+    assertThat(recover(checkpointPosition)).isTrue();
+    assertThat(replayed).containsExactly(42);
+  }
+
   private boolean recover(long checkpointPosition) {
     completions.clear();
     replayed.clear();

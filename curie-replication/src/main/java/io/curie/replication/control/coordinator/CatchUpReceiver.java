@@ -34,6 +34,7 @@ final class CatchUpReceiver {
   private final ControlState state;
   private final ProgressTable progress;
   private final HistoryExchange exchange;
+  private final BackupOperations backups;
   private final List<PeerLink> links;
   private final Map<Integer, Need> needsBySite = new TreeMap<>();
 
@@ -47,7 +48,9 @@ final class CatchUpReceiver {
       ControlState state,
       ProgressTable progress,
       HistoryExchange exchange,
+      BackupOperations backups,
       List<PeerLink> links) {
+    this.backups = backups;
     this.environment = environment;
     this.state = state;
     this.progress = progress;
@@ -84,7 +87,8 @@ final class CatchUpReceiver {
     Epoch epoch = state.getEpoch();
     CatchUp catchUp = epoch.catchUp();
     if (catchUp == null) {
-      return planTransfer();
+      CatchUp restore = backups.planRestore();
+      return restore == null ? planTransfer() : restore;
     }
     if (catchUp.isAdmitted()) {
       return progress.allMatch(report -> report.appliedCatchUpId() == catchUp.id())
@@ -184,6 +188,9 @@ final class CatchUpReceiver {
   }
 
   private boolean hasFailed(CatchUp catchUp) {
+    if (catchUp.isRestore()) {
+      return backups.isRestoreAbandoned();
+    }
     for (PeerLink link : links) {
       if (link.getSite() == catchUp.sourceSite()
           && (link.isDisconnectedFor(SOURCE_TIMEOUT) || hasReleasedPin(link, catchUp))) {

@@ -2,7 +2,9 @@ package io.curie.replication.control.coordinator;
 
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Value;
+import io.curie.replication.control.AdminArguments;
 import io.curie.replication.control.CatchUp;
 import io.curie.replication.control.ControlMessage;
 import io.curie.replication.control.Epoch;
@@ -15,6 +17,7 @@ import io.curie.replication.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.replication.control.coordinator.CoordinatorMessage.AdminRequest;
 import io.curie.replication.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.replication.control.coordinator.CoordinatorMessage.ShardReport;
+import io.curie.replication.control.layout.LayoutEditor;
 import io.curie.replication.control.layout.LayoutMessage.LayoutReply;
 import io.curie.replication.group.Group;
 import io.curie.replication.group.ProposalListener;
@@ -26,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +60,7 @@ public final class Coordinator {
   private final NodeTracker nodes;
   private final HistoryExchange exchange;
   private final CatchUpReceiver catchUpReceiver;
+  private final BackupOperations backups;
   private final EpochPlanner planner;
   private final LayoutManager layoutManager;
   private final Runnable peerUpdateTrigger;
@@ -86,9 +91,11 @@ public final class Coordinator {
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
     nodes = new NodeTracker(environment, services.directory());
     exchange = new HistoryExchange(environment, state, received, links);
-    catchUpReceiver = new CatchUpReceiver(environment, state, progress, exchange, links);
+    backups = new BackupOperations(environment, state);
+    catchUpReceiver = new CatchUpReceiver(environment, state, progress, exchange, backups, links);
     planner =
-        new EpochPlanner(environment, state, progress, received, exchange, catchUpReceiver, links);
+        new EpochPlanner(
+            environment, state, progress, received, exchange, catchUpReceiver, backups, links);
     SiteLayout layout =
         Objects.requireNonNullElse(state.findLayout(), services.directory().getLayout());
     layoutManager = new LayoutManager(group, state, nodes, services.registerClient(), layout);
@@ -224,6 +231,7 @@ public final class Coordinator {
   }
 
   private void recordCatchUpStep(@Nullable CatchUp before, @Nullable CatchUp after) {
+    backups.recordCatchUp(after);
     if (before == null && after != null) {
       catchUpStartNanos = getNowNanos();
       LOG.info("Catch-up {} from site {} started", after.id(), after.sourceSite());
@@ -271,6 +279,9 @@ public final class Coordinator {
     boolean wasHeard = link.isHeard();
     if (!link.recordUpdate(update)) {
       return;
+    }
+    if (layoutManager.getProposedLayout().isRetired(link.getSite())) {
+      layoutManager.editLayout(editor -> editor.setRetired(link.getSite(), false));
     }
     if (!update.nodes().isEmpty()) {
       layoutManager.editLayout(editor -> editor.setSiteNodes(link.getSite(), update.nodes()));
@@ -330,6 +341,9 @@ public final class Coordinator {
       Value status =
           new StatusReport(environment, state.getLayout(), state.getEpoch(), view).toValue();
       environment.network().send(source, new AdminReply(request.id(), status, null));
+    } else if (BackupOperations.serves(request.operation())) {
+      Value result = backups.execute(request.operation(), new AdminArguments(request.arguments()));
+      environment.network().send(source, new AdminReply(request.id(), result, null));
     } else if (request.operation().equals("node.ok_to_stop")) {
       Value result =
           new NodeOperations(layout, request.arguments())
@@ -337,13 +351,28 @@ public final class Coordinator {
       environment.network().send(source, new AdminReply(request.id(), result, null));
     } else {
       layoutManager.commitEdit(
-          new NodeOperations(layout, request.arguments()).planEdit(request.operation()),
+          request.operation().equals("site.retire")
+              ? planRetirement(new AdminArguments(request.arguments()).getString("name"))
+              : new NodeOperations(layout, request.arguments()).planEdit(request.operation()),
           onCommit(
               () -> {
                 Value result = Value.from(Map.of("layout_version", state.getLayout().version()));
                 environment.network().send(source, new AdminReply(request.id(), result, null));
               }));
     }
+  }
+
+  private Consumer<LayoutEditor> planRetirement(String siteName) {
+    for (PeerLink link : links) {
+      if (environment.cluster().sites().get(link.getSite()).name().equals(siteName)) {
+        if (link.isHeard()) {
+          throw new CurieException(
+              ErrorCode.PRECONDITION_FAILED, "site " + siteName + " is running; stop it first");
+        }
+        return editor -> editor.setRetired(link.getSite(), true);
+      }
+    }
+    throw CurieException.invalidRequest("name must be that of another site");
   }
 
   /** Returns a listener that runs {@code task} if the command commits while this term lasts. */

@@ -20,6 +20,7 @@ final class EpochPlanner {
   private final ReceivedHistory received;
   private final HistoryExchange exchange;
   private final CatchUpReceiver catchUpReceiver;
+  private final BackupOperations backups;
   private final List<PeerLink> links;
   private final int termId;
 
@@ -30,7 +31,9 @@ final class EpochPlanner {
       ReceivedHistory received,
       HistoryExchange exchange,
       CatchUpReceiver catchUpReceiver,
+      BackupOperations backups,
       List<PeerLink> links) {
+    this.backups = backups;
     this.environment = environment;
     this.state = state;
     this.progress = progress;
@@ -83,7 +86,13 @@ final class EpochPlanner {
   /** A partition cannot pin a state that includes a catch-up which it has not applied. */
   private List<Pin> planPins(Epoch current, @Nullable CatchUp catchUp) {
     boolean isApplying = catchUp != null && catchUp.isAdmitted();
-    return state.isRolledBack() ? List.of() : PinPlanner.planPins(current, links, !isApplying);
+    List<Pin> pins =
+        PinPlanner.planPins(current, state.isRolledBack() ? List.of() : links, !isApplying);
+    Pin backupPin = backups.planPin(current, !isApplying);
+    if (backupPin != null) {
+      pins.add(backupPin);
+    }
+    return pins;
   }
 
   private List<HistorySegment> listSegments(VersionVector before, VersionVector after) {
@@ -134,7 +143,12 @@ final class EpochPlanner {
       VersionVector vector, List<HistorySegment> admitted, long wallMillis) {
     Epoch current = state.findEpoch();
     List<Long> asOfMillis = new ArrayList<>(current == null ? List.of() : current.asOfMillis());
-    while (asOfMillis.size() < environment.cluster().sites().size()) {
+    // While a site is being added, the vector may name it before this node's configuration does.
+    int siteCount =
+        Math.max(
+            environment.cluster().sites().size(),
+            Actor.getSite(vector.getActor(vector.size() - 1)) + 1);
+    while (asOfMillis.size() < siteCount) {
       asOfMillis.add(0L);
     }
     for (HistorySegment segment : admitted) {

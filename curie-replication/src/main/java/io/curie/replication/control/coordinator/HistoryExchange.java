@@ -146,8 +146,10 @@ final class HistoryExchange {
     VersionVector admittedEverywhere = vector;
     for (PeerLink link : links) {
       PeerUpdate update = link.findLastUpdate();
-      admittedEverywhere =
-          admittedEverywhere.min(update == null ? VersionVector.EMPTY : update.vector());
+      if (!state.getLayout().isRetired(link.getSite())) {
+        admittedEverywhere =
+            admittedEverywhere.min(update == null ? VersionVector.EMPTY : update.vector());
+      }
     }
     VersionVector floors = VersionVector.EMPTY;
     for (int index = 0; index < vector.size(); index++) {

@@ -3,6 +3,7 @@ package io.curie.replication.control.coordinator;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Value;
+import io.curie.replication.control.AdminArguments;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.layout.LayoutEditor;
 import io.curie.replication.control.layout.Placement;
@@ -23,14 +24,12 @@ final class NodeOperations {
   private static final Pattern ENDPOINT = Pattern.compile("\\S+:[0-9]{1,5}");
 
   private final SiteLayout layout;
-  private final Map<String, Value> arguments;
+  private final AdminArguments arguments;
 
   NodeOperations(SiteLayout layout, Value arguments) {
-    if (!(arguments instanceof Value.ObjectValue object)) {
-      throw CurieException.invalidRequest("the arguments must be an object");
-    }
+
     this.layout = layout;
-    this.arguments = object.members();
+    this.arguments = new AdminArguments(arguments);
   }
 
   /**
@@ -84,7 +83,7 @@ final class NodeOperations {
     var node =
         new Node(
             getId("id"),
-            getString("zone"),
+            arguments.getString("zone"),
             getEndpoint("peer_endpoint"),
             getEndpoint("client_endpoint"));
     for (Node existing : layout.nodes()) {
@@ -137,23 +136,11 @@ final class NodeOperations {
   }
 
   private int getId(String name) {
-    if (arguments.get(name) instanceof Value.NumberValue number
-        && number.text().matches("[0-9]{1,5}")
-        && number.asLong() <= MAX_NODE_ID) {
-      return (int) number.asLong();
-    }
-    throw CurieException.invalidRequest(name + " must be an integer from 0 to " + MAX_NODE_ID);
-  }
-
-  private String getString(String name) {
-    if (arguments.get(name) instanceof Value.StringValue text) {
-      return text.value();
-    }
-    throw CurieException.invalidRequest(name + " must be a string");
+    return (int) arguments.getLong(name, 0, MAX_NODE_ID);
   }
 
   private String getEndpoint(String name) {
-    String endpoint = getString(name);
+    String endpoint = arguments.getString(name);
     int port =
         ENDPOINT.matcher(endpoint).matches()
             ? Integer.parseInt(endpoint.substring(endpoint.lastIndexOf(':') + 1))

@@ -25,11 +25,14 @@ final class PinPlanner {
       if (pin != null && isInUse(pin, link)) {
         pins.add(pin);
       } else if (mayGrant && update != null && update.catchUp().pinRequestId() != 0) {
-        long id = update.catchUp().pinRequestId() + current.number();
-        pins.add(new Pin(id, link.getSite(), current.number(), current.vector()));
+        pins.add(grantPin(current, update.catchUp().pinRequestId(), link.getSite()));
       }
     }
     return pins;
+  }
+
+  static Pin grantPin(Epoch current, long requestId, int receiverSite) {
+    return new Pin(requestId + current.number(), receiverSite, current.number(), current.vector());
   }
 
   static @Nullable Pin findPin(Epoch epoch, int receiverSite) {

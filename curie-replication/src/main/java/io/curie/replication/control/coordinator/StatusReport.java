@@ -53,6 +53,11 @@ final class StatusReport {
     Map<String, @Nullable Object> status = new LinkedHashMap<>();
     status.put("site", getSiteName(environment.address().site()));
     status.put("state", getSiteState());
+    status.put(
+        "awaiting_first_sync",
+        epoch == null
+            ? null
+            : epoch.vector().size() == 1 && environment.cluster().sites().size() > 1);
     status.put("incarnation", layout == null ? null : Integer.toHexString(layout.actor()));
     status.put("epoch", epoch == null ? null : epoch.number());
     status.put("coordinator", view == null ? null : environment.address().node());
@@ -155,7 +160,11 @@ final class StatusReport {
         epoch == null || site >= epoch.asOfMillis().size() ? 0 : epoch.asOfMillis().get(site);
     Map<String, @Nullable Object> description = new LinkedHashMap<>();
     description.put("site", getSiteName(site));
-    description.put("link", link == null ? "unknown" : getLinkState(link));
+    description.put(
+        "link",
+        layout != null && layout.isRetired(site)
+            ? "retired"
+            : link == null ? "unknown" : getLinkState(link));
     description.put(
         "lag_ms",
         asOfMillis == 0 ? null : Math.max(0, environment.clock().getWallMillis() - asOfMillis));

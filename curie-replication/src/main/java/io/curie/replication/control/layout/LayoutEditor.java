@@ -18,6 +18,7 @@ import java.util.TreeSet;
 public final class LayoutEditor {
   private final SiteLayout base;
   private final List<List<Node>> siteNodes;
+  private final Set<Integer> retiredSites;
   private final Set<Integer> drainedNodeIds;
   private final List<List<Integer>> replicas;
   private final Map<Integer, Move> moves = new TreeMap<>();
@@ -27,6 +28,7 @@ public final class LayoutEditor {
   public LayoutEditor(SiteLayout base) {
     this.base = base;
     siteNodes = new ArrayList<>(base.siteNodes());
+    retiredSites = new TreeSet<>(base.retiredSites());
     drainedNodeIds = new TreeSet<>(base.drainedNodeIds());
     replicas = new ArrayList<>(base.replicas());
     controlMembers = base.controlMembers();
@@ -57,6 +59,14 @@ public final class LayoutEditor {
     }
     setSiteNodes(Actor.getSite(base.actor()), nodes);
     drainedNodeIds.remove(node.id());
+  }
+
+  public void setRetired(int site, boolean isRetired) {
+    if (isRetired) {
+      retiredSites.add(site);
+    } else {
+      retiredSites.remove(site);
+    }
   }
 
   public void drainNode(int nodeId) {
@@ -137,6 +147,7 @@ public final class LayoutEditor {
         base.actor(),
         version,
         List.copyOf(siteNodes),
+        List.copyOf(retiredSites),
         List.copyOf(drainedNodeIds),
         controlMembers,
         List.copyOf(replicas),

@@ -43,6 +43,7 @@ public final class Placement {
             0,
             cluster.sites().stream().map(Site::nodes).toList(),
             List.of(),
+            List.of(),
             controlMembers,
             assignSlots(cluster, nodes),
             List.of(),

@@ -1,0 +1,169 @@
+package io.curie.cli;
+
+import io.curie.cli.backup.BackupDirectory;
+import io.curie.cli.backup.BackupWriter;
+import io.curie.cli.backup.Manifest;
+import io.curie.cli.backup.SiteRestore;
+import io.curie.cli.backup.TableRestore;
+import io.curie.client.CurieClient;
+import io.curie.protocol.Limits;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "backup",
+    description = "Create, list, verify and restore backups.",
+    subcommands = {
+      BackupCommand.Create.class,
+      BackupCommand.ListBackups.class,
+      BackupCommand.Verify.class,
+      BackupCommand.Restore.class,
+      BackupCommand.RestoreTable.class
+    })
+final class BackupCommand {
+  private BackupCommand() {}
+
+  /** The arguments that select one backup. */
+  static final class Selection {
+    @Parameters(index = "0", paramLabel = "BACKUPS", description = "The directory of backups.")
+    private Path root;
+
+    @Option(names = "--id", paramLabel = "ID", description = "The backup (default: the latest).")
+    private @Nullable String id;
+
+    BackupDirectory getDirectory() {
+      return new BackupDirectory(root);
+    }
+
+    Manifest readManifest() throws IOException {
+      return getDirectory().readManifest(id);
+    }
+  }
+
+  static String describeBackup(Manifest manifest) {
+    return "%s backup of %d keys, %s"
+        .formatted(
+            getKind(manifest), manifest.countRows(), TextTable.formatBytes(manifest.countBytes()));
+  }
+
+  /** Prints what a {@link TableRestore} did, and fails if it rejected a record. */
+  static void printCounts(BaseCommand command, Map<String, TableRestore.Counts> countsByTable)
+      throws IOException {
+    var table = new TextTable("TABLE", "COPIED", "ERASED", "REJECTED");
+    countsByTable.forEach(
+        (name, counts) ->
+            table.addRow(name, counts.copiedCount(), counts.erasedCount(), counts.rejectedCount()));
+    command.printResult(table);
+    if (countsByTable.values().stream().anyMatch(counts -> counts.rejectedCount() > 0)) {
+      throw new IOException("some keys have other values in the target table, or are erased there");
+    }
+  }
+
+  private static String getKind(Manifest manifest) {
+    return manifest.salvage() != null
+        ? "salvage"
+        : manifest.parent() == null ? "full" : "incremental";
+  }
+
+  @Command(name = "create", description = "Back up a running site at one epoch, and print the id.")
+  static final class Create extends SiteCommand {
+    @Parameters(paramLabel = "BACKUPS", description = "The directory of backups.")
+    private Path root;
+
+    @Option(names = "--full", description = "Do not build on the directory's latest backup.")
+    private boolean isFull;
+
+    @Override
+    void run() throws IOException {
+      Manifest manifest =
+          new BackupWriter(connect(), new BackupDirectory(root))
+              .createBackup(isFull ? BackupWriter.Mode.FULL : BackupWriter.Mode.INCREMENTAL);
+      printResult(manifest.id());
+      printRemark("Created the " + describeBackup(manifest) + ".");
+    }
+  }
+
+  @Command(name = "list", description = "List the complete backups in a directory.")
+  static final class ListBackups extends BaseCommand {
+    @Parameters(paramLabel = "BACKUPS", description = "The directory of backups.")
+    private Path root;
+
+    @Override
+    void run() throws IOException {
+      var directory = new BackupDirectory(root);
+      var table = new TextTable("ID", "KIND", "KEYS", "SIZE", "PARENT");
+      for (String id : directory.listIds()) {
+        Manifest manifest = directory.readManifest(id);
+        table.addRow(
+            id,
+            getKind(manifest),
+            manifest.countRows(),
+            TextTable.formatBytes(manifest.countBytes()),
+            Objects.requireNonNullElse(manifest.parent(), "-"));
+      }
+      printResult(table);
+    }
+  }
+
+  @Command(name = "verify", description = "Rebuild every record of a backup offline, and check it.")
+  static final class Verify extends BaseCommand {
+    @Mixin private Selection selection;
+
+    @Override
+    void run() throws IOException {
+      Manifest manifest = selection.readManifest();
+      selection.getDirectory().verifyBackup(manifest);
+      printResult("%s is intact: %s".formatted(manifest.id(), describeBackup(manifest)));
+    }
+  }
+
+  @Command(name = "restore", description = "Merge a backup into a site, usually an empty one.")
+  static final class Restore extends SiteCommand {
+    @Mixin private Selection selection;
+
+    @Override
+    void run() throws IOException {
+      Manifest manifest = selection.readManifest();
+      boolean hasChanged =
+          new SiteRestore(connect(), selection.getDirectory()).restoreBackup(manifest);
+      printResult(
+          hasChanged
+              ? "Restored " + manifest.id() + "."
+              : "The site has already seen everything in " + manifest.id() + "; nothing changed.");
+    }
+  }
+
+  @Command(name = "restore-table", description = "Copy one table of a backup into a new table.")
+  static final class RestoreTable extends SiteCommand {
+    @Mixin private Selection selection;
+
+    @Parameters(index = "1", paramLabel = "TABLE", description = "The table in the backup.")
+    private String sourceTable;
+
+    @Parameters(index = "2", paramLabel = "NEW_TABLE")
+    private String targetTable;
+
+    @Override
+    void run() throws IOException {
+      Limits.checkName("TABLE", sourceTable);
+      Limits.checkName("NEW_TABLE", targetTable);
+      Manifest manifest = selection.readManifest();
+      try (CurieClient client = target.openClient(site)) {
+        var countsByTable =
+            new TableRestore(connect(), client, selection.getDirectory())
+                .copyTable(manifest, sourceTable, targetTable);
+        if (countsByTable.isEmpty()) {
+          throw new IOException(manifest.id() + " has no record in table " + sourceTable);
+        }
+        printCounts(this, countsByTable);
+      }
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.curie.cli;
+
+import io.curie.cli.api.ErasureReport;
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "erasure-status",
+    description = "Report per site whether an erased record has left all logs and data files.")
+final class ErasureStatusCommand extends BaseCommand {
+  @Mixin private Target target;
+  @Mixin private Wait waitOption;
+
+  @Parameters(index = "0", paramLabel = "TABLE")
+  private String table;
+
+  @Parameters(index = "1", paramLabel = "KEY")
+  private String key;
+
+  /** The option that {@code erase} shares. */
+  static final class Wait {
+    @Option(
+        names = "--wait",
+        paramLabel = "SECONDS",
+        arity = "0..1",
+        fallbackValue = "3600",
+        description = "Wait until every site has purged the record (at most ${FALLBACK-VALUE} s).")
+    int seconds;
+  }
+
+  @Override
+  void run() throws IOException {
+    printReport(
+        this,
+        ErasureReport.awaitPurge(
+            target.connectToAllSites(), table, key, Duration.ofSeconds(waitOption.seconds)));
+  }
+
+  /** Prints {@code report}, and fails unless it is complete. */
+  static void printReport(BaseCommand command, ErasureReport report) throws IOException {
+    var table = new TextTable("SITE", "STATE", "DETAIL");
+    report.sites().forEach((name, site) -> table.addRow(name, site.state(), site.detail()));
+    command.printResult(table);
+    if (!report.isComplete()) {
+      throw new IOException("not every site has purged the record yet");
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.curie.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.curie.cli.api.Json;
+import io.curie.cli.api.Parallel;
+import io.curie.server.PrivateFiles;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A directory of backups. Ids sort by time, and a backup without a manifest is incomplete.
+ *
+ * <pre>
+ * ID/partition-N.zst   zstd((int(length) rows)* int(0)), with rows from Row.encodeAll
+ * ID/manifest.sha256
+ * ID/manifest.json     written last
+ * </pre>
+ */
+public record BackupDirectory(Path root) {
+  /** The number of partitions that are read or written at a time. */
+  static final int THREAD_COUNT = 16;
+
+  private static final String MANIFEST = "manifest.json";
+  private static final String MANIFEST_CHECKSUM = "manifest.sha256";
+
+  /** Returns the ids of the complete backups, oldest first. */
+  public List<String> listIds() throws IOException {
+    try (Stream<Path> children = Files.list(root)) {
+      return children
+          .filter(child -> Files.exists(child.resolve(MANIFEST)))
+          .map(child -> child.getFileName().toString())
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Returns the backup {@code id}, or the latest one if that is null. */
+  public Manifest readManifest(@Nullable String id) throws IOException {
+    if (id == null) {
+      List<String> ids = listIds();
+      if (ids.isEmpty()) {
+        throw new IOException(root + " holds no complete backup");
+      }
+      return readManifest(ids.getLast());
+    }
+    Path file = root.resolve(id).resolve(MANIFEST);
+    checkFile(file, Files.readString(file.resolveSibling(MANIFEST_CHECKSUM)).strip());
+    Manifest manifest = Json.readFile(file, Manifest.class);
+    if (manifest.formatVersion() != Manifest.FORMAT_VERSION) {
+      throw new IOException(file + " has unsupported format_version " + manifest.formatVersion());
+    }
+    return manifest;
+  }
+
+  /** Returns {@code manifest} and its ancestors, the full backup first. */
+  public List<Manifest> readChain(Manifest manifest) throws IOException {
+    List<Manifest> chain = new ArrayList<>(List.of(manifest));
+    while (chain.getFirst().parent() != null) {
+      chain.addFirst(readManifest(chain.getFirst().parent()));
+    }
+    return chain;
+  }
+
+  /** Rebuilds every record of a backup from its chain, and throws if anything is damaged. */
+  public void verifyBackup(Manifest manifest) throws IOException {
+    forEachPartition(
+        manifest,
+        reader -> {
+          while (reader.readRecord() != null) {
+            // The reader checks the digest at the end.
+          }
+        });
+  }
+
+  /** Consumes the records of one partition. */
+  @FunctionalInterface
+  interface PartitionTask {
+    void run(PartitionReader reader) throws IOException;
+  }
+
+  /** Runs {@code task} on several partitions at a time. */
+  void forEachPartition(Manifest manifest, PartitionTask task) throws IOException {
+    List<Manifest> chain = readChain(manifest);
+    Parallel.runForRange(
+        manifest.files().size(),
+        THREAD_COUNT,
+        index -> {
+          try (var reader =
+              PartitionReader.open(this, chain, manifest.files().get(index).partition())) {
+            task.run(reader);
+          }
+        });
+  }
+
+  Path getPartitionFile(String id, int partition) {
+    return root.resolve(id).resolve("partition-" + partition + ".zst");
+  }
+
+  /** Completes a backup whose partition files are synced. */
+  void writeManifest(Manifest manifest) throws IOException {
+    Path directory = root.resolve(manifest.id());
+    String text = Json.toTree(manifest).toPrettyString() + "\n";
+    PrivateFiles.write(
+        directory.resolve(MANIFEST_CHECKSUM), Hashing.sha256().hashString(text, UTF_8) + "\n");
+    syncFile(directory);
+    PrivateFiles.write(directory.resolve(MANIFEST), text);
+    syncFile(directory);
+    syncFile(root);
+  }
+
+  static String computeSha256(Path file) throws IOException {
+    return MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
+  }
+
+  static void checkFile(Path file, String expectedSha256) throws IOException {
+    if (!computeSha256(file).equals(expectedSha256)) {
+      throw new IOException(file + " is damaged: its checksum differs");
+    }
+  }
+
+  static void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      channel.force(true);
+    }
+  }
+}

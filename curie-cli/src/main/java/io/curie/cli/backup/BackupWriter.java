@@ -1,0 +1,166 @@
+package io.curie.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.ZstdOutputStream;
+import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiException;
+import io.curie.cli.api.ApiRequest;
+import io.curie.cli.api.Parallel;
+import io.curie.cli.backup.Manifest.PartitionFile;
+import io.curie.cli.dev.FileTrees;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.replication.catchup.BackupPage;
+import io.curie.replication.control.AdminArguments;
+import io.curie.server.PrivateFiles;
+import java.io.Closeable;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a site's state at the end of one epoch into a directory, while the site serves. */
+public record BackupWriter(ApiClient site, BackupDirectory directory) {
+  /** Bounds the files that a restore reads at once, and the backups that one damaged file ruins. */
+  private static final int MAX_CHAIN_LENGTH = 32;
+
+  private static final DateTimeFormatter ID_FORMAT =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
+
+  /** What a backup holds. */
+  public enum Mode {
+    /** The changes since the latest backup in the directory, if that is a usable parent. */
+    INCREMENTAL,
+    FULL,
+    /** Everything that a damaged site can still read; see {@link Manifest#salvage}. */
+    SALVAGE
+  }
+
+  /** Creates a backup. A failure leaves no files. */
+  public Manifest createBackup(Mode mode) throws IOException {
+    PrivateFiles.createDirectories(directory.root());
+    Map<String, Long> arguments =
+        Map.of("request_id", ThreadLocalRandom.current().nextLong(1, 1L << 62));
+    try (Closeable _ = () -> site.send(ApiRequest.administer("backup.unpin", arguments));
+        var lease = new Lease(site, ApiRequest.administer("backup.pin", arguments))) {
+      JsonNode pin = lease.awaitStateOtherThan("waiting");
+      if (pin.path("is_rolled_back").asBoolean() && mode != Mode.SALVAGE) {
+        throw new IOException("the site was rolled back; see `curie site salvage`");
+      }
+      String id = ID_FORMAT.format(Instant.now()) + "-" + pin.path("site").asText();
+      Path backup = PrivateFiles.createDirectories(directory.root().resolve(id));
+      try {
+        return writeBackup(id, pin, mode);
+      } catch (IOException | RuntimeException e) {
+        FileTrees.deleteTree(backup);
+        throw e;
+      }
+    }
+  }
+
+  private Manifest writeBackup(String id, JsonNode pin, Mode mode) throws IOException {
+    Manifest parent = mode == Mode.INCREMENTAL ? findParent(pin) : null;
+    int partitionCount = pin.path("partition_count").asInt();
+    Map<Integer, PartitionFile> files = new ConcurrentSkipListMap<>();
+    Parallel.runForRange(
+        partitionCount,
+        BackupDirectory.THREAD_COUNT,
+        partition -> {
+          Path path = directory.getPartitionFile(id, partition);
+          VersionVector knownSequences =
+              parent == null ? VersionVector.EMPTY : parent.getFile(partition).decodeSequences();
+          try {
+            files.put(
+                partition,
+                writePartition(path, pin.path("id").asLong(), partition, knownSequences));
+          } catch (ApiException e) {
+            if (mode != Mode.SALVAGE || !e.getCode().equals("no_quorum")) {
+              throw e;
+            }
+            Files.delete(path);
+          }
+        });
+    var manifest =
+        new Manifest(
+            Manifest.FORMAT_VERSION,
+            id,
+            parent == null ? null : parent.id(),
+            pin.path("site").asText(),
+            pin.path("cluster").asText(),
+            pin.path("vector").asText(),
+            mode == Mode.SALVAGE
+                ? new Manifest.Salvage(
+                    pin.path("actor").asInt(), pin.path("is_rolled_back").asBoolean())
+                : null,
+            partitionCount,
+            List.copyOf(files.values()));
+    directory.writeManifest(manifest);
+    return manifest;
+  }
+
+  /** A parent may come from any site, but must hold nothing that the pinned state has not seen. */
+  private @Nullable Manifest findParent(JsonNode pin) throws IOException {
+    if (directory.listIds().isEmpty()) {
+      return null;
+    }
+    Manifest latest = directory.readManifest(null);
+    VersionVector vector =
+        VersionVector.decode(AdminArguments.openEncoded(pin.path("vector").asText()));
+    boolean isUsable =
+        latest.salvage() == null
+            && latest.cluster().equals(pin.path("cluster").asText())
+            && vector.covers(latest.decodeVector())
+            && directory.readChain(latest).size() < MAX_CHAIN_LENGTH;
+    return isUsable ? latest : null;
+  }
+
+  private PartitionFile writePartition(
+      Path path, long pinId, int partition, VersionVector knownSequences) throws IOException {
+    ApiRequest request =
+        ApiRequest.administer(
+            "backup.read",
+            Map.of(
+                "id",
+                pinId,
+                "partition",
+                partition,
+                "known_sequences",
+                AdminArguments.encode(knownSequences::encode)));
+    Files.createFile(
+        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    long rowCount = 0;
+    long digest = 0;
+    BackupPage page;
+    try (var output = new DataOutputStream(new ZstdOutputStream(Files.newOutputStream(path)))) {
+      String after = null;
+      do {
+        JsonNode response = site.send(request.withParameter("after", after));
+        page = BackupPage.decode(AdminArguments.openEncoded(response.path("page").asText()));
+        output.writeInt(page.rows().length);
+        output.write(page.rows());
+        rowCount += page.rowCount();
+        digest += page.digest();
+        RecordKey lastKey = page.lastKey();
+        after = lastKey == null ? null : AdminArguments.encode(lastKey::encode);
+      } while (after != null);
+      output.writeInt(0);
+    }
+    BackupDirectory.syncFile(path);
+    return new PartitionFile(
+        partition,
+        AdminArguments.encode(page.sequences()::encode),
+        rowCount,
+        digest,
+        Files.size(path),
+        BackupDirectory.computeSha256(path));
+  }
+}

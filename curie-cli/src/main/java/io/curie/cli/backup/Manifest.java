@@ -1,0 +1,64 @@
+package io.curie.cli.backup;
+
+import io.curie.crdt.VersionVector;
+import io.curie.replication.control.AdminArguments;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of a backup's {@code manifest.json}. Vectors are encoded by {@link AdminArguments}.
+ *
+ * @param parent the backup that this one is relative to, or null if it is a full backup
+ * @param cluster a fingerprint of the cluster's secret and partition count
+ * @param vector the epochs of all sites that the backup holds
+ * @param salvage set if the site was damaged, so that {@code vector} does not describe the rows and
+ *     they must never be joined with a site's
+ * @param files one per partition, except those that a salvage could not read
+ */
+public record Manifest(
+    int formatVersion,
+    String id,
+    @Nullable String parent,
+    String site,
+    String cluster,
+    String vector,
+    @Nullable Salvage salvage,
+    int partitionCount,
+    List<PartitionFile> files) {
+
+  static final int FORMAT_VERSION = 1;
+
+  /** The damaged incarnation, and whether it reused dots that other sites had seen. */
+  public record Salvage(int actor, boolean isRolledBack) {}
+
+  /**
+   * The description of one partition's rows.
+   *
+   * @param sequences the causal context of the records
+   * @param digest the sum of {@link BackupPage#computeDigest} over the records, as the site had
+   *     them
+   */
+  public record PartitionFile(
+      int partition, String sequences, long rowCount, long digest, long sizeBytes, String sha256) {
+    VersionVector decodeSequences() {
+      return VersionVector.decode(AdminArguments.openEncoded(sequences));
+    }
+  }
+
+  /** Returns the number of stored keys, which includes erased keys and the catalog's. */
+  public long countRows() {
+    return files.stream().mapToLong(PartitionFile::rowCount).sum();
+  }
+
+  public long countBytes() {
+    return files.stream().mapToLong(PartitionFile::sizeBytes).sum();
+  }
+
+  VersionVector decodeVector() {
+    return VersionVector.decode(AdminArguments.openEncoded(vector));
+  }
+
+  PartitionFile getFile(int partition) {
+    return files.stream().filter(file -> file.partition() == partition).findFirst().orElseThrow();
+  }
+}

@@ -1,0 +1,107 @@
+package io.curie.cli.backup;
+
+import com.github.luben.zstd.ZstdInputStream;
+import io.curie.cli.backup.Manifest.PartitionFile;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.replication.catchup.BackupPage;
+import io.curie.replication.catchup.Row;
+import io.curie.storage.KeyedRecord;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Streams one partition of a backup in key order, joining each row with the parent's record. */
+final class PartitionReader implements Closeable {
+  private final Path path;
+  private final PartitionFile file;
+  private final VersionVector sequences;
+  private final @Nullable PartitionReader parent;
+  private final DataInputStream input;
+  private final Queue<Row> rows = new ArrayDeque<>();
+  private @Nullable KeyedRecord current;
+  private long digest;
+  private boolean isAtEnd;
+
+  private PartitionReader(Path path, PartitionFile file, @Nullable PartitionReader parent)
+      throws IOException {
+    this.path = path;
+    this.file = file;
+    this.parent = parent;
+    sequences = file.decodeSequences();
+    input =
+        new DataInputStream(
+            new BufferedInputStream(new ZstdInputStream(Files.newInputStream(path))));
+  }
+
+  /** Checks the files of {@code chain}, which starts with a full backup, and opens its last one. */
+  static PartitionReader open(BackupDirectory directory, List<Manifest> chain, int partition)
+      throws IOException {
+    Manifest manifest = chain.getLast();
+    Path path = directory.getPartitionFile(manifest.id(), partition);
+    PartitionFile file = manifest.getFile(partition);
+    BackupDirectory.checkFile(path, file.sha256());
+    List<Manifest> ancestors = chain.subList(0, chain.size() - 1);
+    return new PartitionReader(
+        path, file, ancestors.isEmpty() ? null : open(directory, ancestors, partition));
+  }
+
+  int getPartition() {
+    return file.partition();
+  }
+
+  VersionVector getSequences() {
+    return sequences;
+  }
+
+  /** Returns the next record, or null once all are read and have the digest that the site gave. */
+  @Nullable KeyedRecord readRecord() throws IOException {
+    while (rows.isEmpty() && !isAtEnd) {
+      int length = input.readInt();
+      isAtEnd = length == 0;
+      if (!isAtEnd) {
+        rows.addAll(Row.decodeAll(input.readNBytes(length)));
+      }
+    }
+    Row row = rows.poll();
+    if (row == null) {
+      if (digest != file.digest()) {
+        throw new IOException(
+            path + " does not reproduce the site's records: their digest differs");
+      }
+      current = null;
+      return null;
+    }
+    CrdtRecord record =
+        parent == null
+            ? CrdtRecord.EMPTY.join(VersionVector.EMPTY, row.diff(), sequences)
+            : parent.seekRecord(row.key()).join(parent.sequences, row.diff(), sequences);
+    digest += BackupPage.computeDigest(row.key(), record);
+    current = new KeyedRecord(row.key(), record);
+    return current;
+  }
+
+  /** Returns the record of {@code key}, which is empty if there is none. Keys must ascend. */
+  CrdtRecord seekRecord(RecordKey key) throws IOException {
+    KeyedRecord found = current == null ? readRecord() : current;
+    while (found != null && found.key().compareTo(key) < 0) {
+      found = readRecord();
+    }
+    return found != null && found.key().equals(key) ? found.record() : CrdtRecord.EMPTY;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (parent) {
+      input.close();
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Creates, verifies and restores backups. */
+@NullMarked
+package io.curie.cli.backup;
+
+import org.jspecify.annotations.NullMarked;

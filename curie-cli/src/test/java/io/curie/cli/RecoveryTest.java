@@ -1,0 +1,353 @@
+package io.curie.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.cli.api.ApiRequest;
+import io.curie.cli.api.Json;
+import io.curie.cli.api.Polling;
+import io.curie.cli.backup.BackupDirectory;
+import io.curie.cli.dev.ClusterShape;
+import io.curie.cli.dev.DevCluster;
+import io.curie.cli.dev.NodeId;
+import io.curie.cli.dev.RunOptions;
+import java.io.IOException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups, erasure and lost sites, through the commands, on three sites of three processes. */
+@Timeout(600)
+final class RecoveryTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @TempDir private Path directory;
+  private Path backups;
+  private DevCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    backups = directory.resolve("backups");
+    cluster = DevCluster.create(directory.resolve("cluster"), ClusterShape.of(3, 3));
+    cluster.start(RunOptions.SMALL);
+    cluster.connectToSite(0).send(ApiRequest.createTable("cases", false));
+    cluster.connectToSite(0).send(ApiRequest.createIndex("cases", "by_status", List.of("status")));
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void restoredSiteKeepsLaterWritesDeletesAndErasures() throws IOException {
+    writeFiller(3000);
+    for (String key : List.of("y", "erased", "deleted-early")) {
+      update(0, key, "{'set':{'status':'open'},'increment':{'count':2}}");
+    }
+    String full = execute("backup create " + backups).getLines().getFirst();
+    execute("delete cases deleted-early").assertSuccess();
+    update(0, "y", "{'add':{'symptoms':['fever']}}");
+    assertConvergence();
+    // Only the backup will hold this write.
+    cluster.cutGroups(List.of(List.of(0)));
+    update(0, "only-in-backup", "{'set':{'status':'open'}}");
+    String incremental = execute("backup create " + backups).getLines().getFirst();
+    var saved = new BackupDirectory(backups);
+    assertThat(saved.readManifest(incremental).parent()).isEqualTo(full);
+    assertThat(saved.readManifest(incremental).countBytes())
+        .isLessThan(saved.readManifest(full).countBytes() / 3);
+    CommandResult.execute("backup verify " + backups).assertSuccess();
+    List<String> expectedScan = scanFields(0);
+    update(1, "x", "{'set':{'status':'open'}}");
+    execute("delete cases y -s 1").assertSuccess();
+    execute("erase cases erased --yes -s 1").assertSuccess();
+
+    wipeSite(0);
+    assertThat(execute("status").output()).contains("has received nothing from the other sites");
+    assertThat(execute("backup restore " + backups).getLines())
+        .containsExactly("Restored " + incremental + ".");
+    assertThat(scanFields(0)).isEqualTo(expectedScan);
+    update(0, "z", "{'set':{'status':'open'}}");
+    cluster.heal();
+
+    assertConvergence();
+    for (int site = 0; site < 3; site++) {
+      assertThat(execute("query cases by_status -w status=open -s " + site).getLines())
+          .containsExactlyInAnyOrder("x", "z", "only-in-backup");
+    }
+    assertThat(execute("backup restore --id " + full + " " + backups).assertSuccess().output())
+        .contains("nothing changed");
+  }
+
+  @Test
+  void damagedBackupIsRefusedAndChangesNothing() throws IOException {
+    writeFiller(200);
+    String id = execute("backup create " + backups).getLines().getFirst();
+    execute("backup create " + backups).assertSuccess();
+    Path file = backups.resolve(id).resolve("partition-3.zst");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+    cluster.cutGroups(List.of(List.of(0)));
+    wipeSite(0);
+
+    CommandResult.execute("backup verify " + backups)
+        .assertFailure(1, "partition-3.zst is damaged");
+    execute("backup restore " + backups).assertFailure(1, "partition-3.zst is damaged");
+    assertThat(cluster.connectToSite(0).send(ApiRequest.listTables()).path("tables")).isEmpty();
+    assertThatThrownBy(
+            () ->
+                cluster
+                    .connectToSite(0)
+                    .send(ApiRequest.administer("backup.write", Map.of("chunk", "AQID"))))
+        .hasMessageContaining("chunk is malformed");
+  }
+
+  @Test
+  void restoredTableKeepsTypesAndConflictsAndSkipsErasedKeys() throws IOException {
+    writeFiller(600);
+    update(
+        0,
+        "case",
+        "{'set':{'address':{'postcode':'02134'}},'add':{'symptoms':['fever']},'increment':{'count':2}}");
+    assertConvergence();
+    cluster.cutGroups(List.of(List.of(0)));
+    update(0, "case", "{'set':{'status':'open'}}");
+    update(1, "case", "{'set':{'status':'closed'}}");
+    cluster.heal();
+    assertConvergence();
+    execute("backup create " + backups).assertSuccess();
+    update(0, "case", "{'unset':['address','symptoms','count','status']}");
+    execute("erase cases filler7 --yes").assertSuccess();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(execute("backup restore-table " + backups + " cases repair").getLines().getLast())
+          .matches("repair +600 +1 +0");
+    }
+    execute("get repair filler7").assertFailure(3, "does not exist");
+    execute("update repair case --increment count=1 --add symptoms=cough").assertSuccess();
+    JsonNode record = execute("get repair case").parseJson();
+    assertThat(record.at("/fields/count").asInt()).isEqualTo(3);
+    assertThat(record.at("/fields/symptoms")).hasToString("[\"cough\",\"fever\"]");
+    assertThat(record.at("/fields/address/postcode").asText()).isEqualTo("02134");
+    assertThat(record.at("/conflicts/status").findValuesAsText("value"))
+        .containsExactlyInAnyOrder("open", "closed");
+  }
+
+  @Test
+  void rolledBackSiteRejoinsWithItsAcknowledgedWrites() throws IOException {
+    writeFiller(100);
+    assertConvergence();
+    cluster.kill(cluster.listNodes(0));
+    Path site = cluster.getDirectory().resolve("site0");
+    copyDataDirectories(site, directory.resolve("image"));
+    cluster.start(RunOptions.SMALL);
+    update(0, "before-rollback", "{'set':{'status':'open'}}");
+    assertConvergence();
+    cluster.kill(cluster.listNodes(0));
+    cluster.wipe(cluster.listNodes(0));
+    copyDataDirectories(directory.resolve("image"), site);
+    cluster.start(RunOptions.SMALL);
+    Polling.waitUntil(
+        "the rollback is detected",
+        TIMEOUT,
+        () -> execute("status").output().contains("is rolled_back"));
+    update(0, "after-rollback", "{'set':{'status':'open'}}");
+
+    execute("backup create " + backups).assertFailure(1, "curie site salvage");
+    execute("site salvage " + backups).assertSuccess();
+    execute("backup restore " + backups).assertFailure(2, "is a salvage");
+    execute("site rejoin " + backups).assertFailure(1, "wipe it first");
+    wipeSite(0);
+    execute("site rejoin " + backups).assertSuccess();
+
+    assertConvergence();
+    execute("get cases before-rollback").assertSuccess();
+    assertThat(execute("scan cases.salvaged -s 1").getLines())
+        .singleElement()
+        .asString()
+        .contains("after-rollback");
+  }
+
+  @Test
+  void erasedValuesLeaveEveryFile() throws IOException {
+    // Block compression cannot shorten these.
+    String marker = "~Qx7#Vk2@Zp9!Jw4";
+    String concurrentMarker = "~Hd5%Rb8&Ym3$Tc6";
+    writeFiller(500);
+    update(0, "patient", "{'set':{'status':'" + marker + "'}}");
+    assertConvergence();
+    // A purge moves the marker from memory to the data files.
+    execute("erase cases filler0 --yes --wait").assertSuccess();
+    cluster.cutGroups(List.of(List.of(2)));
+    update(0, "patient", "{'set':{'note':'" + marker + "'}}");
+    update(2, "patient", "{'set':{'note':'" + concurrentMarker + "'}}");
+    assertThat(findFiles(marker))
+        .anyMatch(name -> name.endsWith(".sst"))
+        .anyMatch(name -> name.endsWith(".wal"));
+
+    execute("erase cases patient --yes").assertSuccess();
+    Polling.waitUntil(
+        "the connected sites have purged the record",
+        TIMEOUT,
+        () ->
+            execute("erasure-status cases patient")
+                .output()
+                .matches("(?s).*site0 +purged.*site1 +purged.*site2 +not_erased.*"));
+    assertThat(findFiles(marker)).isNotEmpty().allMatch(name -> name.startsWith("site2"));
+
+    cluster.kill(List.of(new NodeId(2, 1)));
+    cluster.heal();
+    Polling.waitUntil(
+        "only the stopped node is pending",
+        TIMEOUT,
+        () ->
+            execute("erasure-status cases patient")
+                .output()
+                .matches("(?s).*site2 +purging +pending on nodes \\[1].*"));
+    cluster.restart(List.of(new NodeId(2, 1)));
+    execute("erasure-status cases patient --wait 120").assertSuccess();
+    assertThat(findFiles(marker)).isEmpty();
+    assertThat(findFiles(concurrentMarker)).isEmpty();
+
+    cluster.close();
+    cluster.start(RunOptions.SMALL);
+    assertConvergence();
+    assertThat(scanFields(2)).hasSize(499);
+  }
+
+  @Test
+  void retiredSiteHoldsNoBacklogAndCanBeRebuilt() throws IOException {
+    assertConvergence();
+    execute("site retire site2 --yes").assertFailure(1, "still hears from site2");
+    cluster.kill(cluster.listNodes(2));
+    writeFiller(200);
+    Polling.waitUntil(
+        "the link is down", TIMEOUT, () -> execute("site retire site2").exitCode() == 2);
+    assertThat(getBacklogBytes()).isPositive();
+
+    assertThat(execute("site retire site2 --yes").assertSuccess().output())
+        .contains("may exist only there", "in 2 sites");
+    Polling.waitUntil("the backlog is pruned", TIMEOUT, () -> getBacklogBytes() == 0);
+    assertThat(execute("status").output()).contains("retired");
+    execute("erase cases filler0 --yes --wait 120").assertSuccess();
+
+    wipeSite(2);
+    assertConvergence();
+    assertThat(scanFields(2)).hasSize(199);
+    assertThat(execute("status").output()).doesNotContain("retired");
+  }
+
+  private CommandResult execute(String commandLine) {
+    return CommandResult.execute(commandLine + " -d " + cluster.getDirectory());
+  }
+
+  private void update(int site, String key, String update) throws IOException {
+    cluster
+        .connectToSite(site)
+        .send(ApiRequest.updateRecord("cases", key, Json.parse(update.replace('\'', '"'))));
+  }
+
+  private void writeFiller(int recordCount) throws IOException {
+    List<JsonNode> operations = new ArrayList<>();
+    for (int index = 0; index < recordCount; index++) {
+      Map<String, String> fields =
+          Map.of("status", "closed", "note", UUID.randomUUID() + " " + UUID.randomUUID());
+      operations.add(Json.toTree(Map.of("key", "filler" + index, "set", fields)));
+    }
+    cluster.connectToSite(0).writeAll("cases", operations);
+  }
+
+  /** Returns each record without its context and version, in key order. */
+  private List<String> scanFields(int site) {
+    return execute("scan cases -s " + site).getLines().stream()
+        .map(Json::parse)
+        .map(record -> "" + record.path("key") + record.path("fields") + record.path("conflicts"))
+        .sorted()
+        .toList();
+  }
+
+  private static void copyDataDirectories(Path sourceSite, Path targetSite) throws IOException {
+    for (String node : List.of("node0", "node1", "node2")) {
+      Path source = sourceSite.resolve(node).resolve("data");
+      Files.createDirectories(targetSite.resolve(node));
+      try (Stream<Path> files = Files.walk(source)) {
+        for (Path file : files.toList()) {
+          Files.copy(file, targetSite.resolve(sourceSite.relativize(file)));
+        }
+      }
+    }
+  }
+
+  private void wipeSite(int site) throws IOException {
+    cluster.wipe(cluster.listNodes(site));
+    cluster.start(RunOptions.SMALL);
+  }
+
+  private long getBacklogBytes() {
+    return execute("status --json").parseJson().path("partitions").path("backlog_bytes").asLong(-1);
+  }
+
+  private void assertConvergence() {
+    execute("verify --wait 120").assertSuccess();
+  }
+
+  /** Returns the cluster's files that contain {@code text}, relative to its directory. */
+  private List<String> findFiles(String text) throws IOException {
+    List<String> names = new ArrayList<>();
+    Files.walkFileTree(
+        cluster.getDirectory(),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes)
+              throws IOException {
+            try {
+              String content = Files.readString(file, ISO_8859_1);
+              if (content.contains(text) || content.contains(toTermText(text))) {
+                names.add(cluster.getDirectory().relativize(file).toString());
+              }
+            } catch (NoSuchFileException _) {
+              // A running node deleted it.
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException failure)
+              throws IOException {
+            if (failure instanceof NoSuchFileException) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw failure;
+          }
+        });
+    return names;
+  }
+
+  /** An index term stores each byte of a string plus one. */
+  private static String toTermText(String text) {
+    var term = new StringBuilder();
+    text.chars().forEach(character -> term.append((char) (character + 1)));
+    return term.toString();
+  }
+}

@@ -1,0 +1,158 @@
+package io.curie.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.cli.api.Json;
+import io.curie.cli.api.Parallel;
+import io.curie.cli.api.Polling;
+import io.curie.cli.dev.ClusterShape;
+import io.curie.cli.dev.DevCluster;
+import io.curie.cli.dev.NodeId;
+import io.curie.cli.dev.RunOptions;
+import io.curie.server.ClusterInitializer;
+import io.curie.server.NodeConfig;
+import io.curie.server.Server;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Adds a site to a running cluster, and rebuilds one that lost a partition's majority. */
+@Timeout(600)
+final class SiteCommandsTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final Map<String, Server> servers = new HashMap<>();
+  @TempDir private Path directory;
+
+  @Test
+  void addedSiteSyncsWhileTheOthersServe() throws IOException {
+    CommandResult.execute(
+            "init -d %s --no-tls --partitions 8 --shards 1 --site east=%s --site west=%s"
+                .formatted(directory, describeFreeNodes(), describeFreeNodes()))
+        .assertSuccess();
+    try {
+      for (int node = 0; node < 3; node++) {
+        restartNode("east", node);
+        restartNode("west", node);
+      }
+      Polling.waitUntil(
+          "the table is created", TIMEOUT, () -> execute("table create cases").exitCode() == 0);
+      execute("update cases old --set status=open").assertSuccess();
+      execute("verify --wait 120").assertSuccess();
+
+      execute("site add east=" + describeFreeNodes()).assertFailure(2, "site east exists");
+      execute("site add north=" + describeFreeNodes()).assertSuccess();
+      for (String site : List.of("east", "west")) {
+        for (int node = 0; node < 3; node++) {
+          String check = "node ok-to-stop " + node + " -s " + site;
+          Polling.waitUntil("the node can stop", TIMEOUT, () -> execute(check).exitCode() == 0);
+          restartNode(site, node);
+          execute("update cases old --increment count=1 -s " + site).assertSuccess();
+        }
+      }
+      for (int node = 0; node < 3; node++) {
+        restartNode("north", node);
+      }
+      Polling.waitUntil(
+          "the new site has the record",
+          TIMEOUT,
+          () -> execute("get cases old -s north").exitCode() == 0);
+      execute("update cases old --increment count=1 -s north").assertSuccess();
+
+      execute("verify --wait 120").assertSuccess();
+      assertThat(execute("get cases old").parseJson().at("/fields/count").asInt()).isEqualTo(7);
+    } finally {
+      servers.values().parallelStream().forEach(Server::close);
+    }
+  }
+
+  @Test
+  void siteThatLostPartitionsRejoinsWithTheWritesOfTheOthers() throws IOException {
+    try (DevCluster cluster = DevCluster.create(directory, ClusterShape.of(2, 5))) {
+      cluster.start(RunOptions.SMALL);
+      execute("table create cases").assertSuccess();
+      for (int index = 0; index < 20; index++) {
+        execute("update cases old" + index + " --set status=open").assertSuccess();
+      }
+      execute("verify --wait 120").assertSuccess();
+      cluster.cutGroups(List.of(List.of(0)));
+      for (int index = 0; index < 40; index++) {
+        execute("update cases new" + index + " --set status=open").assertSuccess();
+      }
+      cluster.kill(List.of(new NodeId(0, 1), new NodeId(0, 2)));
+      Set<String> readableKeys = ConcurrentHashMap.newKeySet();
+      Parallel.runForRange(
+          40,
+          40,
+          index -> {
+            if (execute("get cases new" + index + " --timeout 8").exitCode() == 0) {
+              readableKeys.add("new" + index);
+            }
+          });
+      assertThat(readableKeys).hasSizeBetween(1, 39);
+
+      Path salvage = directory.resolve("salvage");
+      execute("site salvage --timeout 8 " + salvage).assertSuccess();
+      cluster.wipe(cluster.listNodes(0));
+      cluster.start(RunOptions.SMALL);
+      cluster.heal();
+      execute("site rejoin " + salvage).assertSuccess();
+
+      execute("verify --wait 120").assertSuccess();
+      assertThat(scanKeys("cases")).hasSize(20);
+      assertThat(scanKeys("cases.salvaged"))
+          .containsAll(readableKeys)
+          .allMatch(key -> key.startsWith("new"));
+    }
+  }
+
+  private List<String> scanKeys(String table) {
+    return execute("scan " + table).getLines().stream()
+        .map(line -> Json.parse(line).path("key").asText())
+        .toList();
+  }
+
+  private CommandResult execute(String commandLine) {
+    return CommandResult.execute(commandLine + " -d " + directory);
+  }
+
+  private void restartNode(String site, int node) throws IOException {
+    Server running = servers.remove(site + node);
+    if (running != null) {
+      running.close();
+    }
+    servers.put(
+        site + node,
+        Server.start(NodeConfig.read(ClusterInitializer.getConfigFile(directory, site, node))));
+  }
+
+  /** Returns three loopback nodes on ports below the ephemeral range. */
+  private static String describeFreeNodes() {
+    while (true) {
+      int base = ThreadLocalRandom.current().nextInt(10_000, 32_000);
+      if (IntStream.range(base, base + 6).allMatch(SiteCommandsTest::isPortFree)) {
+        return "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(base, base + 2, base + 4);
+      }
+    }
+  }
+
+  private static boolean isPortFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,42 @@
+# Backups as catch-ups
+
+## Problem
+
+Absence means deletion, so a site must never serve old data under a newer vector. A backup also has to be consistent across
+partitions that live on different nodes, without stopping writes.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| RocksDB checkpoints of every shard | Not built. Three copies of everything, no common instant, tied to the node count, and restoring them is exactly the whole-site rollback that the epoch exchange has to detect. |
+| Export through scans | Not built. Scans are not snapshots, and new dots would bring deleted records back in every site. |
+| A catch-up whose receiver is a directory, and a restore as a catch-up whose source is one | Chosen. Pins give the instant, and the join gives the semantics. The coordinator treats the client as site 16. |
+
+The client drives both directions by repeating one level-triggered operation, which also renews its lease. So a new coordinator needs
+only the last epoch, and no node needs access to the backup's storage.
+
+## Incremental backups
+
+The change index would name the changed keys, but it is dropped as soon as all sites have caught up. Keeping it for a backup would put
+a write to the change index on every update, in a cluster that otherwise has none. An incremental backup therefore lists every key,
+with only the ids of unchanged entries. It saves space and transfer, not reads.
+
+Each page carries the digest of its whole records. Checksums alone would accept a chain whose files are intact but do not fit together.
+
+## Rejoining a damaged site
+
+The plan was to rename the dots written after the fork and join them. That needs each partition's sequence at the fork. After a rollback
+nobody knows it: the site cannot tell its restart from any other. A wrong guess either drops acknowledged writes or counts increments
+twice, in every site. The salvage therefore goes to a separate table, for a person to apply. For a lost majority the fork is known and
+an automatic merge is possible, but it is not built.
+
+The test of the rejoin found the salvaged table empty. A write made after the rollback had reached the other sites: it was stamped with
+an epoch that they had already admitted, and the coordinator's detection does not stop the partitions' streams. A receiver now refuses a
+delta in an epoch that is already sealed.
+
+## Retirement
+
+The design had all live sites agree on a dead incarnation's final epoch. Releasing the backlog needs no agreement, because whatever is
+pruned raises the horizon, and a site below the horizon gets a full sync. So retirement is a local flag that clears itself. The price is
+that it cannot prune counter floors, which is only safe if the incarnation never returns.

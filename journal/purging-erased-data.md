@@ -1,0 +1,33 @@
+# Purging erased data
+
+## Problem
+
+An erasure replaces a record by one entry, but its old bytes stay in many files: data files, the backlog, staged rows, recycled log
+segments, the Raft entries saved with each checkpoint, index blocks and their log.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A key per record, destroyed on erasure | Not built. Encryption on every read and write, no compression across records, index terms still in clear, and the keys need the same purge. |
+| Wait for ordinary compaction | No bound, and nothing to report |
+| A purge command in the partition's log | Not needed. Files are local, and so is the knowledge of when they are clean. |
+| A local queue of partitions, checkpointed with the state | Chosen. The write path gains one flag test. |
+
+The queue is level-triggered: anything that touches an erased record queues its partition again. That covers a concurrent write which
+arrives after the purge, a catch-up row, a snapshot, and a refused write, whose body is in the log all the same.
+
+## Copies that are easy to miss
+
+- **RocksDB's manifest** keeps the first and last key of every file since the manifest began, and an index key contains a term. The Java
+  binding cannot start a new manifest, so the purge pads the old one to its size limit. The limit went from 16 MiB to 1 MiB for that.
+- **Block bounds.** A bound is a prefix of a block's first posting, and outlives it. With many records under one term it holds the term
+  and part of a key. Fixing bounds at every rewrite would cost the write path, so a rewrite only flags them.
+- **A former replica** never learns of the erasure, so destroying a replica queues a purge.
+- **Snapshots** opened after the erasure still pin the old value until the next checkpoint.
+
+## A wrong guess in the test
+
+The first test searched the files for the marker as written. Index terms store each byte plus one, so it was blind to the indexes. Its
+check that the marker is found before the erasure revealed that. The tests now search for both forms, with markers that block compression
+cannot shorten.
