@@ -34,8 +34,8 @@ public final class BulkWriter {
   }
 
   /**
-   * Sends the operations and retries those that fail transiently, which can reorder two operations
-   * on one key. A failed operation is reported in the results and does not throw.
+   * Sends the operations and retries those that fail transiently. Operations on one key take effect
+   * in order. A failed operation is reported in the results and does not throw.
    */
   public Response.BulkResults execute() {
     return client.await(this::executeAsync);

@@ -178,6 +178,10 @@ final class Dispatcher implements EventLoop.Handler {
 
     private void handleResponse(Response response) {
       long nowNanos = System.nanoTime();
+      if (outcome != null && isExpiry(response, nowNanos)) {
+        complete(outcome);
+        return;
+      }
       Response combined = RetryPolicy.combine(outcome, response);
       outcome = combined;
       if (!(response instanceof Response.Failure)) {
@@ -206,6 +210,13 @@ final class Dispatcher implements EventLoop.Handler {
       } else {
         delayedExecutions.add(this);
       }
+    }
+
+    /** An attempt that the deadline ended without effect says less than the previous failure. */
+    private boolean isExpiry(Response response, long nowNanos) {
+      return plainCall.isExpired(nowNanos)
+          && response instanceof Response.Failure failure
+          && failure.code() == ErrorCode.NO_QUORUM;
     }
 
     private void recordService(long nowNanos) {

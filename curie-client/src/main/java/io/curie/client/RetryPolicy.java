@@ -76,14 +76,17 @@ final class RetryPolicy {
     if (previous instanceof Response.BulkResults || next instanceof Response.BulkResults) {
       return combineBulkResults(previous, next);
     }
-    if (!isTransient(previous)) {
+    if (isDecided(previous)) {
       return previous;
     }
-    return isUnknown(previous)
-            && next instanceof Response.Failure failure
-            && !REPLICATED_REJECTIONS.contains(failure.code())
-        ? previous
-        : next;
+    if (isDecided(next)) {
+      return next;
+    }
+    if (isUnknown(previous)) {
+      return previous;
+    }
+    // The retry of a bulk also repeats the operations whose failure was not transient.
+    return isTransient(previous) || isUnknown(next) ? next : previous;
   }
 
   /** Returns an exponential delay with jitter, which keeps clients from retrying in step. */
@@ -105,6 +108,12 @@ final class RetryPolicy {
 
   private static Response getResult(Response response, int index) {
     return response instanceof Response.BulkResults bulk ? bulk.results().get(index) : response;
+  }
+
+  /** Returns whether every later attempt has the same outcome as {@code response}. */
+  private static boolean isDecided(Response response) {
+    return !(response instanceof Response.Failure failure)
+        || REPLICATED_REJECTIONS.contains(failure.code());
   }
 
   private static boolean isTransient(Response response) {

@@ -80,6 +80,36 @@ final class RetryTest {
   }
 
   @Test
+  void reportsRefusedOperationThatBulkRetryApplied() {
+    respondInOrder(
+        List.of(
+            parseBulk("DISK_FULL DISK_FULL DISK_FULL OVERLOADED"),
+            parseBulk("OK OUTCOME_UNKNOWN NO_QUORUM OK"),
+            parseResult("FORBIDDEN")));
+
+    var results = table.createBulk().delete("a").delete("b").delete("c").delete("d").execute();
+
+    assertThat(results.results())
+        .map(RetryTest::formatResult)
+        .containsExactly("OK", "OUTCOME_UNKNOWN", "DISK_FULL", "OK");
+  }
+
+  @Test
+  void reportsPreviousFailureWhenTheDeadlineEndsAnAttempt() {
+    site.handler =
+        exchange -> {
+          if (site.exchanges.size() == 1) {
+            exchange.fail(ErrorCode.SITE_BEHIND);
+          }
+        };
+
+    Response response =
+        client.executeAsync(new Request.Get("cases", "a", null), Duration.ofSeconds(3)).join();
+
+    assertThat(formatResult(response)).isEqualTo("SITE_BEHIND");
+  }
+
+  @Test
   void neverRepeatsAdministrativeOperationOfUnknownOutcome() {
     site.handler = exchange -> exchange.node().kill();
     ClientAssertions.assertFails(
