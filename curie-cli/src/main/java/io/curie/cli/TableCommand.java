@@ -18,8 +18,11 @@ final class TableCommand {
     @Parameters(paramLabel = "TABLE")
     private String table;
 
-    @Option(names = "--require-context", description = "Refuse overwrites without a context.")
-    private boolean requireContext;
+    @Option(
+        names = "--require-context",
+        negatable = true,
+        description = "Refuse overwrites without a context. Default: keep the table's setting.")
+    private @Nullable Boolean requireContext;
 
     @Option(
         names = "--routed-fields",

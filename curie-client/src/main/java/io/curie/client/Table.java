@@ -31,9 +31,9 @@ public final class Table {
     return name;
   }
 
-  /** Declares the table for all sites; idempotent. */
+  /** Declares the table for all sites, and keeps the settings of an existing one. */
   public Response.Done create() {
-    return create(false);
+    return client.await(this::createAsync);
   }
 
   /** Declares the table; with {@code requireContext} it refuses writes that have no context. */
@@ -50,16 +50,17 @@ public final class Table {
     return client.await(() -> createAsync(requireContext, routedFields));
   }
 
+  public CompletableFuture<Response.Done> createAsync() {
+    return submitDeclaration(null, List.of());
+  }
+
   public CompletableFuture<Response.Done> createAsync(boolean requireContext) {
     return createAsync(requireContext, List.of());
   }
 
   public CompletableFuture<Response.Done> createAsync(
       boolean requireContext, List<String> routedFields) {
-    return client.submit(
-        new Request.PutTable(name, requireContext, FieldPath.parseAll(routedFields)),
-        Response.Done.class,
-        done -> done);
+    return submitDeclaration(requireContext, routedFields);
   }
 
   /** Reads the whole record. */
@@ -218,6 +219,14 @@ public final class Table {
 
   private CurieRecord wrapRecord(RecordData record) {
     return new CurieRecord(this, record);
+  }
+
+  private CompletableFuture<Response.Done> submitDeclaration(
+      @Nullable Boolean requireContext, List<String> routedFields) {
+    return client.submit(
+        new Request.PutTable(name, requireContext, FieldPath.parseAll(routedFields)),
+        Response.Done.class,
+        done -> done);
   }
 
   private CompletableFuture<byte[]> submitWrite(Request.RecordWrite write) {

@@ -227,10 +227,11 @@ public sealed interface Request {
   /**
    * Declares a table for all sites, idempotently; returns {@link Response.Done}.
    *
+   * @param requireContext null keeps the setting of an existing table; a new one has false
    * @param routedFields fields whose values are tracked in a directory, so that a lookup by one
    *     asks only the partitions that may hold it. The table's first declaration fixes them.
    */
-  record PutTable(String table, boolean requireContext, List<FieldPath> routedFields)
+  record PutTable(String table, @Nullable Boolean requireContext, List<FieldPath> routedFields)
       implements TableRequest {
     public PutTable {
       Limits.checkName("table", table);

@@ -215,8 +215,14 @@ final class RequestCodec {
         (request, out) ->
             Codecs.writePaths(
                 request.routedFields(),
-                out.writeString(request.table()).writeBoolean(request.requireContext())),
-        in -> new PutTable(Utf8.readString(in), in.readBoolean(), Codecs.readPaths(in)));
+                out.writeString(request.table())
+                    .writeNullable(
+                        request.requireContext(), (flag, writer) -> writer.writeBoolean(flag))),
+        in ->
+            new PutTable(
+                Utf8.readString(in),
+                in.readNullable(ByteReader::readBoolean),
+                Codecs.readPaths(in)));
     CODEC.register(
         13,
         GetTable.class,

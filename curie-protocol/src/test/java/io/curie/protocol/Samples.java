@@ -56,6 +56,7 @@ final class Samples {
             FIELDS),
         new Request.Count(
             "cases", "by_status", Where.ALL.andIn("status", List.of("open", 2)), FIELDS.get(1)),
+        new Request.PutTable("cases", null, List.of()),
         new Request.PutTable("cases", true, List.of(FieldPath.of("patient_id"))),
         new Request.GetTable("cases"),
         new Request.ListTables(),

@@ -42,7 +42,8 @@ public record ApiRequest(
     return create("GET", "/v1/tables", null);
   }
 
-  public static ApiRequest createTable(String table, boolean requireContext) {
+  /** A null {@code requireContext} keeps the setting of an existing table. */
+  public static ApiRequest createTable(String table, @Nullable Boolean requireContext) {
     JsonNode body = Json.createObject().put("require_context", requireContext);
     return create("PUT", getPath(table), body);
   }

@@ -55,8 +55,8 @@ final class CatalogService {
   }
 
   private void putTable(Catalog catalog, Request.PutTable request, Consumer<Response> callback) {
-    var table =
-        new Catalog.Table(request.table(), request.requireContext(), request.routedFields());
+    boolean requiresContext = Boolean.TRUE.equals(request.requireContext());
+    var table = new Catalog.Table(request.table(), requiresContext, request.routedFields());
     Runnable declare =
         () ->
             putDefinition(
@@ -71,12 +71,15 @@ final class CatalogService {
           createPut(key, Catalog.toDefinition(table.routedFields()), Requirement.NONE),
           callback,
           declare);
-    } else if (existing.routedFields().containsAll(table.routedFields())) {
-      declare.run();
-    } else {
+    } else if (!existing.routedFields().containsAll(table.routedFields())) {
       throw CurieException.invalidRequest(
           "routed_fields cannot be added to an existing table, which routes "
               + existing.routedFields());
+    } else if (request.requireContext() == null) {
+      // Writing the current setting again could overwrite a concurrent change from another site.
+      syncAndRespond(callback);
+    } else {
+      declare.run();
     }
   }
 
@@ -121,10 +124,11 @@ final class CatalogService {
   }
 
   private void writeAndSync(Request.RecordWrite request, Consumer<Response> callback) {
-    write(
-        request,
-        callback,
-        () -> syncAllShards(/* awaitsBuild= */ true, _ -> callback.accept(new Response.Done())));
+    write(request, callback, () -> syncAndRespond(callback));
+  }
+
+  private void syncAndRespond(Consumer<Response> callback) {
+    syncAllShards(/* awaitsBuild= */ true, _ -> callback.accept(new Response.Done()));
   }
 
   private void write(

@@ -165,6 +165,18 @@ final class WriteTest {
   }
 
   @Test
+  void declarationWithoutRequireContextKeepsTheSetting() {
+    for (boolean requireContext : List.of(true, false)) {
+      site.execute(new Request.PutTable(TABLE, requireContext), Response.Done.class);
+      site.execute(new Request.PutTable(TABLE, null, List.of()), Response.Done.class);
+
+      assertThat(
+              site.execute(new Request.GetTable(TABLE), Response.TableInfo.class).requireContext())
+          .isEqualTo(requireContext);
+    }
+  }
+
+  @Test
   void afterWaitsForTheVersion() {
     site.update("key", Update.builder().set("a", 1));
     VersionVector remote = VersionVector.EMPTY.with(1 << 27, 7);

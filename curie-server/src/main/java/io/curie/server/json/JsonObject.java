@@ -56,10 +56,15 @@ final class JsonObject {
     return find(name) == null ? null : FieldPath.parseAll(toStrings(name, get(name)));
   }
 
+  @Nullable Boolean findFlag(String name) {
+    return find(name) == null
+        ? null
+        : cast(name, get(name), Value.BooleanValue.class, "true or false").value();
+  }
+
   /** Returns a boolean member, which is false if absent. */
   boolean getFlag(String name) {
-    return find(name) != null
-        && cast(name, get(name), Value.BooleanValue.class, "true or false").value();
+    return Boolean.TRUE.equals(findFlag(name));
   }
 
   /** Returns an object member, which is empty if absent. */

@@ -95,7 +95,7 @@ public final class JsonRequests {
     var object = new JsonObject("body", body, List.of("require_context", "routed_fields"));
     List<FieldPath> routedFields = object.findPaths("routed_fields");
     return new Request.PutTable(
-        table, object.getFlag("require_context"), routedFields == null ? List.of() : routedFields);
+        table, object.findFlag("require_context"), routedFields == null ? List.of() : routedFields);
   }
 
   public static Request.PutIndex parseIndexDefinition(String table, String index, Value body) {
