@@ -11,9 +11,9 @@ import io.curie.replication.group.Group;
 import io.curie.replication.group.GroupHost;
 import io.curie.replication.group.GroupMessage;
 import io.curie.replication.group.StateMachine;
+import io.curie.replication.partition.PartitionReplicas;
 import io.curie.replication.partition.PurgeQueue;
 import io.curie.replication.partition.Purger;
-import io.curie.replication.partition.Replicas;
 import io.curie.replication.partition.ScrubDigest;
 import io.curie.replication.partition.ScrubFindings;
 import io.curie.replication.partition.Scrubber;
@@ -38,7 +38,7 @@ import java.util.function.Consumer;
  */
 public final class Shard {
   private final ControlPlane control;
-  private final Replicas replicas;
+  private final PartitionReplicas replicas;
   private final RequestRouter router;
   private final GroupHost groups;
   private final Scrubber scrubber;
@@ -60,7 +60,7 @@ public final class Shard {
             new BackgroundQueue(environment),
             new ScrubForwarder(),
             new PurgeQueue(store));
-    replicas = new Replicas(services);
+    replicas = new PartitionReplicas(services);
     router =
         new RequestRouter(
             environment,

@@ -40,7 +40,7 @@ public record SiteLayout(
   public record Move(int group, long version, int joiningNodeId, List<Integer> leavingNodeIds) {
     void encode(ByteWriter writer) {
       writer.writeSignedVarLong(group).writeVarLong(version).writeVarInt(joiningNodeId);
-      Codecs.writeIds(leavingNodeIds, writer);
+      ControlCodecs.writeIds(leavingNodeIds, writer);
     }
 
     static Move decode(ByteReader reader) {
@@ -48,7 +48,7 @@ public record SiteLayout(
           (int) reader.readSignedVarLong(),
           reader.readVarLong(),
           reader.readVarInt(),
-          Codecs.readIds(reader));
+          ControlCodecs.readIds(reader));
     }
   }
 
@@ -59,11 +59,11 @@ public record SiteLayout(
     }
 
     public void encode(ByteWriter writer) {
-      Codecs.writeIds(members, writer.writeVarInt(version));
+      ControlCodecs.writeIds(members, writer.writeVarInt(version));
     }
 
     public static RegisterConfig decode(ByteReader reader) {
-      return new RegisterConfig(reader.readVarInt(), Codecs.readIds(reader));
+      return new RegisterConfig(reader.readVarInt(), ControlCodecs.readIds(reader));
     }
   }
 
@@ -104,11 +104,11 @@ public record SiteLayout(
   }
 
   public void encode(ByteWriter writer) {
-    writer.writeInt(actor).writeVarLong(version).writeList(siteNodes, Codecs::writeNodes);
-    Codecs.writeIds(retiredSites, writer);
-    Codecs.writeIds(drainedNodeIds, writer);
-    Codecs.writeIds(controlMembers, writer);
-    writer.writeList(replicas, Codecs::writeIds).writeList(moves, Move::encode);
+    writer.writeInt(actor).writeVarLong(version).writeList(siteNodes, ControlCodecs::writeNodes);
+    ControlCodecs.writeIds(retiredSites, writer);
+    ControlCodecs.writeIds(drainedNodeIds, writer);
+    ControlCodecs.writeIds(controlMembers, writer);
+    writer.writeList(replicas, ControlCodecs::writeIds).writeList(moves, Move::encode);
     register.encode(writer);
   }
 
@@ -116,11 +116,11 @@ public record SiteLayout(
     return new SiteLayout(
         reader.readInt(),
         reader.readVarLong(),
-        reader.readList(Codecs::readNodes),
-        Codecs.readIds(reader),
-        Codecs.readIds(reader),
-        Codecs.readIds(reader),
-        reader.readList(Codecs::readIds),
+        reader.readList(ControlCodecs::readNodes),
+        ControlCodecs.readIds(reader),
+        ControlCodecs.readIds(reader),
+        ControlCodecs.readIds(reader),
+        reader.readList(ControlCodecs::readIds),
         reader.readList(Move::decode),
         RegisterConfig.decode(reader));
   }

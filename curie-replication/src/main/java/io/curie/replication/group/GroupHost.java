@@ -45,13 +45,13 @@ public final class GroupHost {
   private final Peers peers;
   private final ReplicaDriver driver;
   private final SnapshotSenders snapshotSenders;
-  private final Map<Integer, Replica<?>> replicasById = new HashMap<>();
+  private final Map<Integer, GroupReplica<?>> replicasById = new HashMap<>();
 
   /** Destroyed replicas whose state is still being cleared. */
-  private final NavigableMap<Integer, Replica<?>> unclearedReplicas = new TreeMap<>();
+  private final NavigableMap<Integer, GroupReplica<?>> unclearedReplicas = new TreeMap<>();
 
   /** An immutable copy in order of id, so that callbacks may create and destroy replicas. */
-  private List<Replica<?>> replicas = List.of();
+  private List<GroupReplica<?>> replicas = List.of();
 
   private long tickCount;
   private boolean isApplyLagging;
@@ -73,7 +73,8 @@ public final class GroupHost {
     boolean isIntact = log.recover(driver::onDurable);
     log.startGeneration(false, 0);
     for (int groupId : log.state.unclearedGroups) {
-      Replica<?> replica = newReplica(groupId, new StoredReplica(ReplicaState.createEmpty(0), 0));
+      GroupReplica<?> replica =
+          newReplica(groupId, new StoredReplica(ReplicaState.createEmpty(0), 0));
       replica.destroy();
       replica.createStateMachine(factory);
       unclearedReplicas.put(groupId, replica);
@@ -95,7 +96,7 @@ public final class GroupHost {
       case SnapshotOffer offer -> receiveOffer(source, offer);
       case SnapshotChunk chunk -> receiveChunk(source, chunk);
       case SnapshotReply reply -> {
-        Replica<?> replica = replicasById.get(reply.id().groupId());
+        GroupReplica<?> replica = replicasById.get(reply.id().groupId());
         if (replica != null) {
           snapshotSenders.onReply(replica, source.node(), reply);
           driver.schedule(replica);
@@ -148,7 +149,7 @@ public final class GroupHost {
 
   /** Removes the replica of a group that this node has left, and clears its state gradually. */
   public void destroyReplica(int groupId) {
-    Replica<?> replica = replicasById.remove(groupId);
+    GroupReplica<?> replica = replicasById.remove(groupId);
     if (replica != null) {
       sortReplicas();
       log.append(new ShardRecord.ReplicaDestruction(groupId));
@@ -173,7 +174,7 @@ public final class GroupHost {
 
   /** Drops the applied entries up to {@code index}, unless a snapshot in transfer needs them. */
   public void discardEntries(int groupId, long index) {
-    Replica<?> replica = requireNonNull(replicasById.get(groupId));
+    GroupReplica<?> replica = requireNonNull(replicasById.get(groupId));
     if (!snapshotSenders.isSending(replica)) {
       replica.raft.getLog().compact(index);
     }
@@ -191,7 +192,7 @@ public final class GroupHost {
 
   private void createReplica(int groupId, ReplicaState state) {
     // The snapshot installation clears what a destroyed predecessor left.
-    Replica<?> predecessor = unclearedReplicas.remove(groupId);
+    GroupReplica<?> predecessor = unclearedReplicas.remove(groupId);
     if (predecessor != null) {
       predecessor.getStateMachine().close();
     }
@@ -200,7 +201,7 @@ public final class GroupHost {
   }
 
   private void openReplica(int groupId) {
-    Replica<?> replica = newReplica(groupId, requireNonNull(log.state.replicas.get(groupId)));
+    GroupReplica<?> replica = newReplica(groupId, requireNonNull(log.state.replicas.get(groupId)));
     replicasById.put(groupId, replica);
     sortReplicas();
     replica.createStateMachine(factory);
@@ -208,8 +209,8 @@ public final class GroupHost {
     driver.schedule(replica);
   }
 
-  private Replica<?> newReplica(int groupId, StoredReplica stored) {
-    return new Replica<>(groupId, stored, environment, log, peers, driver::schedule);
+  private GroupReplica<?> newReplica(int groupId, StoredReplica stored) {
+    return new GroupReplica<>(groupId, stored, environment, log, peers, driver::schedule);
   }
 
   private void sortReplicas() {
@@ -233,7 +234,7 @@ public final class GroupHost {
       return;
     }
     for (Envelope envelope : batch.envelopes()) {
-      Replica<?> replica = replicasById.get(envelope.groupId());
+      GroupReplica<?> replica = replicasById.get(envelope.groupId());
       if (replica != null && isAdmissible(replica, envelope.message())) {
         replica.raft.receive(node, envelope.message());
         replica.updateLeadership();
@@ -242,7 +243,7 @@ public final class GroupHost {
     }
   }
 
-  private boolean isAdmissible(Replica<?> replica, RaftMessage message) {
+  private boolean isAdmissible(GroupReplica<?> replica, RaftMessage message) {
     return switch (message) {
       // The leader resends the entries when a later heartbeat reveals the gap.
       case RaftMessage.Append append -> !isApplyLagging || append.entries().isEmpty();
@@ -253,7 +254,7 @@ public final class GroupHost {
 
   private void receiveOffer(Address source, SnapshotOffer offer) {
     TransferId id = offer.id();
-    Replica<?> replica = replicasById.get(id.groupId());
+    GroupReplica<?> replica = replicasById.get(id.groupId());
     SnapshotReceiver receiver = replica == null ? null : replica.snapshotReceiver;
     if (receiver != null && receiver.getId().equals(id)) {
       receiver.acknowledge();
@@ -273,7 +274,7 @@ public final class GroupHost {
   }
 
   private void receiveChunk(Address source, SnapshotChunk chunk) {
-    Replica<?> replica = replicasById.get(chunk.id().groupId());
+    GroupReplica<?> replica = replicasById.get(chunk.id().groupId());
     if (replica != null
         && replica.snapshotReceiver != null
         && replica.snapshotReceiver.getId().equals(chunk.id())) {
@@ -290,13 +291,13 @@ public final class GroupHost {
 
   /** Turns every replica recovering, in the same log write that starts a new generation. */
   private void startRecovery(long lostGeneration) {
-    for (Replica<?> replica : replicas) {
+    for (GroupReplica<?> replica : replicas) {
       replica.raft.startRecovery();
       replica.raft.flush();
     }
     peers.discardMessages();
     log.startGeneration(true, lostGeneration);
-    for (Replica<?> replica : replicas) {
+    for (GroupReplica<?> replica : replicas) {
       replica.updateLeadership();
       driver.schedule(replica);
     }
@@ -310,7 +311,7 @@ public final class GroupHost {
     if (tickCount % MARK_PERSISTENCE_TICKS == 0 && log.hasSpace()) {
       peers.persistMarks();
     }
-    for (Replica<?> replica : replicas) {
+    for (GroupReplica<?> replica : replicas) {
       if (tickCount % MARK_EXCHANGE_TICKS == 0) {
         peers.exchangeMarks(replica.getLatestMembership());
       }
@@ -330,7 +331,7 @@ public final class GroupHost {
     Tuning tuning = environment.tuning();
     long retainedBytes = 0;
     long unappliedBytes = 0;
-    for (Replica<?> replica : replicas) {
+    for (GroupReplica<?> replica : replicas) {
       RaftLog raftLog = replica.raft.getLog();
       long appliedIndex = replica.getAppliedIndex();
       raftLog.compact(Math.min(appliedIndex, replica.raft.getReplicatedIndex()));
@@ -341,7 +342,7 @@ public final class GroupHost {
     }
     isApplyLagging = unappliedBytes > tuning.retainedLogBytes();
     if (retainedBytes > tuning.retainedLogBytes()) {
-      for (Replica<?> replica : replicas) {
+      for (GroupReplica<?> replica : replicas) {
         // A snapshot is useless unless the entries after it are still there when it is installed.
         int shareCount = snapshotSenders.isSending(replica) ? 1 : replicas.size();
         long maxBytes = tuning.retainedLogBytes() / shareCount;
@@ -351,7 +352,7 @@ public final class GroupHost {
   }
 
   private void clearDestroyedReplica() {
-    Map.Entry<Integer, Replica<?>> first = unclearedReplicas.firstEntry();
+    Map.Entry<Integer, GroupReplica<?>> first = unclearedReplicas.firstEntry();
     if (first != null && first.getValue().getStateMachine().clearStep()) {
       unclearedReplicas.remove(first.getKey());
       log.state.unclearedGroups.remove(first.getKey());
@@ -368,7 +369,7 @@ public final class GroupHost {
   }
 
   private void checkpoint() {
-    for (Replica<?> replica : replicas) {
+    for (GroupReplica<?> replica : replicas) {
       if (replica.hasState()) {
         replica.getStateMachine().saveState();
       }

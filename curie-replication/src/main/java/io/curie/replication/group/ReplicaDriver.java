@@ -20,9 +20,9 @@ final class ReplicaDriver {
   private final Scheduler scheduler;
   private final ShardLog log;
   private final Runnable afterFlush;
-  private final Queue<Replica<?>> progressQueue = new ArrayDeque<>();
-  private final Queue<Replica<?>> flushQueue = new ArrayDeque<>();
-  private final Queue<Replica<?>> syncQueue = new ArrayDeque<>();
+  private final Queue<GroupReplica<?>> progressQueue = new ArrayDeque<>();
+  private final Queue<GroupReplica<?>> flushQueue = new ArrayDeque<>();
+  private final Queue<GroupReplica<?>> syncQueue = new ArrayDeque<>();
   private final Runnable progressTrigger;
   private final Runnable flushTrigger;
   private long sliceBytes = MAX_SLICE_BYTES;
@@ -42,7 +42,7 @@ final class ReplicaDriver {
   }
 
   /** Makes both stages run {@code replica} in this iteration. */
-  void schedule(Replica<?> replica) {
+  void schedule(GroupReplica<?> replica) {
     queueProgress(replica);
     queueFlush(replica);
     requestRun();
@@ -50,7 +50,7 @@ final class ReplicaDriver {
 
   void onDurable() {
     for (int count = syncQueue.size(); count > 0; count--) {
-      Replica<?> replica = syncQueue.remove();
+      GroupReplica<?> replica = syncQueue.remove();
       replica.isSyncQueued = false;
       if (!replica.isDestroyed()) {
         replica.raft.onDurable(log.getDurablePosition());
@@ -66,7 +66,7 @@ final class ReplicaDriver {
       sliceBytes = MAX_SLICE_BYTES;
     }
     for (int count = progressQueue.size(); count > 0; count--) {
-      Replica<?> replica = progressQueue.remove();
+      GroupReplica<?> replica = progressQueue.remove();
       replica.isProgressQueued = false;
       // A congested store is retried at the next tick.
       boolean isCongested = log.isStoreCongested();
@@ -84,7 +84,7 @@ final class ReplicaDriver {
   }
 
   /** Gives {@code replica} its share of the slice, and returns whether it has work left. */
-  private boolean runSlice(Replica<?> replica, int remainingReplicaCount) {
+  private boolean runSlice(GroupReplica<?> replica, int remainingReplicaCount) {
     SnapshotReceiver receiver = replica.snapshotReceiver;
     if (receiver != null && receiver.hasWork()) {
       if (sliceBytes > 0) {
@@ -104,7 +104,7 @@ final class ReplicaDriver {
   }
 
   private void runFlushStage() {
-    for (Replica<?> replica; (replica = flushQueue.poll()) != null; ) {
+    for (GroupReplica<?> replica; (replica = flushQueue.poll()) != null; ) {
       replica.isFlushQueued = false;
       if (!replica.isDestroyed()) {
         flush(replica);
@@ -113,7 +113,7 @@ final class ReplicaDriver {
     afterFlush.run();
   }
 
-  private void flush(Replica<?> replica) {
+  private void flush(GroupReplica<?> replica) {
     replica.raft.flush();
     if (replica.raft.hasPendingWrites() && !replica.isSyncQueued) {
       replica.isSyncQueued = true;
@@ -126,14 +126,14 @@ final class ReplicaDriver {
     }
   }
 
-  private void queueProgress(Replica<?> replica) {
+  private void queueProgress(GroupReplica<?> replica) {
     if (!replica.isProgressQueued) {
       replica.isProgressQueued = true;
       progressQueue.add(replica);
     }
   }
 
-  private void queueFlush(Replica<?> replica) {
+  private void queueFlush(GroupReplica<?> replica) {
     if (!replica.isFlushQueued) {
       replica.isFlushQueued = true;
       flushQueue.add(replica);

@@ -22,7 +22,7 @@ final class SnapshotReceiver {
     DONE
   }
 
-  private final Replica<?> replica;
+  private final GroupReplica<?> replica;
   private final SnapshotOffer offer;
   private final ShardLog log;
   private final Consumer<GroupMessage> channel;
@@ -34,7 +34,7 @@ final class SnapshotReceiver {
   private long nextSequence;
 
   SnapshotReceiver(
-      Replica<?> replica, SnapshotOffer offer, ShardLog log, Consumer<GroupMessage> channel) {
+      GroupReplica<?> replica, SnapshotOffer offer, ShardLog log, Consumer<GroupMessage> channel) {
     this.replica = replica;
     this.offer = offer;
     this.log = log;

@@ -19,17 +19,17 @@ final class SnapshotSenders {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSenders.class);
 
   private final Environment environment;
-  private final Map<Replica<?>, SnapshotSender> senders = new LinkedHashMap<>();
+  private final Map<GroupReplica<?>, SnapshotSender> senders = new LinkedHashMap<>();
 
   SnapshotSenders(Environment environment) {
     this.environment = environment;
   }
 
-  boolean isSending(Replica<?> replica) {
+  boolean isSending(GroupReplica<?> replica) {
     return senders.containsKey(replica);
   }
 
-  void onReply(Replica<?> replica, int node, SnapshotReply reply) {
+  void onReply(GroupReplica<?> replica, int node, SnapshotReply reply) {
     SnapshotSender sender = senders.get(replica);
     if (sender != null && sender.node == node && sender.id.equals(reply.id())) {
       sender.onReply(reply);
@@ -37,7 +37,7 @@ final class SnapshotSenders {
   }
 
   /** Ends, continues or starts the transfer of {@code replica}'s group. */
-  void tick(Replica<?> replica, long tickCount) {
+  void tick(GroupReplica<?> replica, long tickCount) {
     Leader leader = replica.raft.getLeader();
     SnapshotSender sender = senders.get(replica);
     if (sender == null) {
@@ -54,14 +54,14 @@ final class SnapshotSenders {
     }
   }
 
-  void cancel(Replica<?> replica) {
+  void cancel(GroupReplica<?> replica) {
     SnapshotSender sender = senders.remove(replica);
     if (sender != null) {
       sender.close();
     }
   }
 
-  private void start(Replica<?> replica, Leader leader, int node, long tickCount) {
+  private void start(GroupReplica<?> replica, Leader leader, int node, long tickCount) {
     Address destination = environment.address().withNode(node);
     LOGGER.debug("Sending a snapshot of group={} to {}", replica.getId(), destination);
     RaftLog log = replica.raft.getLog();

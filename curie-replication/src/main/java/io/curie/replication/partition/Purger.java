@@ -41,11 +41,12 @@ public final class Purger {
   private final IndexStore indexes;
   private final BackgroundQueue background;
   private final PurgeQueue queue;
-  private final Replicas replicas;
+  private final PartitionReplicas replicas;
   private final GroupHost groups;
   private final WriteAheadLog log;
 
-  public Purger(ShardServices services, Replicas replicas, GroupHost groups, WriteAheadLog log) {
+  public Purger(
+      ShardServices services, PartitionReplicas replicas, GroupHost groups, WriteAheadLog log) {
     environment = services.environment();
     store = services.store();
     indexes = services.records().getIndexes();

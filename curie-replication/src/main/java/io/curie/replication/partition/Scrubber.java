@@ -29,7 +29,7 @@ public final class Scrubber {
   private static final Duration MISMATCH_RETENTION = Duration.ofHours(24);
 
   private final Environment environment;
-  private final Replicas replicas;
+  private final PartitionReplicas replicas;
   private final GroupHost groups;
   private final IndexStore indexes;
   private final Consumer<IndexDefinition> indexRebuilder;
@@ -41,7 +41,7 @@ public final class Scrubber {
 
   public Scrubber(
       Environment environment,
-      Replicas replicas,
+      PartitionReplicas replicas,
       GroupHost groups,
       IndexStore indexes,
       Consumer<IndexDefinition> indexRebuilder) {
@@ -92,7 +92,7 @@ public final class Scrubber {
   private int runReplicaStep() {
     int pendingCount = 0;
     boolean hasProposed = false;
-    for (Replica replica : replicas.getReplicas()) {
+    for (PartitionReplica replica : replicas.getReplicas()) {
       if (replica.isIntact() && replica.getScrub().isDue()) {
         pendingCount++;
         hasProposed = hasProposed || replica.getScrub().proposeStep();

@@ -18,14 +18,17 @@ final class CatalogExecutor {
   private static final int SCAN_STEP_RECORD_COUNT = 256;
   private static final Duration BUILD_TIMEOUT = Duration.ofMillis(500);
 
-  private final ReadGate gate;
+  private final ReadBatcher readBatcher;
   private final List<String> siteNames;
   private final CatalogCache catalogs;
   private final IndexBuilder indexBuilder;
 
   CatalogExecutor(
-      ReadGate gate, List<String> siteNames, CatalogCache catalogs, IndexBuilder indexBuilder) {
-    this.gate = gate;
+      ReadBatcher readBatcher,
+      List<String> siteNames,
+      CatalogCache catalogs,
+      IndexBuilder indexBuilder) {
+    this.readBatcher = readBatcher;
     this.siteNames = siteNames;
     this.catalogs = catalogs;
     this.indexBuilder = indexBuilder;
@@ -34,7 +37,7 @@ final class CatalogExecutor {
   void readCatalog(ReplicaRequest.ReadCatalog request, Consumer<ReplicaReply> callback) {
     var partitions = new BitSet();
     partitions.set(CatalogCache.SYSTEM_PARTITION);
-    gate.read(
+    readBatcher.read(
         partitions,
         callback,
         replicas -> {

@@ -6,7 +6,7 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Change;
 import io.curie.protocol.Response.Failure;
 import io.curie.replication.partition.Partition;
-import io.curie.replication.request.ReadGate.Replicas;
+import io.curie.replication.request.ReadBatcher.Replicas;
 import io.curie.replication.request.ReplicaRequest.ReadChanges;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,18 +24,18 @@ final class ChangeExecutor {
   private static final int STEP_CHANGE_COUNT = 16;
   private static final int MAX_SLICE_STEP_COUNT = 256;
 
-  private final ReadGate gate;
+  private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
   private final RandomGenerator random;
 
-  ChangeExecutor(ReadGate gate, RecordRenderer renderer, RandomGenerator random) {
-    this.gate = gate;
+  ChangeExecutor(ReadBatcher readBatcher, RecordRenderer renderer, RandomGenerator random) {
+    this.readBatcher = readBatcher;
     this.renderer = renderer;
     this.random = random;
   }
 
   void readChanges(ReadChanges request, Consumer<ReplicaReply> callback) {
-    gate.read(request.partitions(), callback, replicas -> readSlice(request, replicas));
+    readBatcher.read(request.partitions(), callback, replicas -> readSlice(request, replicas));
   }
 
   /** Takes turns among the partitions from a random one, so that none expires for lack of turns. */

@@ -75,7 +75,7 @@ final class ChangeFeedRead {
     } else if (cursorActor != actor) {
       throw ChangeExecutor.CURSOR_EXPIRED.toException();
     }
-    positions = Codecs.readPositions(payload);
+    positions = CallCodecs.readPositions(payload);
     scanCursor = payload.readNullable(PageCursor::decode);
   }
 
@@ -143,7 +143,7 @@ final class ChangeFeedRead {
   /** An empty page means that the feed is drained, so changes of other tables are skipped first. */
   private void respondOrPoll(boolean hasMore) {
     if (!changesByKey.isEmpty() || (!hasMore && gateway.hasPassed(deadlineNanos))) {
-      ByteWriter payload = Codecs.writePositions(positions, new ByteWriter().writeInt(actor));
+      ByteWriter payload = CallCodecs.writePositions(positions, new ByteWriter().writeInt(actor));
       byte[] cursor =
           tokens.sign(getScope(), payload.writeNullable(scanCursor, PageCursor::encode));
       callback.accept(new Response.ChangePage(List.copyOf(changesByKey.values()), cursor));

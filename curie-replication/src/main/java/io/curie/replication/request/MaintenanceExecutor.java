@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.function.Consumer;
 
 /** Executes this shard's part of the operations of {@link MaintenanceService}. */
-record MaintenanceExecutor(Maintenance replicas, ReadGate gate) {
+record MaintenanceExecutor(Maintenance replicas, ReadBatcher readBatcher) {
   void readBackupPage(ReplicaRequest.ReadBackupPage request, Consumer<ReplicaReply> callback) {
     replicas.readBackupPage(
         request.partition(),
@@ -27,7 +27,7 @@ record MaintenanceExecutor(Maintenance replicas, ReadGate gate) {
   }
 
   void findErasedKeys(ReplicaRequest.FindErasedKeys request, Consumer<ReplicaReply> callback) {
-    gate.read(
+    readBatcher.read(
         RecordExecutor.getPartitions(request.keys()),
         callback,
         readable ->

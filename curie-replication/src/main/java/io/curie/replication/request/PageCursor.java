@@ -20,14 +20,14 @@ record PageCursor(BitSet unvisited, BitSet current, @Nullable IndexHit position)
   }
 
   void encode(ByteWriter writer) {
-    Codecs.writePartitions(unvisited, writer);
-    Codecs.writePartitions(current, writer).writeNullable(position, IndexHit::writeTo);
+    CallCodecs.writePartitions(unvisited, writer);
+    CallCodecs.writePartitions(current, writer).writeNullable(position, IndexHit::writeTo);
   }
 
   static PageCursor decode(ByteReader reader) {
     return new PageCursor(
-        Codecs.readPartitions(reader),
-        Codecs.readPartitions(reader),
+        CallCodecs.readPartitions(reader),
+        CallCodecs.readPartitions(reader),
         reader.readNullable(IndexHit::readFrom));
   }
 }

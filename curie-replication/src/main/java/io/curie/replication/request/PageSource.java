@@ -22,7 +22,9 @@ sealed interface PageSource {
       case 1 -> new Conflicts(reader.readString());
       case 2 ->
           new Matches(
-              IndexDefinition.readFrom(reader), Where.readFrom(reader), Codecs.readOrder(reader));
+              IndexDefinition.readFrom(reader),
+              Where.readFrom(reader),
+              CallCodecs.readOrder(reader));
       default -> throw new MalformedDataException("page source has an unknown tag");
     };
   }
@@ -49,7 +51,7 @@ sealed interface PageSource {
     public void encode(ByteWriter writer) {
       index.writeTo(writer.writeByte(2));
       where.writeTo(writer);
-      Codecs.writeOrder(order, writer);
+      CallCodecs.writeOrder(order, writer);
     }
   }
 }

@@ -6,7 +6,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
-import io.curie.replication.request.ReadGate.Replicas;
+import io.curie.replication.request.ReadBatcher.Replicas;
 import io.curie.replication.request.ReplicaReply.Row;
 import io.curie.replication.request.ReplicaRequest.CountMatches;
 import io.curie.replication.request.ReplicaRequest.ReadPage;
@@ -44,7 +44,7 @@ final class QueryExecutor {
   }
 
   private final Scheduler scheduler;
-  private final ReadGate gate;
+  private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
   private final RecordStore records;
   private final IndexStore indexes;
@@ -52,12 +52,12 @@ final class QueryExecutor {
 
   QueryExecutor(
       Scheduler scheduler,
-      ReadGate gate,
+      ReadBatcher readBatcher,
       RecordRenderer renderer,
       RecordStore records,
       CatalogCache catalogs) {
     this.scheduler = scheduler;
-    this.gate = gate;
+    this.readBatcher = readBatcher;
     this.renderer = renderer;
     this.records = records;
     this.catalogs = catalogs;
@@ -74,9 +74,11 @@ final class QueryExecutor {
               callback,
               replicas -> readMatches(request, source, replicas, callback));
       case PageSource.AllRecords(String table) ->
-          gate.read(partitions, callback, replicas -> readAllRecords(request, table, replicas));
+          readBatcher.read(
+              partitions, callback, replicas -> readAllRecords(request, table, replicas));
       case PageSource.Conflicts(String table) ->
-          gate.read(partitions, callback, replicas -> readConflicts(request, table, replicas));
+          readBatcher.read(
+              partitions, callback, replicas -> readConflicts(request, table, replicas));
     }
   }
 
@@ -141,13 +143,13 @@ final class QueryExecutor {
           }
         };
     if (isDefined(index)) {
-      gate.await(partitions, callback, checkedAction);
+      readBatcher.await(partitions, callback, checkedAction);
       return;
     }
     catalogs.refresh(
         isCurrent -> {
           if (isCurrent) {
-            gate.await(partitions, callback, checkedAction);
+            readBatcher.await(partitions, callback, checkedAction);
           } else {
             callback.accept(new ReplicaReply.Unreadable(partitions));
           }
@@ -183,7 +185,7 @@ final class QueryExecutor {
             callback.accept(slice.finish(end));
           } else if (isDelayed) {
             // The records may have changed, and the replicas may be gone.
-            gate.read(
+            readBatcher.read(
                 partitions, callback, current -> slice.addRecords(hits, end, current, filter));
           } else {
             callback.accept(slice.addRecords(hits, end, replicas, filter));

@@ -24,14 +24,17 @@ final class RecordExecutor {
 
   private final Partitions partitions;
   private final ReplicaMonitor monitor;
-  private final ReadGate gate;
+  private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
 
   RecordExecutor(
-      Partitions partitions, ReplicaMonitor monitor, ReadGate gate, RecordRenderer renderer) {
+      Partitions partitions,
+      ReplicaMonitor monitor,
+      ReadBatcher readBatcher,
+      RecordRenderer renderer) {
     this.monitor = monitor;
     this.partitions = partitions;
-    this.gate = gate;
+    this.readBatcher = readBatcher;
     this.renderer = renderer;
   }
 
@@ -73,7 +76,7 @@ final class RecordExecutor {
 
   void readRecords(ReplicaRequest.ReadRecords request, Consumer<ReplicaReply> callback) {
     if (request.epoch() == ReplicaRequest.ReadRecords.NOW) {
-      gate.read(
+      readBatcher.read(
           getPartitions(request.keys()), callback, replicas -> render(request, replicas::get));
       return;
     }
@@ -98,7 +101,7 @@ final class RecordExecutor {
       Partition replica = replicas.apply(key.partition());
       CrdtRecord record = replica.getRecord(key.key());
       RecordData data = renderer.render(replica, key.key(), record, request.fields());
-      records.add(new StampedRecord(data, Stamp.of(replica, record)));
+      records.add(new StampedRecord(data, RecordStamp.of(replica, record)));
       sizeBytes += RecordRenderer.getSizeBytes(data);
       if (sizeBytes > Gateway.MAX_RESPONSE_BYTES) {
         return new ReplicaReply.Failed(Gateway.RESPONSE_TOO_LARGE);
@@ -108,14 +111,14 @@ final class RecordExecutor {
   }
 
   void checkRecords(ReplicaRequest.CheckRecords request, Consumer<ReplicaReply> callback) {
-    gate.read(
+    readBatcher.read(
         getPartitions(request.keys()),
         callback,
         replicas -> new ReplicaReply.Checked(areUnchanged(request, replicas)));
   }
 
   private static boolean areUnchanged(
-      ReplicaRequest.CheckRecords request, ReadGate.Replicas replicas) {
+      ReplicaRequest.CheckRecords request, ReadBatcher.Replicas replicas) {
     for (int index = 0; index < request.keys().size(); index++) {
       PartitionKey key = request.keys().get(index);
       if (!request.stamps().get(index).isCurrent(replicas.get(key.partition()), key.key())) {

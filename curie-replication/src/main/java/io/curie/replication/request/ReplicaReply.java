@@ -26,7 +26,7 @@ interface ReplicaReply {
       case 1 -> new NotSent();
       case 2 -> new Unknown();
       case 3 -> new NotLeader(reader.readVarInt() - 1);
-      case 4 -> new Unreadable(Codecs.readPartitions(reader));
+      case 4 -> new Unreadable(CallCodecs.readPartitions(reader));
       case 5 -> new IndexBuilding();
       case 6 -> new Written(reader.readBytes());
       case 7 -> new Found(RecordData.readFrom(reader));
@@ -42,7 +42,7 @@ interface ReplicaReply {
       case 12 ->
           new Changes(
               reader.readList(Changes::decodeChange),
-              Codecs.readPositions(reader),
+              CallCodecs.readPositions(reader),
               reader.readBoolean());
       case 13 -> new Definitions(reader.readNullable(Value::readFrom));
       case 14 -> new CatalogSynced(reader.readList(IndexDefinition::readFrom));
@@ -95,7 +95,7 @@ interface ReplicaReply {
   record Unreadable(BitSet partitions) implements ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
-      Codecs.writePartitions(partitions, writer.writeByte(4));
+      CallCodecs.writePartitions(partitions, writer.writeByte(4));
     }
   }
 
@@ -124,13 +124,14 @@ interface ReplicaReply {
   }
 
   /** A record, or null if it is absent. */
-  record StampedRecord(@Nullable RecordData record, Stamp stamp) {
+  record StampedRecord(@Nullable RecordData record, RecordStamp stamp) {
     void encode(ByteWriter writer) {
       stamp.encode(writer.writeNullable(record, RecordData::writeTo));
     }
 
     static StampedRecord decode(ByteReader reader) {
-      return new StampedRecord(reader.readNullable(RecordData::readFrom), Stamp.decode(reader));
+      return new StampedRecord(
+          reader.readNullable(RecordData::readFrom), RecordStamp.decode(reader));
     }
   }
 
@@ -203,7 +204,7 @@ interface ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(12).writeList(changes, Changes::encodeChange);
-      Codecs.writePositions(positions, writer).writeBoolean(hasMore);
+      CallCodecs.writePositions(positions, writer).writeBoolean(hasMore);
     }
 
     private static void encodeChange(Change change, ByteWriter writer) {

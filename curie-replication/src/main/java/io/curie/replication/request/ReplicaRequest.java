@@ -26,37 +26,38 @@ sealed interface ReplicaRequest {
   static ReplicaRequest decode(ByteReader reader) {
     return switch (reader.readByte()) {
       case 0 -> new WriteRecord(reader.readVarInt(), WriteCommand.decode(reader));
-      case 1 -> new GetRecord(PartitionKey.decode(reader), Codecs.readFields(reader));
+      case 1 -> new GetRecord(PartitionKey.decode(reader), CallCodecs.readFields(reader));
       case 2 ->
           new ReadRecords(
               reader.readList(PartitionKey::decode),
-              Codecs.readFields(reader),
+              CallCodecs.readFields(reader),
               reader.readVarLong());
       case 3 ->
-          new CheckRecords(reader.readList(PartitionKey::decode), reader.readList(Stamp::decode));
+          new CheckRecords(
+              reader.readList(PartitionKey::decode), reader.readList(RecordStamp::decode));
       case 4 ->
           new ReadPage(
-              Codecs.readPartitions(reader),
+              CallCodecs.readPartitions(reader),
               PageSource.decode(reader),
               reader.readNullable(IndexHit::readFrom),
               reader.readVarInt(),
               reader.readBoolean(),
-              Codecs.readFields(reader));
+              CallCodecs.readFields(reader));
       case 5 ->
           new CountMatches(
-              Codecs.readPartitions(reader),
+              CallCodecs.readPartitions(reader),
               IndexDefinition.readFrom(reader),
               Where.readFrom(reader),
               reader.readVarInt() - 1);
       case 6 ->
           new ReadChanges(
-              Codecs.readPartitions(reader),
+              CallCodecs.readPartitions(reader),
               reader.readString(),
-              Codecs.readPositions(reader),
+              CallCodecs.readPositions(reader),
               reader.readVarInt());
       case 7 -> new ReadCatalog(reader.readLong());
       case 8 -> new SyncCatalog(reader.readBoolean());
-      case 9 -> new VerifyShard(Codecs.readPartitions(reader));
+      case 9 -> new VerifyShard(CallCodecs.readPartitions(reader));
       case 20 ->
           new ReadBackupPage(
               reader.readVarInt(),
@@ -94,7 +95,7 @@ sealed interface ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
       key.encode(writer.writeByte(1));
-      Codecs.writeFields(fields, writer);
+      CallCodecs.writeFields(fields, writer);
     }
   }
 
@@ -111,15 +112,18 @@ sealed interface ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(2).writeList(keys, PartitionKey::encode);
-      Codecs.writeFields(fields, writer).writeVarLong(epoch);
+      CallCodecs.writeFields(fields, writer).writeVarLong(epoch);
     }
   }
 
   /** Asks whether records changed since they had {@code stamps}; {@link ReplicaReply.Checked}. */
-  record CheckRecords(List<PartitionKey> keys, List<Stamp> stamps) implements ReplicaRequest {
+  record CheckRecords(List<PartitionKey> keys, List<RecordStamp> stamps) implements ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(3).writeList(keys, PartitionKey::encode).writeList(stamps, Stamp::encode);
+      writer
+          .writeByte(3)
+          .writeList(keys, PartitionKey::encode)
+          .writeList(stamps, RecordStamp::encode);
     }
   }
 
@@ -134,9 +138,9 @@ sealed interface ReplicaRequest {
       implements ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
-      source.encode(Codecs.writePartitions(partitions, writer.writeByte(4)));
+      source.encode(CallCodecs.writePartitions(partitions, writer.writeByte(4)));
       writer.writeNullable(after, IndexHit::writeTo).writeVarInt(limit);
-      Codecs.writeFields(fields, writer.writeBoolean(includesRecords));
+      CallCodecs.writeFields(fields, writer.writeBoolean(includesRecords));
     }
   }
 
@@ -147,7 +151,7 @@ sealed interface ReplicaRequest {
       implements ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
-      index.writeTo(Codecs.writePartitions(partitions, writer.writeByte(5)));
+      index.writeTo(CallCodecs.writePartitions(partitions, writer.writeByte(5)));
       where.writeTo(writer);
       writer.writeVarInt(groupFieldIndex + 1);
     }
@@ -162,8 +166,8 @@ sealed interface ReplicaRequest {
       implements ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
-      Codecs.writePartitions(partitions, writer.writeByte(6)).writeString(table);
-      Codecs.writePositions(positions, writer).writeVarInt(limit);
+      CallCodecs.writePartitions(partitions, writer.writeByte(6)).writeString(table);
+      CallCodecs.writePositions(positions, writer).writeVarInt(limit);
     }
   }
 
@@ -171,7 +175,7 @@ sealed interface ReplicaRequest {
   record VerifyShard(BitSet partitions) implements ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
-      Codecs.writePartitions(partitions, writer.writeByte(9));
+      CallCodecs.writePartitions(partitions, writer.writeByte(9));
     }
   }
 

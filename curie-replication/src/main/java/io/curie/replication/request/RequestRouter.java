@@ -83,15 +83,15 @@ public final class RequestRouter {
     var renderer =
         new RecordRenderer(siteNames, new ContextAuthenticator(cluster.secret()), tokens);
     var monitor = new ReplicaMonitor(scheduler, partitions);
-    var gate = new ReadGate(scheduler, monitor, cluster.partitionCount());
+    var readBatcher = new ReadBatcher(scheduler, monitor, cluster.partitionCount());
     executor =
         new ReplicaExecutor(
-            new RecordExecutor(partitions, monitor, gate, renderer),
-            new QueryExecutor(scheduler, gate, renderer, records, catalogs),
-            new ChangeExecutor(gate, renderer, environment.random()),
-            new CatalogExecutor(gate, siteNames, catalogs, indexBuilder),
-            new ShardVerifier(scheduler, gate, store, records.getIndexes()),
-            new MaintenanceExecutor(maintenance, gate));
+            new RecordExecutor(partitions, monitor, readBatcher, renderer),
+            new QueryExecutor(scheduler, readBatcher, renderer, records, catalogs),
+            new ChangeExecutor(readBatcher, renderer, environment.random()),
+            new CatalogExecutor(readBatcher, siteNames, catalogs, indexBuilder),
+            new ShardVerifier(scheduler, readBatcher, store, records.getIndexes()),
+            new MaintenanceExecutor(maintenance, readBatcher));
     callServer = new CallServer(environment, executor::execute);
     dispatcher =
         new RequestDispatcher(gateway, epochs, directory, renderer, catalogs, executor.records());

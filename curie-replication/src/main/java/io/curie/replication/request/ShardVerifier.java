@@ -27,22 +27,22 @@ final class ShardVerifier {
   private static final int STEP_BYTES = 512 << 10;
 
   private final Scheduler scheduler;
-  private final ReadGate gate;
+  private final ReadBatcher readBatcher;
   private final Store store;
   private final IndexStore indexes;
 
   /** Each does a bounded amount of work, and returns true when it has finished. */
   private final Queue<BooleanSupplier> tasks = new ArrayDeque<>();
 
-  ShardVerifier(Scheduler scheduler, ReadGate gate, Store store, IndexStore indexes) {
+  ShardVerifier(Scheduler scheduler, ReadBatcher readBatcher, Store store, IndexStore indexes) {
     this.scheduler = scheduler;
-    this.gate = gate;
+    this.readBatcher = readBatcher;
     this.store = store;
     this.indexes = indexes;
   }
 
   void verifyShard(ReplicaRequest.VerifyShard request, Consumer<ReplicaReply> callback) {
-    gate.await(
+    readBatcher.await(
         request.partitions(),
         callback,
         replicas -> {
@@ -55,7 +55,7 @@ final class ShardVerifier {
   }
 
   private void start(
-      BitSet partitions, ReadGate.Replicas replicas, Consumer<ReplicaReply> callback) {
+      BitSet partitions, ReadBatcher.Replicas replicas, Consumer<ReplicaReply> callback) {
     var report = new ShardReport(new ArrayList<>(), new ArrayList<>());
     StoreSnapshot snapshot = store.openSnapshot();
     for (int partition : partitions.stream().toArray()) {

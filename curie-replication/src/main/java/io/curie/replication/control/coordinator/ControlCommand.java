@@ -4,7 +4,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
-import io.curie.replication.control.Codecs;
+import io.curie.replication.control.ControlCodecs;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.SiteLayout;
 import java.util.List;
@@ -26,7 +26,7 @@ sealed interface ControlCommand {
   record MarkRolledBack() implements ControlCommand {}
 
   default byte[] toBytes() {
-    ByteWriter writer = Codecs.createVersionedWriter();
+    ByteWriter writer = ControlCodecs.createVersionedWriter();
     switch (this) {
       case StartEpoch command -> {
         command.epoch().encode(writer.writeByte(0));
@@ -39,7 +39,7 @@ sealed interface ControlCommand {
   }
 
   static ControlCommand fromBytes(byte[] bytes) {
-    ByteReader reader = Codecs.openVersioned(bytes);
+    ByteReader reader = ControlCodecs.openVersioned(bytes);
     int tag = reader.readByte();
     return switch (tag) {
       case 0 ->

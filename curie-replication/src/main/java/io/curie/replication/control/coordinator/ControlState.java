@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.replication.control.Codecs;
+import io.curie.replication.control.ControlCodecs;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.coordinator.ControlCommand.MarkRolledBack;
@@ -46,7 +46,7 @@ final class ControlState {
   void load() {
     byte[] row = store.get(StoreTable.STREAMS, KEY_PREFIX);
     if (row != null) {
-      ByteReader reader = Codecs.openVersioned(row);
+      ByteReader reader = ControlCodecs.openVersioned(row);
       layout = reader.readNullable(SiteLayout::decode);
       epoch = reader.readNullable(Epoch::decode);
       isRolledBack = reader.readBoolean();
@@ -54,7 +54,7 @@ final class ControlState {
   }
 
   void save() {
-    ByteWriter writer = Codecs.createVersionedWriter();
+    ByteWriter writer = ControlCodecs.createVersionedWriter();
     writer.writeNullable(layout, SiteLayout::encode).writeNullable(epoch, Epoch::encode);
     store.put(StoreTable.STREAMS, KEY_PREFIX, writer.writeBoolean(isRolledBack).toByteArray());
     histories.values().forEach(SequenceLog::save);

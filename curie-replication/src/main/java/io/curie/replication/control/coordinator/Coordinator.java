@@ -55,11 +55,11 @@ public final class Coordinator {
   private final Environment environment;
   private final Group<Boolean> group;
   private final ControlState state;
-  private final List<PeerLink> links = new ArrayList<>();
+  private final List<SiteLink> links = new ArrayList<>();
   private final ProgressTable progress;
   private final NodeTracker nodes;
   private final HistoryExchange exchange;
-  private final CatchUpReceiver catchUpReceiver;
+  private final CatchUpPlanner catchUpPlanner;
   private final BackupOperations backups;
   private final EpochPlanner planner;
   private final LayoutManager layoutManager;
@@ -84,7 +84,7 @@ public final class Coordinator {
     environment = services.environment();
     for (int site = 0; site < environment.cluster().sites().size(); site++) {
       if (site != environment.address().site()) {
-        links.add(new PeerLink(environment, site));
+        links.add(new SiteLink(environment, site));
       }
     }
     var received = new ReceivedHistory();
@@ -92,10 +92,10 @@ public final class Coordinator {
     nodes = new NodeTracker(environment, services.directory());
     exchange = new HistoryExchange(environment, state, received, links);
     backups = new BackupOperations(environment, state);
-    catchUpReceiver = new CatchUpReceiver(environment, state, progress, exchange, backups, links);
+    catchUpPlanner = new CatchUpPlanner(environment, state, progress, exchange, backups, links);
     planner =
         new EpochPlanner(
-            environment, state, progress, received, exchange, catchUpReceiver, backups, links);
+            environment, state, progress, received, exchange, catchUpPlanner, backups, links);
     SiteLayout layout =
         Objects.requireNonNullElse(state.findLayout(), services.directory().getLayout());
     layoutManager = new LayoutManager(group, state, nodes, services.registerClient(), layout);
@@ -147,7 +147,7 @@ public final class Coordinator {
       return;
     }
     tickCount++;
-    if ((tickCount % TICKS_PER_CATCH_UP_CHECK == 0 && catchUpReceiver.updateRequest())
+    if ((tickCount % TICKS_PER_CATCH_UP_CHECK == 0 && catchUpPlanner.updateRequest())
         || getNowNanos() - peerUpdateNanos >= PEER_UPDATE_INTERVAL_NANOS) {
       peerUpdateTrigger.run();
     }
@@ -263,7 +263,7 @@ public final class Coordinator {
     }
   }
 
-  private void receivePeerUpdate(PeerLink link, PeerUpdate update) {
+  private void receivePeerUpdate(SiteLink link, PeerUpdate update) {
     if (!state.isRolledBack() && exchange.provesRollback(update)) {
       // A deposed coordinator also lacks epochs that others have seen, but it cannot commit.
       group.propose(
@@ -301,10 +301,10 @@ public final class Coordinator {
     Epoch epoch = state.getEpoch();
     SiteLayout layout = state.getLayout();
     Map<Integer, VersionVector> requests = exchange.planRequests();
-    boolean isTransferring = catchUpReceiver.isTransferring();
+    boolean isTransferring = catchUpPlanner.isTransferring();
     List<Node> configuredNodes =
         environment.cluster().sites().get(environment.address().site()).nodes();
-    for (PeerLink link : links) {
+    for (SiteLink link : links) {
       int site = link.getSite();
       PeerUpdate last = link.isHeard() ? link.findLastUpdate() : null;
       int knownNodesHash = last == null ? configuredNodes.hashCode() : last.knownNodesHash();
@@ -318,8 +318,8 @@ public final class Coordinator {
               epoch.vector(),
               exchange.createHistory(link, requests.getOrDefault(site, VersionVector.EMPTY)),
               new PeerUpdate.CatchUpState(
-                  catchUpReceiver.getPinRequestId(site),
-                  catchUpReceiver.getHeldPinId(site),
+                  catchUpPlanner.getPinRequestId(site),
+                  catchUpPlanner.getHeldPinId(site),
                   isTransferring,
                   PinPlanner.findPin(epoch, site)),
               layout.siteNodes().get(site).hashCode(),
@@ -363,7 +363,7 @@ public final class Coordinator {
   }
 
   private Consumer<LayoutEditor> planRetirement(String siteName) {
-    for (PeerLink link : links) {
+    for (SiteLink link : links) {
       if (environment.cluster().sites().get(link.getSite()).name().equals(siteName)) {
         if (link.isHeard()) {
           throw new CurieException(

@@ -4,7 +4,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Value;
-import io.curie.replication.control.Codecs;
+import io.curie.replication.control.ControlCodecs;
 import io.curie.replication.control.ControlMessage;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.PartitionProgress;
@@ -31,7 +31,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       epoch.encode(writer.writeByte(TAG));
       writer.writeVarLong(layoutVersion).writeVarInt(leaderHints.size());
       leaderHints.forEach((partition, node) -> writer.writeVarInt(partition).writeVarInt(node));
-      Codecs.writeIds(downNodeIds, writer);
+      ControlCodecs.writeIds(downNodeIds, writer);
     }
 
     public static Announcement decode(ByteReader reader) {
@@ -41,7 +41,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       for (int remaining = reader.readCount(); remaining > 0; remaining--) {
         leaderHints.put(reader.readVarInt(), reader.readVarInt());
       }
-      return new Announcement(epoch, layoutVersion, leaderHints, Codecs.readIds(reader));
+      return new Announcement(epoch, layoutVersion, leaderHints, ControlCodecs.readIds(reader));
     }
   }
 
@@ -66,8 +66,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
     public void encode(ByteWriter writer) {
       writer.writeByte(TAG).writeInt(actor).writeVarLong(layoutVersion);
       writer.writeList(progress, PartitionProgress::encode);
-      Codecs.writeIds(movedGroups, writer);
-      Codecs.writeIds(laggingNodeIds, writer);
+      ControlCodecs.writeIds(movedGroups, writer);
+      ControlCodecs.writeIds(laggingNodeIds, writer);
       scrub.encode(writer.writeBoolean(isDiskFull));
     }
 
@@ -76,8 +76,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
           reader.readInt(),
           reader.readVarLong(),
           reader.readList(PartitionProgress::decode),
-          Codecs.readIds(reader),
-          Codecs.readIds(reader),
+          ControlCodecs.readIds(reader),
+          ControlCodecs.readIds(reader),
           reader.readBoolean(),
           ScrubStatus.decode(reader));
     }

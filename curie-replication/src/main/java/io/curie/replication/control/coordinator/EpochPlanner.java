@@ -19,9 +19,9 @@ final class EpochPlanner {
   private final ProgressTable progress;
   private final ReceivedHistory received;
   private final HistoryExchange exchange;
-  private final CatchUpReceiver catchUpReceiver;
+  private final CatchUpPlanner catchUpPlanner;
   private final BackupOperations backups;
-  private final List<PeerLink> links;
+  private final List<SiteLink> links;
   private final int termId;
 
   EpochPlanner(
@@ -30,16 +30,16 @@ final class EpochPlanner {
       ProgressTable progress,
       ReceivedHistory received,
       HistoryExchange exchange,
-      CatchUpReceiver catchUpReceiver,
+      CatchUpPlanner catchUpPlanner,
       BackupOperations backups,
-      List<PeerLink> links) {
+      List<SiteLink> links) {
     this.backups = backups;
     this.environment = environment;
     this.state = state;
     this.progress = progress;
     this.received = received;
     this.exchange = exchange;
-    this.catchUpReceiver = catchUpReceiver;
+    this.catchUpPlanner = catchUpPlanner;
     this.links = links;
     termId = environment.random().nextInt(1, Integer.MAX_VALUE);
   }
@@ -53,7 +53,7 @@ final class EpochPlanner {
   /** Returns whether the next epoch would list other pins or another catch-up than the last. */
   boolean isCatchUpStepDue() {
     Epoch current = state.getEpoch();
-    CatchUp catchUp = catchUpReceiver.planCatchUp();
+    CatchUp catchUp = catchUpPlanner.planCatchUp();
     return !Objects.equals(catchUp, current.catchUp())
         || !planPins(current, catchUp).equals(current.pins());
   }
@@ -67,7 +67,7 @@ final class EpochPlanner {
     }
     received.dropAdmitted(current.vector());
     long number = current.number() + 1;
-    CatchUp catchUp = catchUpReceiver.planCatchUp();
+    CatchUp catchUp = catchUpPlanner.planCatchUp();
     List<Pin> pins = planPins(current, catchUp);
     if (catchUp != null && catchUp.admittedEpoch() == number) {
       return createCommand(actor, catchUp.vectorAfter(), pins, catchUp, List.of());

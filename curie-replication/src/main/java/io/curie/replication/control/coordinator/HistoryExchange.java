@@ -32,11 +32,11 @@ final class HistoryExchange {
   private final Environment environment;
   private final ControlState state;
   private final ReceivedHistory received;
-  private final List<PeerLink> links;
+  private final List<SiteLink> links;
   private final Map<Transfer, SentSegment> longSegments = new HashMap<>();
 
   HistoryExchange(
-      Environment environment, ControlState state, ReceivedHistory received, List<PeerLink> links) {
+      Environment environment, ControlState state, ReceivedHistory received, List<SiteLink> links) {
     this.environment = environment;
     this.state = state;
     this.received = received;
@@ -99,7 +99,7 @@ final class HistoryExchange {
     for (int actor : listRemoteActors()) {
       long lastHeld = received.getContiguousEnd(actor, state.getEpoch().vector().get(actor));
       if (findSupplier(actor, lastHeld) == null) {
-        for (PeerLink link : links) {
+        for (SiteLink link : links) {
           PeerUpdate update = link.findLiveUpdate();
           if (update != null && update.vector().get(actor) > lastHeld) {
             sites.add(link.getSite());
@@ -111,7 +111,7 @@ final class HistoryExchange {
   }
 
   /** Returns the history part of the next update for {@code link}. */
-  PeerUpdate.History createHistory(PeerLink link, VersionVector requests) {
+  PeerUpdate.History createHistory(SiteLink link, VersionVector requests) {
     VersionVector vector = state.getEpoch().vector();
     VersionVector termIds = VersionVector.EMPTY;
     for (int index = 0; index < vector.size(); index++) {
@@ -144,7 +144,7 @@ final class HistoryExchange {
    */
   VersionVector planFloors(VersionVector vector) {
     VersionVector admittedEverywhere = vector;
-    for (PeerLink link : links) {
+    for (SiteLink link : links) {
       PeerUpdate update = link.findLastUpdate();
       if (!state.getLayout().isRetired(link.getSite())) {
         admittedEverywhere =
@@ -174,7 +174,7 @@ final class HistoryExchange {
 
   private @Nullable PeerUpdate findSupplier(int actor, long lastHeld) {
     PeerUpdate best = null;
-    for (PeerLink link : links) {
+    for (SiteLink link : links) {
       PeerUpdate update = link.findLiveUpdate();
       if (update != null && update.history().floors().get(actor) <= lastHeld) {
         if (update.actor() == actor) {
@@ -188,7 +188,7 @@ final class HistoryExchange {
     return best;
   }
 
-  private boolean startLongSegment(PeerLink link, int actor, long firstEpoch) {
+  private boolean startLongSegment(SiteLink link, int actor, long firstEpoch) {
     long nowNanos = environment.clock().getMonotonicNanos();
     var transfer = new Transfer(link.getSite(), actor);
     SentSegment sent = longSegments.get(transfer);
@@ -203,7 +203,7 @@ final class HistoryExchange {
 
   private Set<Integer> listRemoteActors() {
     Set<Integer> actors = new TreeSet<>();
-    for (PeerLink link : links) {
+    for (SiteLink link : links) {
       PeerUpdate update = link.findLiveUpdate();
       if (update != null && !state.isRolledBack()) {
         for (int index = 0; index < update.vector().size(); index++) {

@@ -4,7 +4,7 @@ import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.replication.control.Codecs;
+import io.curie.replication.control.ControlCodecs;
 import io.curie.replication.control.ControlMessage;
 import io.curie.replication.control.Pin;
 import io.curie.replication.runtime.ClusterConfig.Node;
@@ -110,7 +110,7 @@ public record PeerUpdate(
     vector.encode(writer.writeBoolean(hearsRecipient).writeBoolean(isRolledBack));
     history.encode(writer);
     catchUp.encode(writer);
-    Codecs.writeNodes(nodes, writer.writeInt(knownNodesHash));
+    ControlCodecs.writeNodes(nodes, writer.writeInt(knownNodesHash));
   }
 
   public static PeerUpdate decode(ByteReader reader) {
@@ -124,6 +124,6 @@ public record PeerUpdate(
         History.decode(reader),
         CatchUpState.decode(reader),
         reader.readInt(),
-        Codecs.readNodes(reader));
+        ControlCodecs.readNodes(reader));
   }
 }

@@ -17,9 +17,9 @@ final class PinPlanner {
   private PinPlanner() {}
 
   /** Returns the pins that the epoch after {@code current} should list. */
-  static List<Pin> planPins(Epoch current, List<PeerLink> links, boolean mayGrant) {
+  static List<Pin> planPins(Epoch current, List<SiteLink> links, boolean mayGrant) {
     List<Pin> pins = new ArrayList<>();
-    for (PeerLink link : links) {
+    for (SiteLink link : links) {
       Pin pin = findPin(current, link.getSite());
       PeerUpdate update = link.findLiveUpdate();
       if (pin != null && isInUse(pin, link)) {
@@ -46,7 +46,7 @@ final class PinPlanner {
     return requestId != 0 && pin.catchUpId() == requestId + pin.epoch();
   }
 
-  private static boolean isInUse(Pin pin, PeerLink receiver) {
+  private static boolean isInUse(Pin pin, SiteLink receiver) {
     PeerUpdate update = receiver.findLastUpdate();
     return !receiver.isDisconnectedFor(RECEIVER_TIMEOUT)
         && (update == null

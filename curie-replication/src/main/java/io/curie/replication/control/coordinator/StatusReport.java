@@ -29,7 +29,7 @@ final class StatusReport {
   record CoordinatorView(
       NodeTracker nodes,
       List<PartitionProgress> progress,
-      List<PeerLink> links,
+      List<SiteLink> links,
       boolean isRolledBack,
       long catchUpNanos) {}
 
@@ -148,7 +148,7 @@ final class StatusReport {
   }
 
   private Map<String, @Nullable Object> describePeer(int site) {
-    PeerLink link =
+    SiteLink link =
         view == null
             ? null
             : view.links().stream()
@@ -181,7 +181,7 @@ final class StatusReport {
     return description;
   }
 
-  private static String getLinkState(PeerLink link) {
+  private static String getLinkState(SiteLink link) {
     PeerUpdate update = link.findLastUpdate();
     if (update == null || !link.isHeard()) {
       return "down";

@@ -2,7 +2,7 @@ package io.curie.replication.control.layout;
 
 import io.curie.crdt.Actor;
 import io.curie.protocol.ByteWriter;
-import io.curie.replication.control.Codecs;
+import io.curie.replication.control.ControlCodecs;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.layout.LayoutMessage.FoundingProposal;
 import io.curie.replication.control.layout.LayoutMessage.LayoutReply;
@@ -67,7 +67,7 @@ public final class Bootstrap {
     nodes = environment.cluster().sites().get(environment.address().site()).nodes();
     byte[] row = store.get(StoreTable.METADATA, ACCEPTED_ACTORS_KEY);
     if (row != null) {
-      acceptedActors.addAll(Codecs.readIds(Codecs.openVersioned(row)));
+      acceptedActors.addAll(ControlCodecs.readIds(ControlCodecs.openVersioned(row)));
     }
     nonce = drawNonce();
   }
@@ -140,8 +140,8 @@ public final class Bootstrap {
     if (acceptedActors.size() > MAX_ACCEPTED_ACTOR_COUNT) {
       acceptedActors.removeFirst();
     }
-    ByteWriter writer = Codecs.createVersionedWriter();
-    Codecs.writeIds(acceptedActors, writer);
+    ByteWriter writer = ControlCodecs.createVersionedWriter();
+    ControlCodecs.writeIds(acceptedActors, writer);
     store.put(StoreTable.METADATA, ACCEPTED_ACTORS_KEY, writer.toByteArray());
     isPersisting = true;
     checkpointer.accept(

@@ -3,7 +3,7 @@ package io.curie.replication.control.layout;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.raft.Membership;
-import io.curie.replication.control.Codecs;
+import io.curie.replication.control.ControlCodecs;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.SiteLayout.Move;
 import io.curie.replication.group.Group;
@@ -53,14 +53,14 @@ public final class ReplicaReconciler {
   /** Returns the layout that {@code store} holds, if any. */
   public static @Nullable SiteLayout readLayout(Store store) {
     byte[] row = store.get(StoreTable.METADATA, LAYOUT_KEY);
-    return row == null ? null : SiteLayout.decode(Codecs.openVersioned(row));
+    return row == null ? null : SiteLayout.decode(ControlCodecs.openVersioned(row));
   }
 
   /** Resumes from the stored layout, if there is one. */
   public void start() {
     byte[] row = store.get(StoreTable.METADATA, LAYOUT_KEY);
     if (row != null) {
-      ByteReader reader = Codecs.openVersioned(row);
+      ByteReader reader = ControlCodecs.openVersioned(row);
       SiteLayout layout = SiteLayout.decode(reader);
       storedLayout = layout;
       isFounding = reader.readBoolean();
@@ -177,7 +177,7 @@ public final class ReplicaReconciler {
 
   private void writeLayout(SiteLayout layout) {
     storedLayout = layout;
-    ByteWriter writer = Codecs.createVersionedWriter();
+    ByteWriter writer = ControlCodecs.createVersionedWriter();
     layout.encode(writer);
     store.put(StoreTable.METADATA, LAYOUT_KEY, writer.writeBoolean(isFounding).toByteArray());
   }

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a partition's Raft group to its state, its reads and, while it leads, its leader. */
-final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
+final class PartitionReplica implements Partition, StateMachine<Optional<WriteResult>> {
   /** Idempotency records outlive one rotation period. */
   private static final long IDEMPOTENCY_PERIOD_NANOS = Duration.ofSeconds(630).toNanos();
 
@@ -28,17 +28,20 @@ final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
   private final Group<Optional<WriteResult>> group;
   private final int partition;
   private final Runnable releaseReads;
-  private final Consumer<Replica> onClosed;
+  private final Consumer<PartitionReplica> onClosed;
   private final ReplicaScrub scrub;
   private PartitionState state;
   private ReadGate readGate;
-  private @Nullable Leader leader;
+  private @Nullable PartitionLeader leader;
   private boolean isCleared;
 
   /** No earlier than the commit of the last rotation, on this replica's own monotonic clock. */
   private long lastRotationNanos;
 
-  Replica(ShardServices services, Group<Optional<WriteResult>> group, Consumer<Replica> onClosed) {
+  PartitionReplica(
+      ShardServices services,
+      Group<Optional<WriteResult>> group,
+      Consumer<PartitionReplica> onClosed) {
     this.services = services;
     this.group = group;
     this.onClosed = onClosed;
@@ -258,7 +261,7 @@ final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
   private void startLeading() {
     Epoch epoch = services.epochs().getLatestEpoch();
     if (group.isLeader() && epoch != null && services.directory().hasLayout()) {
-      var started = new Leader(services, group, state, epoch);
+      var started = new PartitionLeader(services, group, state, epoch);
       leader = started;
       started.learnEpoch(epoch);
       started.sendHeartbeats();
@@ -267,7 +270,7 @@ final class Replica implements Partition, StateMachine<Optional<WriteResult>> {
 
   private void stopLeading() {
     scrub.cancelStep();
-    Leader stopped = leader;
+    PartitionLeader stopped = leader;
     leader = null;
     if (stopped != null) {
       stopped.close();

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One period of a replica's leadership: it decides what enters the partition's log, and speaks for
  * the partition to the coordinator and to other sites. Once closed, it proposes nothing.
  */
-final class Leader implements CatchUpReceiver.Proposer {
+final class PartitionLeader implements CatchUpReceiver.Proposer {
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
   private record EpochWatcher(long epoch, Consumer<Boolean> callback) {}
@@ -47,7 +47,7 @@ final class Leader implements CatchUpReceiver.Proposer {
   private List<VersionVector> lastPruning = List.of();
   private boolean isClosed;
 
-  Leader(
+  PartitionLeader(
       ShardServices services,
       Group<Optional<WriteResult>> group,
       PartitionState state,

@@ -7,10 +7,10 @@ import io.curie.replication.runtime.ClusterConfig.Node;
 import java.util.List;
 
 /** Encodings that several control messages and records share. */
-public final class Codecs {
+public final class ControlCodecs {
   private static final int FORMAT_VERSION = 1;
 
-  private Codecs() {}
+  private ControlCodecs() {}
 
   /** Returns a writer for a row or a log entry, holding the format version. */
   public static ByteWriter createVersionedWriter() {
@@ -36,11 +36,11 @@ public final class Codecs {
   }
 
   public static void writeNodes(List<Node> nodes, ByteWriter writer) {
-    writer.writeList(nodes, Codecs::writeNode);
+    writer.writeList(nodes, ControlCodecs::writeNode);
   }
 
   public static List<Node> readNodes(ByteReader reader) {
-    return reader.readList(Codecs::readNode);
+    return reader.readList(ControlCodecs::readNode);
   }
 
   private static void writeNode(Node node, ByteWriter writer) {

@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodings that several calls and cursors share. */
-final class Codecs {
-  private Codecs() {}
+final class CallCodecs {
+  private CallCodecs() {}
 
   static ByteWriter writePartitions(BitSet partitions, ByteWriter writer) {
     return writer.writeBytes(partitions.toByteArray());

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Takes the local site through one catch-up at a time: request a pin, transfer, admit, apply. Only
  * the request is volatile; the later steps are in the epochs, so they survive a failover.
  */
-final class CatchUpReceiver {
+final class CatchUpPlanner {
   /** Lets the other links come up after a heal, and outdated reports be replaced. */
   private static final long NEED_DELAY_NANOS = Duration.ofMillis(600).toNanos();
 
@@ -28,14 +28,14 @@ final class CatchUpReceiver {
   /** Since {@code sinceNanos}, a site with {@code vector} has had data that no stream supplies. */
   private record Need(long sinceNanos, VersionVector vector) {}
 
-  private record PinRequest(long id, PeerLink source) {}
+  private record PinRequest(long id, SiteLink source) {}
 
   private final Environment environment;
   private final ControlState state;
   private final ProgressTable progress;
   private final HistoryExchange exchange;
   private final BackupOperations backups;
-  private final List<PeerLink> links;
+  private final List<SiteLink> links;
   private final Map<Integer, Need> needsBySite = new TreeMap<>();
 
   private @Nullable PinRequest request;
@@ -43,13 +43,13 @@ final class CatchUpReceiver {
   private long stagedId;
   private long stagedNanos;
 
-  CatchUpReceiver(
+  CatchUpPlanner(
       Environment environment,
       ControlState state,
       ProgressTable progress,
       HistoryExchange exchange,
       BackupOperations backups,
-      List<PeerLink> links) {
+      List<SiteLink> links) {
     this.backups = backups;
     this.environment = environment;
     this.state = state;
@@ -74,7 +74,7 @@ final class CatchUpReceiver {
       request = null;
       return true;
     }
-    PeerLink source = previous == null ? chooseSource() : null;
+    SiteLink source = previous == null ? chooseSource() : null;
     if (source != null) {
       request = new PinRequest(environment.random().nextLong(1, MAX_REQUEST_ID), source);
       return true;
@@ -134,7 +134,7 @@ final class CatchUpReceiver {
         sites.add(report.catchUpSourceSite());
       }
     }
-    for (PeerLink link : links) {
+    for (SiteLink link : links) {
       PeerUpdate update = link.findLiveUpdate();
       if (update != null && sites.contains(link.getSite())) {
         needsBySite.putIfAbsent(link.getSite(), new Need(getNowNanos(), update.vector()));
@@ -148,12 +148,12 @@ final class CatchUpReceiver {
    * Returns the site with the most unseen epochs among those that satisfy some need. Without that
    * restriction, sites that all lack the same deltas could choose each other forever.
    */
-  private @Nullable PeerLink chooseSource() {
+  private @Nullable SiteLink chooseSource() {
     VersionVector local = state.getEpoch().vector();
     long latestStartNanos = getNowNanos() - NEED_DELAY_NANOS;
-    PeerLink best = null;
+    SiteLink best = null;
     long bestSum = local.getSum();
-    for (PeerLink link : links) {
+    for (SiteLink link : links) {
       PeerUpdate update = link.findLiveUpdate();
       if (update != null) {
         VersionVector merged = local.max(update.vector());
@@ -191,7 +191,7 @@ final class CatchUpReceiver {
     if (catchUp.isRestore()) {
       return backups.isRestoreAbandoned();
     }
-    for (PeerLink link : links) {
+    for (SiteLink link : links) {
       if (link.getSite() == catchUp.sourceSite()
           && (link.isDisconnectedFor(SOURCE_TIMEOUT) || hasReleasedPin(link, catchUp))) {
         return true;
@@ -201,7 +201,7 @@ final class CatchUpReceiver {
         .anyMatch(report -> report.failedCatchUpId() == catchUp.id());
   }
 
-  private static boolean hasReleasedPin(PeerLink source, CatchUp catchUp) {
+  private static boolean hasReleasedPin(SiteLink source, CatchUp catchUp) {
     PeerUpdate update = source.findLastUpdate();
     if (update == null || update.getEpoch() <= catchUp.vectorAfter().get(update.actor())) {
       return false;
@@ -219,7 +219,7 @@ final class CatchUpReceiver {
     return getNowNanos() - stagedNanos < MAX_ADMISSION_WAIT_NANOS
         && links.stream()
             .filter(link -> link.getSite() != catchUp.sourceSite())
-            .map(PeerLink::findLiveUpdate)
+            .map(SiteLink::findLiveUpdate)
             .anyMatch(update -> update != null && update.catchUp().isTransferring());
   }
 

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator's view of one other site: its last update, and how to reach its coordinator. */
-final class PeerLink {
+final class SiteLink {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** After this silence, updates also go to other nodes, in case the coordinator has moved. */
@@ -20,7 +20,7 @@ final class PeerLink {
   private long lastConnectedNanos;
   private int probeIndex;
 
-  PeerLink(Environment environment, int site) {
+  SiteLink(Environment environment, int site) {
     this.environment = environment;
     this.site = site;
     lastUpdateNanos = getNowNanos();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Runs reads of whole partitions once all of them are readable. The reads that arrive in one batch
  * of events share one barrier per partition.
  */
-final class ReadGate {
+final class ReadBatcher {
   /** The local replicas that one barrier round has found readable. */
   static final class Replicas {
     private final @Nullable Partition[] replicas;
@@ -96,7 +96,7 @@ final class ReadGate {
   private final int partitionCount;
   private @Nullable Round nextRound;
 
-  ReadGate(Scheduler scheduler, ReplicaMonitor monitor, int partitionCount) {
+  ReadBatcher(Scheduler scheduler, ReplicaMonitor monitor, int partitionCount) {
     this.scheduler = scheduler;
     this.monitor = monitor;
     this.partitionCount = partitionCount;

@@ -13,18 +13,18 @@ import io.curie.replication.partition.Partition;
  * @param position for a present record, the sum of its frontier, which rises with each change. An
  *     absent one has no frontier, so this is the partition's change position instead.
  */
-record Stamp(long digest, long position) {
+record RecordStamp(long digest, long position) {
   private static final int MAX_CHECKED_CHANGE_COUNT = 256;
 
-  static Stamp of(Partition partition, CrdtRecord record) {
+  static RecordStamp of(Partition partition, CrdtRecord record) {
     return record.isPresent()
-        ? new Stamp(record.getDigest(), record.getFrontier().getSum())
-        : new Stamp(0, partition.getChangePosition());
+        ? new RecordStamp(record.getDigest(), record.getFrontier().getSum())
+        : new RecordStamp(0, partition.getChangePosition());
   }
 
   /** Returns true only if {@code key} has not changed since it had this stamp. */
   boolean isCurrent(Partition partition, RecordKey key) {
-    Stamp current = of(partition, partition.getRecord(key));
+    RecordStamp current = of(partition, partition.getRecord(key));
     if (equals(current)) {
       return true;
     }
@@ -41,7 +41,7 @@ record Stamp(long digest, long position) {
     writer.writeLong(digest).writeVarLong(position);
   }
 
-  static Stamp decode(ByteReader reader) {
-    return new Stamp(reader.readLong(), reader.readVarLong());
+  static RecordStamp decode(ByteReader reader) {
+    return new RecordStamp(reader.readLong(), reader.readVarLong());
   }
 }

@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one {@link Raft} replica to its state machine, proposers and readers. */
-final class Replica<R> implements Group<R>, RaftHost {
+final class GroupReplica<R> implements Group<R>, RaftHost {
   private record Proposal<R>(long index, long term, ProposalListener<R> listener) {}
 
   final Raft raft;
@@ -37,7 +37,7 @@ final class Replica<R> implements Group<R>, RaftHost {
   private final Environment environment;
   private final ShardLog log;
   private final Peers peers;
-  private final Consumer<Replica<?>> changeListener;
+  private final Consumer<GroupReplica<?>> changeListener;
   private final Deque<Proposal<R>> proposals = new ArrayDeque<>();
   private final ReadBarriers barriers = new ReadBarriers();
   private @Nullable StateMachine<R> stateMachine;
@@ -48,13 +48,13 @@ final class Replica<R> implements Group<R>, RaftHost {
   private boolean isDestroyed;
 
   /** Creates a replica. {@code changeListener} is told when a caller has given it work. */
-  Replica(
+  GroupReplica(
       int id,
       StoredReplica stored,
       Environment environment,
       ShardLog log,
       Peers peers,
-      Consumer<Replica<?>> changeListener) {
+      Consumer<GroupReplica<?>> changeListener) {
     this.id = id;
     this.stored = stored;
     this.environment = environment;

@@ -19,19 +19,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one shard. */
-public final class Replicas implements Partitions, Maintenance {
+public final class PartitionReplicas implements Partitions, Maintenance {
   private static final Duration HEARTBEAT_PERIOD = Duration.ofMillis(200);
 
   /** A status goes to any node, from there to a replica, and from there to the leader. */
   private static final int MAX_HOP_COUNT = 2;
 
   private final ShardServices services;
-  private final @Nullable Replica[] replicasByPartition;
-  private final Map<Integer, Replica> replicas = new TreeMap<>();
+  private final @Nullable PartitionReplica[] replicasByPartition;
+  private final Map<Integer, PartitionReplica> replicas = new TreeMap<>();
 
-  public Replicas(ShardServices services) {
+  public PartitionReplicas(ShardServices services) {
     this.services = services;
-    replicasByPartition = new Replica[services.environment().cluster().partitionCount()];
+    replicasByPartition = new PartitionReplica[services.environment().cluster().partitionCount()];
   }
 
   public void start() {
@@ -41,14 +41,15 @@ public final class Replicas implements Partitions, Maintenance {
     services
         .environment()
         .scheduler()
-        .repeat(HEARTBEAT_PERIOD, () -> replicas.values().forEach(Replica::runPeriodicTasks));
+        .repeat(
+            HEARTBEAT_PERIOD, () -> replicas.values().forEach(PartitionReplica::runPeriodicTasks));
   }
 
   /** Creates the state machine of the partition that {@code group} replicates. */
   public StateMachine<?> createStateMachine(Group<?> group) {
     int partition = group.getId();
     var replica =
-        new Replica(
+        new PartitionReplica(
             services,
             group.withResultType(),
             closed -> {
@@ -66,7 +67,7 @@ public final class Replicas implements Partitions, Maintenance {
     return replicasByPartition[partition];
   }
 
-  Collection<Replica> getReplicas() {
+  Collection<PartitionReplica> getReplicas() {
     return replicas.values();
   }
 
@@ -77,14 +78,14 @@ public final class Replicas implements Partitions, Maintenance {
   }
 
   public void receive(Address sender, ScrubDigest message) {
-    Replica replica = replicas.get(message.partition());
+    PartitionReplica replica = replicas.get(message.partition());
     if (replica != null && sender.site() == services.environment().address().site()) {
       replica.getScrub().receive(sender.node(), message);
     }
   }
 
   public void receive(Address sender, PartitionMessage message) {
-    Replica replica = replicasByPartition[message.partition()];
+    PartitionReplica replica = replicasByPartition[message.partition()];
     if ((replica == null || !replica.receive(sender, message))
         && message instanceof Status status
         && status.hopCount() < MAX_HOP_COUNT
@@ -116,7 +117,7 @@ public final class Replicas implements Partitions, Maintenance {
         .background()
         .submit(
             () -> {
-              Replica replica = replicasByPartition[chunk.partition()];
+              PartitionReplica replica = replicasByPartition[chunk.partition()];
               if (replica == null) {
                 callback.accept(false);
               } else {
@@ -134,7 +135,7 @@ public final class Replicas implements Partitions, Maintenance {
 
   /** Returns the state of the local replica of {@code partition}, if there is an intact one. */
   @Nullable PartitionState findState(int partition) {
-    Replica replica = replicasByPartition[partition];
+    PartitionReplica replica = replicasByPartition[partition];
     return replica != null && replica.isIntact() ? replica.getState() : null;
   }
 }
