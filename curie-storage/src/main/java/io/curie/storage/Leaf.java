@@ -19,8 +19,8 @@ final class Leaf {
   private static final byte[] NO_CHANGES = {};
   private static final long NO_POSITION = -1;
 
-  /** Beside the postings' flags: the lower bound is not a prefix of the block's first key. */
-  private static final int HAS_ORPHAN_BOUND = 1 << 6;
+  /** Above all postings' flags: the lower bound is not a prefix of the block's first key. */
+  private static final int HAS_ORPHAN_BOUND = 1 << 30;
 
   /** The block contains exactly the changes below this position of the {@link PostingLog}. */
   private final long blockPosition;
