@@ -20,6 +20,11 @@ A filter constrains each field separately, so the first matching term and the gr
 without the product. Set elements are stored in term order, so a condition on a large set is a seek. The limits (1,024
 terms, 8 KiB each, 256 KiB in all) also bound the work that a write does for an index.
 
+Testing all overflow records in one task would have stalled the shard, and with it its Raft groups. Returning them under
+the overflow term, as a resumable last part of the query, was rejected: a record that starts or stops overflowing between
+two pages would be repeated or missed although its matching terms stayed the same. A page that exhausts its step budget
+continues on a snapshot instead, as a long count does.
+
 ## Skipping extraction
 
 Extraction costs 0.6 to 0.8 µs per index and record version, and most edits change no indexed field. `apply` leaves in

@@ -1,5 +1,7 @@
 # Postings: rows for large terms, one value for small ones
 
+This layout has been replaced; see [posting-tree.md](posting-tree.md).
+
 ## Problem
 
 An index must serve a first page and a count for a term of 5 million postings, also just after a mass

@@ -63,3 +63,24 @@ A diff that listed the path and dot of each old entry would rival the changed da
 its dot and its ordinal in the delta, and the diff has a bitmap per dot. A changed field of 300 bytes gives a diff of 347
 bytes (1.16x) for a new record, and 421 (1.40x) after 30 edits, before compression; the aim was 1.3x. Omitting the
 bitmaps when nothing old was removed needs a record of removals, which is the tombstone that the design avoids.
+
+## Plain entries
+
+In a five-site profile, `apply` was 16% of the shard thread, and almost half of that listed conflicts to compute one flag:
+hot records nearly always have concurrent values. Reads created an object for each entry, twice.
+
+Most entries are the only register of a top-level field, and no merge rule concerns them. Parsing now marks these in a bit
+set. Flags, contexts and conflict lists decode only the others, and rendering copies the marked ones in place. The summary
+counts adjacent registers that differ, which proves a conflict without listing any. A record keeps its parsed form, so a
+write parses it once instead of once per index and step.
+
+`RecordBenchmark`, best of 41 rounds in each of two runs, old and new side by side on an overloaded machine, in µs:
+
+| Record | Apply, before | After | Render and sign, before | After |
+| --- | --- | --- | --- | --- |
+| New | 1.8, 1.5 | 1.8, 2.1 | 4.1, 4.0 | 2.9, 2.2 |
+| After 30 edits | 3.4, 2.5 | 3.6, 2.7 | 5.5, 5.4 | 5.8, 2.7 |
+| After 30 edits and 5 concurrent pairs | 7.8, 8.0 | 4.4, 3.6 | 12.9, 12.1 | 7.4, 7.5 |
+
+I expected every apply to gain, and one without conflicts did not: marking costs about 0.3 µs per parse, which also shows
+in evaluating an edit (1.0 to 1.3 µs). A later commit trimmed the parse and the copying of stamps.
