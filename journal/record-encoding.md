@@ -84,3 +84,6 @@ write parses it once instead of once per index and step.
 
 I expected every apply to gain, and one without conflicts did not: marking costs about 0.3 µs per parse, which also shows
 in evaluating an edit (1.0 to 1.3 µs). A later commit trimmed the parse and the copying of stamps.
+
+The digest, which a multi-get computes twice per key, fed each entry to a streaming hasher and was 11% of the shard thread
+in a mix with one third multi-gets. Hashing each entry in one call took it from 2.6 to 5.2 µs down to 1.1 to 2.4.
