@@ -64,7 +64,7 @@ final class Connection {
     this.options = options;
     this.node = node;
     var hello = new ByteWriter();
-    new Hello(options.token(), shardIndex).writeTo(hello);
+    new Hello(options.token(), shardIndex).encode(hello);
     output = ByteBuffer.wrap(hello.toByteArray());
     loop.resolve(node.getAddress(), this::connect);
   }
@@ -195,7 +195,7 @@ final class Connection {
 
   private void handleFrame(ByteReader frame) {
     long requestId = frame.readLong();
-    Response response = Response.readFrom(frame);
+    Response response = Response.decode(frame);
     if (requestId != Frames.HELLO_REQUEST_ID) {
       Call call = sentCalls.remove(requestId);
       if (call != null) {

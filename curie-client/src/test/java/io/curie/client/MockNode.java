@@ -84,7 +84,7 @@ final class MockNode implements AutoCloseable {
       if (isKilled || input.readInt() != Frames.MAGIC) {
         return;
       }
-      Hello hello = Hello.readFrom(readFrame(input));
+      Hello hello = Hello.decode(readFrame(input));
       if (!hello.token().equals(MockSite.TOKEN)) {
         writeResponse(
             socket,

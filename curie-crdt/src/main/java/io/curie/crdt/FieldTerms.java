@@ -63,7 +63,7 @@ final class FieldTerms {
     if (value.getKind() == EntryKey.COUNTER) {
       return List.of(TermCodec.encodeNumber(new BigDecimal(Counters.getValue(value.entries()))));
     }
-    Value register = Value.readFrom(value.entries().getFirst().readValue());
+    Value register = Value.decode(value.entries().getFirst().readValue());
     if (register.isScalar()) {
       return List.of(TermCodec.encode(register));
     }

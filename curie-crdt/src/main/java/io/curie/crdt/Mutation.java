@@ -23,12 +23,12 @@ public sealed interface Mutation {
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(TAG).writeList(edits, FieldEdit::writeTo);
+      writer.writeByte(TAG).writeList(edits, FieldEdit::encode);
       writer.writeBoolean(keep).writeByte(REQUIREMENTS.indexOf(require));
     }
 
     private static Edit decode(ByteReader reader) {
-      List<FieldEdit> edits = reader.readList(FieldEdit::readFrom);
+      List<FieldEdit> edits = reader.readList(FieldEdit::decode);
       boolean keep = reader.readBoolean();
       int code = reader.readByte();
       if (code >= REQUIREMENTS.size()) {

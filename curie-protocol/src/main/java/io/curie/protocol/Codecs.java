@@ -39,11 +39,11 @@ final class Codecs {
   }
 
   static void writePaths(List<FieldPath> paths, ByteWriter writer) {
-    writer.writeList(paths, FieldPath::writeTo);
+    writer.writeList(paths, FieldPath::encode);
   }
 
   static List<FieldPath> readPaths(ByteReader reader) {
-    return reader.readList(FieldPath::readFrom);
+    return reader.readList(FieldPath::decode);
   }
 
   static void writeProjection(@Nullable List<FieldPath> fields, ByteWriter writer) {

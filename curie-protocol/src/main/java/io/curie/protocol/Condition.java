@@ -5,14 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link Where} demands of one field. Operands are scalars. */
 public sealed interface Condition {
-  void writeTo(ByteWriter writer);
+  void encode(ByteWriter writer);
 
-  static Condition readFrom(ByteReader reader) {
+  static Condition decode(ByteReader reader) {
     return switch (reader.readByte()) {
-      case Equal.TAG -> new Equal(Value.readFrom(reader));
+      case Equal.TAG -> new Equal(Value.decode(reader));
       case Range.TAG ->
-          new Range(reader.readNullable(Bound::readFrom), reader.readNullable(Bound::readFrom));
-      case In.TAG -> new In(reader.readList(Value::readFrom));
+          new Range(reader.readNullable(Bound::decode), reader.readNullable(Bound::decode));
+      case In.TAG -> new In(reader.readList(Value::decode));
       default -> throw new MalformedDataException("condition has an unknown tag");
     };
   }
@@ -32,8 +32,8 @@ public sealed interface Condition {
     }
 
     @Override
-    public void writeTo(ByteWriter writer) {
-      value.writeTo(writer.writeByte(TAG));
+    public void encode(ByteWriter writer) {
+      value.encode(writer.writeByte(TAG));
     }
   }
 
@@ -45,13 +45,13 @@ public sealed interface Condition {
       }
     }
 
-    private void writeTo(ByteWriter writer) {
-      value.writeTo(writer);
+    private void encode(ByteWriter writer) {
+      value.encode(writer);
       writer.writeBoolean(inclusive);
     }
 
-    private static Bound readFrom(ByteReader reader) {
-      return new Bound(Value.readFrom(reader), reader.readBoolean());
+    private static Bound decode(ByteReader reader) {
+      return new Bound(Value.decode(reader), reader.readBoolean());
     }
   }
 
@@ -69,11 +69,8 @@ public sealed interface Condition {
     }
 
     @Override
-    public void writeTo(ByteWriter writer) {
-      writer
-          .writeByte(TAG)
-          .writeNullable(lower, Bound::writeTo)
-          .writeNullable(upper, Bound::writeTo);
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TAG).writeNullable(lower, Bound::encode).writeNullable(upper, Bound::encode);
     }
   }
 
@@ -88,8 +85,8 @@ public sealed interface Condition {
     }
 
     @Override
-    public void writeTo(ByteWriter writer) {
-      writer.writeByte(TAG).writeList(values, Value::writeTo);
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TAG).writeList(values, Value::encode);
     }
   }
 }

@@ -30,12 +30,12 @@ public final class CurieException extends RuntimeException {
     return Objects.requireNonNullElse(super.getMessage(), "");
   }
 
-  public void writeTo(ByteWriter writer) {
-    code.writeTo(writer);
+  public void encode(ByteWriter writer) {
+    code.encode(writer);
     writer.writeString(getMessage());
   }
 
-  public static CurieException readFrom(ByteReader reader) {
-    return new CurieException(ErrorCode.readFrom(reader), reader.readString());
+  public static CurieException decode(ByteReader reader) {
+    return new CurieException(ErrorCode.decode(reader), reader.readString());
   }
 }

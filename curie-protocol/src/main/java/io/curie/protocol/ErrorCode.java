@@ -61,11 +61,11 @@ public enum ErrorCode {
     return BY_WIRE_NAME.getOrDefault(wireName, INTERNAL);
   }
 
-  public void writeTo(ByteWriter writer) {
+  public void encode(ByteWriter writer) {
     writer.writeString(wireName);
   }
 
-  public static ErrorCode readFrom(ByteReader reader) {
+  public static ErrorCode decode(ByteReader reader) {
     return fromWireName(reader.readString());
   }
 }

@@ -7,19 +7,18 @@ import java.util.List;
 public sealed interface FieldEdit {
   FieldPath path();
 
-  void writeTo(ByteWriter writer);
+  void encode(ByteWriter writer);
 
-  static FieldEdit readFrom(ByteReader reader) {
+  static FieldEdit decode(ByteReader reader) {
     int tag = reader.readByte();
-    FieldPath path = FieldPath.readFrom(reader);
+    FieldPath path = FieldPath.decode(reader);
     return switch (tag) {
-      case SetValue.TAG -> new SetValue(path, Value.readFrom(reader));
+      case SetValue.TAG -> new SetValue(path, Value.decode(reader));
       case Unset.TAG -> new Unset(path);
       case EditElements.TAG ->
-          new EditElements(
-              path, reader.readList(Value::readFrom), reader.readList(Value::readFrom));
+          new EditElements(path, reader.readList(Value::decode), reader.readList(Value::decode));
       case Increment.TAG -> new Increment(path, reader.readSignedVarLong());
-      case Put.TAG -> Put.readFrom(path, reader);
+      case Put.TAG -> Put.decode(path, reader);
       default -> throw new MalformedDataException("field edit has an unknown tag");
     };
   }
@@ -44,9 +43,9 @@ public sealed interface FieldEdit {
     }
 
     @Override
-    public void writeTo(ByteWriter writer) {
-      path.writeTo(writer.writeByte(TAG));
-      value.writeTo(writer);
+    public void encode(ByteWriter writer) {
+      path.encode(writer.writeByte(TAG));
+      value.encode(writer);
     }
   }
 
@@ -55,8 +54,8 @@ public sealed interface FieldEdit {
     private static final int TAG = 2;
 
     @Override
-    public void writeTo(ByteWriter writer) {
-      path.writeTo(writer.writeByte(TAG));
+    public void encode(ByteWriter writer) {
+      path.encode(writer.writeByte(TAG));
     }
   }
 
@@ -85,9 +84,9 @@ public sealed interface FieldEdit {
     }
 
     @Override
-    public void writeTo(ByteWriter writer) {
-      path.writeTo(writer.writeByte(TAG));
-      writer.writeList(added, Value::writeTo).writeList(removed, Value::writeTo);
+    public void encode(ByteWriter writer) {
+      path.encode(writer.writeByte(TAG));
+      writer.writeList(added, Value::encode).writeList(removed, Value::encode);
     }
   }
 
@@ -96,8 +95,8 @@ public sealed interface FieldEdit {
     private static final int TAG = 4;
 
     @Override
-    public void writeTo(ByteWriter writer) {
-      path.writeTo(writer.writeByte(TAG));
+    public void encode(ByteWriter writer) {
+      path.encode(writer.writeByte(TAG));
       writer.writeSignedVarLong(amount);
     }
   }
@@ -128,16 +127,16 @@ public sealed interface FieldEdit {
     }
 
     @Override
-    public void writeTo(ByteWriter writer) {
-      path.writeTo(writer.writeByte(TAG));
+    public void encode(ByteWriter writer) {
+      path.encode(writer.writeByte(TAG));
       Codecs.writeEnum(value.type(), writer);
-      value.value().writeTo(writer);
+      value.value().encode(writer);
       writer.writeBoolean(isConcurrent);
     }
 
-    private static Put readFrom(FieldPath path, ByteReader reader) {
+    private static Put decode(FieldPath path, ByteReader reader) {
       TypedValue.Type type = Codecs.readEnum(TypedValue.Type.values(), reader);
-      return new Put(path, new TypedValue(type, Value.readFrom(reader)), reader.readBoolean());
+      return new Put(path, new TypedValue(type, Value.decode(reader)), reader.readBoolean());
     }
   }
 }

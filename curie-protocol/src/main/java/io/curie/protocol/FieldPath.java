@@ -93,11 +93,11 @@ public record FieldPath(List<String> segments) implements Comparable<FieldPath> 
     return name.substring(0, name.length() - 1);
   }
 
-  public void writeTo(ByteWriter writer) {
+  public void encode(ByteWriter writer) {
     writer.writeList(segments, (segment, output) -> output.writeString(segment));
   }
 
-  public static FieldPath readFrom(ByteReader reader) {
+  public static FieldPath decode(ByteReader reader) {
     return new FieldPath(reader.readList(Utf8::readString));
   }
 

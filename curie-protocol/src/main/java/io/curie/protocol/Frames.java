@@ -31,7 +31,7 @@ public final class Frames {
    */
   public static void writeRequest(long requestId, Request request, ByteWriter writer) {
     int frameOffset = beginFrame(writer);
-    request.writeTo(writer.writeLong(requestId));
+    request.encode(writer.writeLong(requestId));
     int length = endFrame(frameOffset, writer);
     if (length > MAX_REQUEST_BYTES) {
       writer.truncate(frameOffset);
@@ -43,7 +43,7 @@ public final class Frames {
   /** Appends a response frame. */
   public static void writeResponse(long requestId, Response response, ByteWriter writer) {
     int frameOffset = beginFrame(writer);
-    response.writeTo(writer.writeLong(requestId));
+    response.encode(writer.writeLong(requestId));
     endFrame(frameOffset, writer);
   }
 
@@ -54,7 +54,7 @@ public final class Frames {
    */
   public static Request readRequest(ByteReader frame) {
     try {
-      Request request = Request.readFrom(frame);
+      Request request = Request.decode(frame);
       if (frame.hasRemaining()) {
         throw new MalformedDataException(frame.remaining() + " bytes follow its end");
       }

@@ -15,7 +15,7 @@ public record Hello(String token, int shardIndex) {
   public static final int MAX_FRAME_BYTES = 4096;
 
   /** Writes the magic number and the hello frame. */
-  public void writeTo(ByteWriter writer) {
+  public void encode(ByteWriter writer) {
     int frameOffset = Frames.beginFrame(writer.writeInt(Frames.MAGIC));
     writer.writeVarInt(PROTOCOL_VERSION).writeString(token).writeVarInt(shardIndex);
     Frames.endFrame(frameOffset, writer);
@@ -26,7 +26,7 @@ public record Hello(String token, int shardIndex) {
    *
    * @throws CurieException if the content is malformed or has another protocol version
    */
-  public static Hello readFrom(ByteReader frame) {
+  public static Hello decode(ByteReader frame) {
     try {
       int version = frame.readVarInt();
       if (version != PROTOCOL_VERSION) {

@@ -29,7 +29,7 @@ public record RecordBody(
   /** Decodes what a {@link RecordBodyWriter} wrote. */
   public static RecordBody fromBytes(byte[] bytes) {
     var reader = new ByteReader(bytes);
-    if (!(Value.readFrom(reader) instanceof Value.ObjectValue fields)) {
+    if (!(Value.decode(reader) instanceof Value.ObjectValue fields)) {
       throw new MalformedDataException("fields of a record are not an object");
     }
     return new RecordBody(fields, readConflicts(reader), reader.readBoolean());
@@ -39,7 +39,7 @@ public record RecordBody(
   public static Map<FieldPath, List<Candidate>> readConflicts(ByteReader reader) {
     Map<FieldPath, List<Candidate>> conflicts = new TreeMap<>();
     while (reader.readBoolean()) {
-      conflicts.put(FieldPath.readFrom(reader), readCandidates(reader));
+      conflicts.put(FieldPath.decode(reader), readCandidates(reader));
     }
     return Collections.unmodifiableMap(conflicts);
   }
@@ -49,7 +49,7 @@ public record RecordBody(
     while (reader.readBoolean()) {
       String site = reader.readString();
       long timeMillis = reader.readVarLong();
-      candidates.add(new Candidate(Value.readFrom(reader), site, timeMillis));
+      candidates.add(new Candidate(Value.decode(reader), site, timeMillis));
     }
     return List.copyOf(candidates);
   }

@@ -33,10 +33,10 @@ public final class RecordBodyWriter {
   }
 
   public void writeValue(Value value) {
-    value.writeTo(writer);
+    value.encode(writer);
   }
 
-  /** Copies one value that {@link Value#writeTo} encoded. */
+  /** Copies one value that {@link Value#encode} encoded. */
   public void writeEncodedValue(byte[] bytes, int offset, int length) {
     writer.writeRaw(bytes, offset, length);
   }
@@ -63,7 +63,7 @@ public final class RecordBodyWriter {
   }
 
   public void beginConflict(FieldPath path) {
-    path.writeTo(writer.writeBoolean(true));
+    path.encode(writer.writeBoolean(true));
   }
 
   public void beginCandidate(String site, long timeMillis) {

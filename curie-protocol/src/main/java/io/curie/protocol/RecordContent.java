@@ -30,7 +30,7 @@ public record RecordContent(
     reader.skip(1);
     readMembers(reader, List.of(), fields);
     while (reader.readBoolean()) {
-      FieldPath path = FieldPath.readFrom(reader);
+      FieldPath path = FieldPath.decode(reader);
       List<TypedValue> values = new ArrayList<>();
       while (reader.readBoolean()) {
         reader.readString();
@@ -163,7 +163,7 @@ public record RecordContent(
           case ValueCodec.COUNTER -> TypedValue.Type.COUNTER;
           default -> TypedValue.Type.PLAIN;
         };
-    return new TypedValue(type, Value.readFrom(reader));
+    return new TypedValue(type, Value.decode(reader));
   }
 
   private static int peekByte(ByteReader reader, int distance) {

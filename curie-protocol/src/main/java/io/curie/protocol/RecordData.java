@@ -18,11 +18,11 @@ public record RecordData(String key, byte[] body, byte[] context, byte[] version
     return RecordContent.fromBody(body);
   }
 
-  public void writeTo(ByteWriter writer) {
+  public void encode(ByteWriter writer) {
     writer.writeString(key).writeBytes(body).writeBytes(context).writeBytes(version);
   }
 
-  public static RecordData readFrom(ByteReader reader) {
+  public static RecordData decode(ByteReader reader) {
     return new RecordData(
         reader.readString(), reader.readBytes(), reader.readBytes(), reader.readBytes());
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * selects the whole record, and a null {@code cursor} the first page.
  */
 public sealed interface Request {
-  default void writeTo(ByteWriter writer) {
+  default void encode(ByteWriter writer) {
     RequestCodec.write(this, writer);
   }
 
@@ -20,7 +20,7 @@ public sealed interface Request {
    * @throws MalformedDataException if the bytes are not an encoded request
    * @throws CurieException if the request is invalid
    */
-  static Request readFrom(ByteReader reader) {
+  static Request decode(ByteReader reader) {
     return RequestCodec.read(reader);
   }
 

@@ -75,13 +75,13 @@ final class RequestCodec {
         UpdateRecord.class,
         (request, out) -> {
           out.writeString(request.table()).writeString(request.key());
-          request.update().writeTo(out);
+          request.update().encode(out);
         },
         in ->
             new UpdateRecord(
                 Utf8.readString(in),
                 Utf8.readString(in),
-                Update.readFrom(in),
+                Update.decode(in),
                 readIdempotencyKey(in)));
     CODEC.register(
         2,
@@ -177,7 +177,7 @@ final class RequestCodec {
         Query.class,
         (request, out) -> {
           out.writeString(request.table()).writeString(request.index());
-          request.where().writeTo(out);
+          request.where().encode(out);
           Codecs.writeEnum(request.order(), out);
           out.writeVarInt(request.limit());
           Codecs.writeNullableBytes(request.cursor(), out);
@@ -187,7 +187,7 @@ final class RequestCodec {
             new Query(
                 Utf8.readString(in),
                 Utf8.readString(in),
-                Where.readFrom(in),
+                Where.decode(in),
                 Codecs.readEnum(Order.values(), in),
                 in.readVarInt(),
                 Codecs.readNullableBytes(in),
@@ -197,15 +197,15 @@ final class RequestCodec {
         Count.class,
         (request, out) -> {
           out.writeString(request.table()).writeString(request.index());
-          request.where().writeTo(out);
-          out.writeNullable(request.groupBy(), FieldPath::writeTo);
+          request.where().encode(out);
+          out.writeNullable(request.groupBy(), FieldPath::encode);
         },
         in ->
             new Count(
                 Utf8.readString(in),
                 Utf8.readString(in),
-                Where.readFrom(in),
-                in.readNullable(FieldPath::readFrom)));
+                Where.decode(in),
+                in.readNullable(FieldPath::decode)));
   }
 
   private static void registerCatalogRequests() {
@@ -261,9 +261,9 @@ final class RequestCodec {
         Admin.class,
         (request, out) -> {
           out.writeString(request.operation());
-          request.arguments().writeTo(out);
+          request.arguments().encode(out);
         },
-        in -> new Admin(Utf8.readString(in), Value.readFrom(in)));
+        in -> new Admin(Utf8.readString(in), Value.decode(in)));
     CODEC.register(
         AFTER_TAG,
         After.class,

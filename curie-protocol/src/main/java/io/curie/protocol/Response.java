@@ -28,11 +28,11 @@ public sealed interface Response
         Response.Indexes,
         Response.Admin,
         Topology {
-  default void writeTo(ByteWriter writer) {
+  default void encode(ByteWriter writer) {
     ResponseCodec.write(this, writer);
   }
 
-  static Response readFrom(ByteReader reader) {
+  static Response decode(ByteReader reader) {
     return ResponseCodec.read(reader);
   }
 

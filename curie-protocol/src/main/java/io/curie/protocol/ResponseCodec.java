@@ -46,10 +46,10 @@ final class ResponseCodec {
         FAILURE_TAG,
         Failure.class,
         (response, out) -> {
-          response.code().writeTo(out);
+          response.code().encode(out);
           out.writeString(response.message());
         },
-        in -> new Failure(ErrorCode.readFrom(in), Utf8.readString(in)));
+        in -> new Failure(ErrorCode.decode(in), Utf8.readString(in)));
     CODEC.register(
         WRITTEN_TAG,
         Written.class,
@@ -63,8 +63,8 @@ final class ResponseCodec {
     CODEC.register(
         5,
         Found.class,
-        (response, out) -> response.record().writeTo(out),
-        in -> new Found(RecordData.readFrom(in)));
+        (response, out) -> response.record().encode(out),
+        in -> new Found(RecordData.decode(in)));
     CODEC.register(
         6,
         Records.class,
@@ -77,10 +77,10 @@ final class ResponseCodec {
         7,
         RecordPage.class,
         (response, out) -> {
-          out.writeList(response.records(), RecordData::writeTo);
+          out.writeList(response.records(), RecordData::encode);
           Codecs.writeNullableBytes(response.cursor(), out);
         },
-        in -> new RecordPage(in.readList(RecordData::readFrom), Codecs.readNullableBytes(in)));
+        in -> new RecordPage(in.readList(RecordData::decode), Codecs.readNullableBytes(in)));
     CODEC.register(
         8,
         KeyPage.class,
@@ -109,7 +109,7 @@ final class ResponseCodec {
           out.writeList(response.keys(), Codecs::writeString)
               .writeNullable(
                   response.records(),
-                  (records, unused) -> out.writeList(records, RecordData::writeTo));
+                  (records, unused) -> out.writeList(records, RecordData::encode));
           Codecs.writeNullableBytes(response.cursor(), out);
           out.writeBoolean(response.indexing());
           Codecs.writeAsOf(response.asOfMillis(), out);
@@ -117,7 +117,7 @@ final class ResponseCodec {
         in ->
             new QueryPage(
                 in.readList(Utf8::readString),
-                in.readNullable(unused -> in.readList(RecordData::readFrom)),
+                in.readNullable(unused -> in.readList(RecordData::decode)),
                 Codecs.readNullableBytes(in),
                 in.readBoolean(),
                 Codecs.readAsOf(in)));
@@ -133,7 +133,7 @@ final class ResponseCodec {
         in ->
             new Counts(
                 in.readVarLong(),
-                in.readList(unused -> new Response.Group(Value.readFrom(in), in.readVarLong())),
+                in.readList(unused -> new Response.Group(Value.decode(in), in.readVarLong())),
                 in.readBoolean(),
                 Codecs.readAsOf(in)));
   }
@@ -155,8 +155,8 @@ final class ResponseCodec {
     CODEC.register(
         17,
         Admin.class,
-        (response, out) -> response.result().writeTo(out),
-        in -> new Admin(Value.readFrom(in)));
+        (response, out) -> response.result().encode(out),
+        in -> new Admin(Value.decode(in)));
   }
 
   private static Response.WriteResult readWriteResult(ByteReader reader) {
@@ -168,15 +168,15 @@ final class ResponseCodec {
   }
 
   private static void writeNullableRecord(@Nullable RecordData record, ByteWriter writer) {
-    writer.writeNullable(record, RecordData::writeTo);
+    writer.writeNullable(record, RecordData::encode);
   }
 
   private static @Nullable RecordData readNullableRecord(ByteReader reader) {
-    return reader.readNullable(RecordData::readFrom);
+    return reader.readNullable(RecordData::decode);
   }
 
   private static void writeGroup(Response.Group group, ByteWriter writer) {
-    group.value().writeTo(writer);
+    group.value().encode(writer);
     writer.writeVarLong(group.count());
   }
 

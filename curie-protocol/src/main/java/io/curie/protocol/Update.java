@@ -44,15 +44,15 @@ public record Update(
     return new Builder();
   }
 
-  public void writeTo(ByteWriter writer) {
-    writer.writeList(edits, FieldEdit::writeTo).writeBoolean(keep);
+  public void encode(ByteWriter writer) {
+    writer.writeList(edits, FieldEdit::encode).writeBoolean(keep);
     Codecs.writeNullableBytes(context, writer);
     Codecs.writeEnum(require, writer);
   }
 
-  public static Update readFrom(ByteReader reader) {
+  public static Update decode(ByteReader reader) {
     return new Update(
-        reader.readList(FieldEdit::readFrom),
+        reader.readList(FieldEdit::decode),
         reader.readBoolean(),
         Codecs.readNullableBytes(reader),
         Codecs.readEnum(REQUIREMENTS, reader));

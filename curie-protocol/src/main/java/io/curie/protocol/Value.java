@@ -183,21 +183,21 @@ public sealed interface Value {
     return type.cast(this);
   }
 
-  default void writeTo(ByteWriter writer) {
+  default void encode(ByteWriter writer) {
     ValueCodec.write(this, writer);
   }
 
   default byte[] toBytes() {
     var writer = new ByteWriter();
-    writeTo(writer);
+    encode(writer);
     return writer.toByteArray();
   }
 
-  static Value readFrom(ByteReader reader) {
+  static Value decode(ByteReader reader) {
     return ValueCodec.read(reader, 0);
   }
 
   static Value fromBytes(byte[] bytes) {
-    return readFrom(new ByteReader(bytes));
+    return decode(new ByteReader(bytes));
   }
 }

@@ -78,19 +78,19 @@ public record Where(Map<FieldPath, Condition> conditions) {
     return resolved;
   }
 
-  public void writeTo(ByteWriter writer) {
+  public void encode(ByteWriter writer) {
     writer.writeVarInt(conditions.size());
     conditions.forEach(
         (path, condition) -> {
-          path.writeTo(writer);
-          condition.writeTo(writer);
+          path.encode(writer);
+          condition.encode(writer);
         });
   }
 
-  public static Where readFrom(ByteReader reader) {
+  public static Where decode(ByteReader reader) {
     Where where = ALL;
     for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      where = where.and(FieldPath.readFrom(reader), Condition.readFrom(reader));
+      where = where.and(FieldPath.decode(reader), Condition.decode(reader));
     }
     return where;
   }

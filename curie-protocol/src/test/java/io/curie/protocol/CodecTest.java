@@ -33,30 +33,27 @@ final class CodecTest {
     List<Encoding> encodings = new ArrayList<>();
     for (Request request : Samples.createRequests()) {
       encodings.add(
-          new Encoding(request.getClass().getName(), encode(request::writeTo), Request::readFrom));
+          new Encoding(request.getClass().getName(), encode(request::encode), Request::decode));
     }
     for (Response response : Samples.createResponses()) {
       encodings.add(
-          new Encoding(
-              response.getClass().getName(), encode(response::writeTo), Response::readFrom));
+          new Encoding(response.getClass().getName(), encode(response::encode), Response::decode));
     }
     encodings.add(
         new Encoding("body", Samples.createBody(), reader -> RecordBody.fromBytes(reader.array())));
-    byte[] hello = encode(new Hello("token", 3)::writeTo);
-    encodings.add(
-        new Encoding("hello", Arrays.copyOfRange(hello, 8, hello.length), Hello::readFrom));
+    byte[] hello = encode(new Hello("token", 3)::encode);
+    encodings.add(new Encoding("hello", Arrays.copyOfRange(hello, 8, hello.length), Hello::decode));
     return encodings;
   }
 
   @Test
   void roundTripsEveryRequestType() {
-    assertRoundTrips(Request.class, Samples.createRequests(), Request::writeTo, Request::readFrom);
+    assertRoundTrips(Request.class, Samples.createRequests(), Request::encode, Request::decode);
   }
 
   @Test
   void roundTripsEveryResponseType() {
-    assertRoundTrips(
-        Response.class, Samples.createResponses(), Response::writeTo, Response::readFrom);
+    assertRoundTrips(Response.class, Samples.createResponses(), Response::encode, Response::decode);
   }
 
   @ParameterizedTest
@@ -114,7 +111,7 @@ final class CodecTest {
   @Test
   void keepsWireFormatStable() {
     var writer = new ByteWriter();
-    new Hello("s", 2).writeTo(writer);
+    new Hello("s", 2).encode(writer);
     Frames.writeRequest(1, new Request.Get("t", "a", null), writer);
     assertThat(HexFormat.of().formatHex(writer.toByteArray()))
         .isEqualTo("89435552" + "0000000401017302" + "0000000e0000000000000001050174016100");
@@ -122,7 +119,7 @@ final class CodecTest {
 
   @Test
   void rejectsAnotherProtocolVersion() {
-    assertThatThrownBy(() -> Hello.readFrom(new ByteReader(new byte[] {2, 0, 0})))
+    assertThatThrownBy(() -> Hello.decode(new ByteReader(new byte[] {2, 0, 0})))
         .hasMessageContaining("protocol version is 2");
   }
 

@@ -46,7 +46,7 @@ final class BinaryProtocolTest {
   private Reply readReply() throws IOException {
     var input = new DataInputStream(socket.getInputStream());
     var frame = new ByteReader(input.readNBytes(input.readInt()));
-    return new Reply(frame.readLong(), Response.readFrom(frame));
+    return new Reply(frame.readLong(), Response.decode(frame));
   }
 
   private void expectFailure(long requestId, ErrorCode code) throws IOException {
@@ -56,7 +56,7 @@ final class BinaryProtocolTest {
   }
 
   private void authenticate() throws IOException {
-    new Hello(FakeNode.TOKEN, 0).writeTo(output);
+    new Hello(FakeNode.TOKEN, 0).encode(output);
     flush();
     assertThat(readReply()).isEqualTo(new Reply(Frames.HELLO_REQUEST_ID, DONE));
   }
@@ -65,7 +65,7 @@ final class BinaryProtocolTest {
   @ValueSource(ints = {0, 1, 3})
   void servesRequestsBehindTheHelloOnTheNamedShardInAnyOrder(int shardIndex) throws Exception {
     node.script = request -> null;
-    new Hello(FakeNode.TOKEN, shardIndex).writeTo(output);
+    new Hello(FakeNode.TOKEN, shardIndex).encode(output);
     Frames.writeRequest(1, GET, output);
     Frames.writeRequest(2, GET, output);
     flush();
@@ -81,7 +81,7 @@ final class BinaryProtocolTest {
 
   @Test
   void reassemblesFramesFromSingleBytes() throws Exception {
-    new Hello(FakeNode.TOKEN, 1).writeTo(output);
+    new Hello(FakeNode.TOKEN, 1).encode(output);
     Frames.writeRequest(7, GET, output);
     for (byte next : output.toByteArray()) {
       socket.getOutputStream().write(next);
@@ -93,7 +93,7 @@ final class BinaryProtocolTest {
 
   @Test
   void closesAfterAnUnknownToken() throws Exception {
-    new Hello("wrong", 1).writeTo(output);
+    new Hello("wrong", 1).encode(output);
     Frames.writeRequest(1, GET, output);
     flush();
 

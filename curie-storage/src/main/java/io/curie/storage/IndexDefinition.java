@@ -11,12 +11,12 @@ public record IndexDefinition(String table, String name, List<FieldPath> fields)
     fields = List.copyOf(fields);
   }
 
-  public void writeTo(ByteWriter writer) {
-    writer.writeString(table).writeString(name).writeList(fields, FieldPath::writeTo);
+  public void encode(ByteWriter writer) {
+    writer.writeString(table).writeString(name).writeList(fields, FieldPath::encode);
   }
 
-  public static IndexDefinition readFrom(ByteReader reader) {
+  public static IndexDefinition decode(ByteReader reader) {
     return new IndexDefinition(
-        reader.readString(), reader.readString(), reader.readList(FieldPath::readFrom));
+        reader.readString(), reader.readString(), reader.readList(FieldPath::decode));
   }
 }

@@ -6,11 +6,11 @@ import io.curie.protocol.ByteWriter;
 
 /** A key that matches a query under {@code term}; also the position from which a query resumes. */
 public record IndexHit(byte[] term, int partition, RecordKey key) {
-  public void writeTo(ByteWriter writer) {
+  public void encode(ByteWriter writer) {
     key.encode(writer.writeBytes(term).writeShort(partition));
   }
 
-  public static IndexHit readFrom(ByteReader reader) {
+  public static IndexHit decode(ByteReader reader) {
     return new IndexHit(reader.readBytes(), reader.readShort(), RecordKey.decode(reader));
   }
 }

@@ -191,7 +191,7 @@ public final class IndexStore {
   private void saveState() {
     var state = new ByteWriter().writeVarInt(nextIndexId).writeVarInt(writers.size());
     for (IndexWriter writer : writers) {
-      writer.getLayout().getDefinition().writeTo(state);
+      writer.getLayout().getDefinition().encode(state);
       state.writeVarInt(writer.getLayout().getId());
       state.writeNullable(writer.getBuildPosition(), (position, out) -> out.writeBytes(position));
     }
@@ -199,7 +199,7 @@ public final class IndexStore {
   }
 
   private IndexWriter readWriter(ByteReader reader) {
-    var layout = new IndexLayout(IndexDefinition.readFrom(reader), reader.readVarInt());
+    var layout = new IndexLayout(IndexDefinition.decode(reader), reader.readVarInt());
     return openWriter(layout, reader.readNullable(ByteReader::readBytes));
   }
 

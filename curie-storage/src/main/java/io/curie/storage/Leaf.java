@@ -127,7 +127,7 @@ final class Leaf {
     if (unsortedChanges == null) {
       unsortedChanges = new ByteWriter(128);
     }
-    change.writeTo(unsortedChanges);
+    change.encode(unsortedChanges);
     addToSummary(change.getPartition(), change.flags());
   }
 

@@ -41,7 +41,7 @@ record Posting(byte[] key, int termLength, int flags) implements Comparable<Post
   }
 
   /** Appends an entry that {@link BlockReader} decodes without its predecessor. */
-  void writeTo(ByteWriter writer) {
+  void encode(ByteWriter writer) {
     BlockWriter.writeEntry(key, 0, key.length, termLength, flags, writer);
   }
 

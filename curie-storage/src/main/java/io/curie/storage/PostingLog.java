@@ -49,7 +49,7 @@ final class PostingLog {
   }
 
   void append(Posting change) {
-    change.writeTo(openChunk);
+    change.encode(openChunk);
     if (openChunk.size() >= CHUNK_BYTES) {
       flush();
     }

@@ -31,7 +31,7 @@ final class RegistryTest {
   void aCaseHas24FieldsAndAbout2Kilobytes() {
     Update update = createRegistry().createCase(0, random).update();
     var writer = new ByteWriter();
-    update.writeTo(writer);
+    update.encode(writer);
 
     assertThat(update.edits()).hasSize(24);
     assertThat(writer.toByteArray().length).isBetween(1950, 2150);

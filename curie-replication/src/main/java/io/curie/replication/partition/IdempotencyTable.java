@@ -55,13 +55,13 @@ final class IdempotencyTable {
     }
     var reader = new ByteReader(value);
     return new Outcome(
-        reader.readLong(), reader.hasRemaining() ? CurieException.readFrom(reader) : null);
+        reader.readLong(), reader.hasRemaining() ? CurieException.decode(reader) : null);
   }
 
   void add(byte[] key, Outcome outcome) {
     var value = new ByteWriter(Long.BYTES).writeLong(outcome.bodyDigest());
     if (outcome.error() != null) {
-      outcome.error().writeTo(value);
+      outcome.error().encode(value);
     }
     store.insert(StoreTable.IDEMPOTENCY, getRowKey(generation, key), value.toByteArray());
     hasCurrentRecords = true;

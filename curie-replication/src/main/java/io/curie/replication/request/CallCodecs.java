@@ -22,11 +22,11 @@ final class CallCodecs {
   }
 
   static ByteWriter writeFields(@Nullable List<FieldPath> fields, ByteWriter writer) {
-    return writer.writeNullable(fields, (paths, out) -> out.writeList(paths, FieldPath::writeTo));
+    return writer.writeNullable(fields, (paths, out) -> out.writeList(paths, FieldPath::encode));
   }
 
   static @Nullable List<FieldPath> readFields(ByteReader reader) {
-    return reader.readNullable(input -> input.readList(FieldPath::readFrom));
+    return reader.readNullable(input -> input.readList(FieldPath::decode));
   }
 
   static void writeOrder(HitOrder order, ByteWriter writer) {

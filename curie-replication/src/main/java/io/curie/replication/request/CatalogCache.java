@@ -54,7 +54,7 @@ final class CatalogCache {
     if (format != FORMAT) {
       throw new MalformedDataException("stored catalog has format=" + format + ", not " + FORMAT);
     }
-    return new Catalog(Value.readFrom(reader));
+    return new Catalog(Value.decode(reader));
   }
 
   /** Starts the periodic refresh, which also notices definitions from other sites. */
@@ -117,7 +117,7 @@ final class CatalogCache {
   private void install(Value definitions) {
     catalog = new Catalog(definitions);
     var encoded = new ByteWriter().writeByte(FORMAT);
-    definitions.writeTo(encoded);
+    definitions.encode(encoded);
     store.put(StoreTable.METADATA, STORE_KEY, encoded.toByteArray());
     indexBuilder.setDefinitions(catalog.getIndexes());
   }

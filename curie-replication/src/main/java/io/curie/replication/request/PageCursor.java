@@ -21,13 +21,13 @@ record PageCursor(BitSet unvisited, BitSet current, @Nullable IndexHit position)
 
   void encode(ByteWriter writer) {
     CallCodecs.writePartitions(unvisited, writer);
-    CallCodecs.writePartitions(current, writer).writeNullable(position, IndexHit::writeTo);
+    CallCodecs.writePartitions(current, writer).writeNullable(position, IndexHit::encode);
   }
 
   static PageCursor decode(ByteReader reader) {
     return new PageCursor(
         CallCodecs.readPartitions(reader),
         CallCodecs.readPartitions(reader),
-        reader.readNullable(IndexHit::readFrom));
+        reader.readNullable(IndexHit::decode));
   }
 }

@@ -22,9 +22,7 @@ sealed interface PageSource {
       case 1 -> new Conflicts(reader.readString());
       case 2 ->
           new Matches(
-              IndexDefinition.readFrom(reader),
-              Where.readFrom(reader),
-              CallCodecs.readOrder(reader));
+              IndexDefinition.decode(reader), Where.decode(reader), CallCodecs.readOrder(reader));
       default -> throw new MalformedDataException("page source has an unknown tag");
     };
   }
@@ -49,8 +47,8 @@ sealed interface PageSource {
   record Matches(IndexDefinition index, Where where, HitOrder order) implements PageSource {
     @Override
     public void encode(ByteWriter writer) {
-      index.writeTo(writer.writeByte(2));
-      where.writeTo(writer);
+      index.encode(writer.writeByte(2));
+      where.encode(writer);
       CallCodecs.writeOrder(order, writer);
     }
   }

@@ -22,20 +22,20 @@ interface ReplicaReply {
 
   static ReplicaReply decode(ByteReader reader) {
     return switch (reader.readByte()) {
-      case 0 -> new Failed(ErrorCode.readFrom(reader), reader.readString());
+      case 0 -> new Failed(ErrorCode.decode(reader), reader.readString());
       case 1 -> new NotSent();
       case 2 -> new Unknown();
       case 3 -> new NotLeader(reader.readVarInt() - 1);
       case 4 -> new Unreadable(CallCodecs.readPartitions(reader));
       case 5 -> new IndexBuilding();
       case 6 -> new Written(reader.readBytes());
-      case 7 -> new Found(RecordData.readFrom(reader));
+      case 7 -> new Found(RecordData.decode(reader));
       case 8 -> new Records(reader.readList(StampedRecord::decode));
       case 9 -> new Checked(reader.readBoolean());
       case 10 ->
           new Page(
               reader.readList(Row::decode),
-              reader.readNullable(IndexHit::readFrom),
+              reader.readNullable(IndexHit::decode),
               reader.readBoolean());
       case 11 ->
           new Counts(reader.readVarLong(), reader.readList(Group::decode), reader.readBoolean());
@@ -44,8 +44,8 @@ interface ReplicaReply {
               reader.readList(Changes::decodeChange),
               CallCodecs.readPositions(reader),
               reader.readBoolean());
-      case 13 -> new Definitions(reader.readNullable(Value::readFrom));
-      case 14 -> new CatalogSynced(reader.readList(IndexDefinition::readFrom));
+      case 13 -> new Definitions(reader.readNullable(Value::decode));
+      case 14 -> new CatalogSynced(reader.readList(IndexDefinition::decode));
       case 15 -> ShardReport.decode(reader);
       case 20 -> new BackedUp(BackupPage.decode(reader));
       case 21 -> new Confirmed();
@@ -62,7 +62,7 @@ interface ReplicaReply {
 
     @Override
     public void encode(ByteWriter writer) {
-      failure.code().writeTo(writer.writeByte(0));
+      failure.code().encode(writer.writeByte(0));
       writer.writeString(failure.message());
     }
   }
@@ -119,19 +119,18 @@ interface ReplicaReply {
   record Found(RecordData record) implements ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
-      record.writeTo(writer.writeByte(7));
+      record.encode(writer.writeByte(7));
     }
   }
 
   /** A record, or null if it is absent. */
   record StampedRecord(@Nullable RecordData record, RecordStamp stamp) {
     void encode(ByteWriter writer) {
-      stamp.encode(writer.writeNullable(record, RecordData::writeTo));
+      stamp.encode(writer.writeNullable(record, RecordData::encode));
     }
 
     static StampedRecord decode(ByteReader reader) {
-      return new StampedRecord(
-          reader.readNullable(RecordData::readFrom), RecordStamp.decode(reader));
+      return new StampedRecord(reader.readNullable(RecordData::decode), RecordStamp.decode(reader));
     }
   }
 
@@ -154,12 +153,12 @@ interface ReplicaReply {
   /** A hit, and its record if the request includes records. */
   record Row(IndexHit hit, @Nullable RecordData record) {
     void encode(ByteWriter writer) {
-      hit.writeTo(writer);
-      writer.writeNullable(record, RecordData::writeTo);
+      hit.encode(writer);
+      writer.writeNullable(record, RecordData::encode);
     }
 
     static Row decode(ByteReader reader) {
-      return new Row(IndexHit.readFrom(reader), reader.readNullable(RecordData::readFrom));
+      return new Row(IndexHit.decode(reader), reader.readNullable(RecordData::decode));
     }
   }
 
@@ -171,7 +170,7 @@ interface ReplicaReply {
   record Page(List<Row> rows, @Nullable IndexHit end, boolean isIndexing) implements ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(10).writeList(rows, Row::encode).writeNullable(end, IndexHit::writeTo);
+      writer.writeByte(10).writeList(rows, Row::encode).writeNullable(end, IndexHit::encode);
       writer.writeBoolean(isIndexing);
     }
   }
@@ -208,11 +207,11 @@ interface ReplicaReply {
     }
 
     private static void encodeChange(Change change, ByteWriter writer) {
-      writer.writeString(change.key()).writeNullable(change.record(), RecordData::writeTo);
+      writer.writeString(change.key()).writeNullable(change.record(), RecordData::encode);
     }
 
     private static Change decodeChange(ByteReader reader) {
-      return new Change(reader.readString(), reader.readNullable(RecordData::readFrom));
+      return new Change(reader.readString(), reader.readNullable(RecordData::decode));
     }
   }
 
@@ -220,7 +219,7 @@ interface ReplicaReply {
   record Definitions(@Nullable Value definitions) implements ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(13).writeNullable(definitions, Value::writeTo);
+      writer.writeByte(13).writeNullable(definitions, Value::encode);
     }
   }
 
@@ -228,7 +227,7 @@ interface ReplicaReply {
   record CatalogSynced(List<IndexDefinition> buildingIndexes) implements ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(14).writeList(buildingIndexes, IndexDefinition::writeTo);
+      writer.writeByte(14).writeList(buildingIndexes, IndexDefinition::encode);
     }
   }
 

@@ -39,15 +39,15 @@ sealed interface ReplicaRequest {
           new ReadPage(
               CallCodecs.readPartitions(reader),
               PageSource.decode(reader),
-              reader.readNullable(IndexHit::readFrom),
+              reader.readNullable(IndexHit::decode),
               reader.readVarInt(),
               reader.readBoolean(),
               CallCodecs.readFields(reader));
       case 5 ->
           new CountMatches(
               CallCodecs.readPartitions(reader),
-              IndexDefinition.readFrom(reader),
-              Where.readFrom(reader),
+              IndexDefinition.decode(reader),
+              Where.decode(reader),
               reader.readVarInt() - 1);
       case 6 ->
           new ReadChanges(
@@ -139,7 +139,7 @@ sealed interface ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
       source.encode(CallCodecs.writePartitions(partitions, writer.writeByte(4)));
-      writer.writeNullable(after, IndexHit::writeTo).writeVarInt(limit);
+      writer.writeNullable(after, IndexHit::encode).writeVarInt(limit);
       CallCodecs.writeFields(fields, writer.writeBoolean(includesRecords));
     }
   }
@@ -151,8 +151,8 @@ sealed interface ReplicaRequest {
       implements ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
-      index.writeTo(CallCodecs.writePartitions(partitions, writer.writeByte(5)));
-      where.writeTo(writer);
+      index.encode(CallCodecs.writePartitions(partitions, writer.writeByte(5)));
+      where.encode(writer);
       writer.writeVarInt(groupFieldIndex + 1);
     }
   }

@@ -23,13 +23,12 @@ record ShardReport(List<ReplicaDigest> digests, List<IndexMismatch> mismatches)
   /** An index that differs from a full scan; {@code keys} is empty if only its counts do. */
   record IndexMismatch(IndexDefinition index, List<RecordKey> keys) {
     void encode(ByteWriter writer) {
-      index.writeTo(writer);
+      index.encode(writer);
       writer.writeList(keys, RecordKey::encode);
     }
 
     static IndexMismatch decode(ByteReader reader) {
-      return new IndexMismatch(
-          IndexDefinition.readFrom(reader), reader.readList(RecordKey::decode));
+      return new IndexMismatch(IndexDefinition.decode(reader), reader.readList(RecordKey::decode));
     }
   }
 

@@ -121,7 +121,7 @@ final class TermDirectory {
     var where = new Where(Map.of(field, new Condition.Equal(value)));
     TermRange term = new IndexTerms(List.of(field)).createQuery(where).getRanges().getFirst();
     var scope = new ByteWriter().writeByte(0xFE).writeString(table);
-    field.writeTo(scope);
+    field.encode(scope);
     byte[] hash = tokens.computeMac(scope.toByteArray(), term.from(), term.from().length);
     return gateway.getPartitionKey(TABLE, Base64.getEncoder().encodeToString(hash));
   }

@@ -50,7 +50,7 @@ public final class HelloReader extends ByteToMessageDecoder {
       if (input.readableBytes() >= HEADER_BYTES + length) {
         byte[] frame = new byte[length];
         input.skipBytes(HEADER_BYTES).readBytes(frame);
-        Hello hello = Hello.readFrom(new ByteReader(frame));
+        Hello hello = Hello.decode(new ByteReader(frame));
         stopReading(channel);
         Gateway gateway = gateways.get(hello.shardIndex() % gateways.size());
         gateway.getLoop().adoptChannel(channel, () -> authenticate(channel, hello, gateway));

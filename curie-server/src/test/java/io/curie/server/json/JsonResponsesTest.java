@@ -50,9 +50,9 @@ final class JsonResponsesTest {
   @Test
   void writesRecordsWithConflicts() throws IOException {
     var body = new ByteWriter();
-    parse("{\"status\": \"closed\"}").writeTo(body);
-    FieldPath.of("status").writeTo(body.writeBoolean(true));
-    Value.of("closed").writeTo(body.writeBoolean(true).writeString("site3").writeVarLong(1000));
+    parse("{\"status\": \"closed\"}").encode(body);
+    FieldPath.of("status").encode(body.writeBoolean(true));
+    Value.of("closed").encode(body.writeBoolean(true).writeString("site3").writeVarLong(1000));
     body.writeBoolean(false).writeBoolean(false).writeBoolean(true);
     var record = new RecordData("case-17", body.toByteArray(), new byte[] {1}, new byte[] {2});
 

@@ -89,11 +89,11 @@ public sealed interface CoordinatorMessage extends ControlMessage {
 
     @Override
     public void encode(ByteWriter writer) {
-      arguments.writeTo(writer.writeByte(TAG).writeLong(id).writeString(operation));
+      arguments.encode(writer.writeByte(TAG).writeLong(id).writeString(operation));
     }
 
     public static AdminRequest decode(ByteReader reader) {
-      return new AdminRequest(reader.readLong(), reader.readString(), Value.readFrom(reader));
+      return new AdminRequest(reader.readLong(), reader.readString(), Value.decode(reader));
     }
   }
 
@@ -104,13 +104,13 @@ public sealed interface CoordinatorMessage extends ControlMessage {
 
     @Override
     public void encode(ByteWriter writer) {
-      result.writeTo(writer.writeByte(TAG).writeLong(id));
-      writer.writeNullable(error, CurieException::writeTo);
+      result.encode(writer.writeByte(TAG).writeLong(id));
+      writer.writeNullable(error, CurieException::encode);
     }
 
     public static AdminReply decode(ByteReader reader) {
       return new AdminReply(
-          reader.readLong(), Value.readFrom(reader), reader.readNullable(CurieException::readFrom));
+          reader.readLong(), Value.decode(reader), reader.readNullable(CurieException::decode));
     }
   }
 }
