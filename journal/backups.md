@@ -35,6 +35,10 @@ The test of the rejoin found the salvaged table empty. A write made after the ro
 an epoch that they had already admitted, and the coordinator's detection does not stop the partitions' streams. A receiver now refuses a
 delta in an epoch that is already sealed.
 
+The first rule for the end of a rebuilt site's first sync was that it had admitted any remote epoch. The same test then failed now and then
+with every record salvaged: the site had admitted another site's oldest epochs, which are empty, and the comparison ran too early. Now it
+takes a catch-up, or a remote epoch that has already seen the new incarnation.
+
 ## Retirement
 
 The design had all live sites agree on a dead incarnation's final epoch. Releasing the backlog needs no agreement, because whatever is

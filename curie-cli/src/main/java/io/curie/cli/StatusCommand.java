@@ -45,7 +45,7 @@ final class StatusCommand extends SiteCommand {
     }
     if (status.path("awaiting_first_sync").asBoolean()) {
       sections.add(
-          "This site has received nothing from the other sites yet, so it may lack their records.");
+          "This site has not had its first sync, so it may lack the other sites' records.");
     }
     sections.add(tabulateNodes(status).toString());
     if (!status.path("peers").isEmpty()) {

@@ -81,7 +81,7 @@ final class RecoveryTest {
     execute("erase cases erased --yes -s 1").assertSuccess();
 
     wipeSite(0);
-    assertThat(execute("status").output()).contains("has received nothing from the other sites");
+    assertThat(execute("status").output()).contains("has not had its first sync");
     assertThat(execute("backup restore " + backups).getLines())
         .containsExactly("Restored " + incremental + ".");
     assertThat(scanFields(0)).isEqualTo(expectedScan);

@@ -337,6 +337,7 @@ public final class Coordinator {
               progress.listCurrent(),
               links,
               state.isRolledBack(),
+              state.hasSynced(),
               getNowNanos() - catchUpStartNanos);
       Value status =
           new StatusReport(environment, state.getLayout(), state.getEpoch(), view).toValue();

@@ -31,6 +31,7 @@ final class StatusReport {
       List<PartitionProgress> progress,
       List<SiteLink> links,
       boolean isRolledBack,
+      boolean hasSynced,
       long catchUpNanos) {}
 
   private final Environment environment;
@@ -55,9 +56,7 @@ final class StatusReport {
     status.put("state", getSiteState());
     status.put(
         "awaiting_first_sync",
-        epoch == null
-            ? null
-            : epoch.vector().size() == 1 && environment.cluster().sites().size() > 1);
+        view == null ? null : !view.hasSynced() && environment.cluster().sites().size() > 1);
     status.put("incarnation", layout == null ? null : Integer.toHexString(layout.actor()));
     status.put("epoch", epoch == null ? null : epoch.number());
     status.put("coordinator", view == null ? null : environment.address().node());
