@@ -51,6 +51,10 @@ figures there. Writes include evaluating the update and all of the record's own 
 Under one term with 3 million keys, a first page went from 52 to 12 µs, an ordered one from 444 to 182, and a count from
 1 to 64. After 99% were removed, 20 MB stayed on disk instead of 4: the log had not been flushed yet.
 
+For one index on three fields over 2 million small records, in one run, the shard thread's CPU per record went from 6.1 to
+3.4 µs for a build, and from 17.5 to 1.3 µs for a check. Opening the index with a full log of 64 MiB takes 1.0 s, where
+rows took none.
+
 ## Wrong guesses
 
 - **That a change would cost 0.5 µs.** In the first cluster profile, the binary search for its leaf alone took about
