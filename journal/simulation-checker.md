@@ -24,8 +24,9 @@ The first 1,000 seeds had 8 failures. No run has shown a wrong answer or a lost 
 | A rebuilt site never started. One Raft batch of its previous incarnation made the empty shards believe that they had lost data, so they founded no group. A surviving added node does the same. | `availability`, 1 of 1,000 seeds | Batches name the site's founding actor | `siteIsRebuiltWhileANodeOfItsPreviousIncarnationRuns` |
 | Deltas of a site that vanished within an epoch stayed staged and counted as work, so all other sites ran 50 epochs a second for good. | `liveness`; 7 of 1,000 seeds kept such deltas, and 2 of the 4 examined also spun | Staged deltas count as work for 2 s | `deltasThatCannotBeAdmittedStartNoEpochs` |
 | Catch-up rows that were applied after the last pruning stayed in the change index until the next write. | `liveness`, in a scenario with 10,000 keys; random runs have too few rows | Rows below the horizon are not indexed | `deletesSurviveANodeAdditionDuringTheHeal` |
+| A partition with one wiped and one lagging replica was unavailable for 10 s or more. A group sends one snapshot at a time, and the transfer to the wiped replica ended only when that had recovered, which needs a commit with the lagging one. | `availability`, 1 of about 3,000 seeds | An installed transfer yields to a waiting member | `laggingAndWipedNodesGetTheirSnapshotsWithoutDelay` |
 
-Not fixed: the staged deltas themselves stay. Dropping them needs all sites to agree on the dead incarnation's last epoch.
+Not fixed: a vanished site's staged deltas themselves stay. Dropping them needs all sites to agree on the dead incarnation's last epoch.
 
 ## Bugs in the checker
 
@@ -37,6 +38,7 @@ Not fixed: the staged deltas themselves stay. Dropping them needs all sites to a
   contexts with the partition's whole vector, would answer `site_behind` for unrelated keys during every split. The
   behavior is documented instead, and the checker allows it for exactly those updates.
 - **Stopping a removed node** leaves its requests unanswered, which the availability check blamed on the site.
+- **A write still in flight** completed during the final check, which then required it in every site at once.
 
 ## Making it find things
 

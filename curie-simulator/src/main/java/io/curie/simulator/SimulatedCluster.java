@@ -32,6 +32,7 @@ final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final List<List<SimulatedNode>> sites = new ArrayList<>();
   private final int[] wipeCounts;
+  private int pendingRequestCount;
   private @Nullable PrintStream log;
 
   SimulatedCluster(long seed, ClusterSettings settings) {
@@ -114,15 +115,22 @@ final class SimulatedCluster {
 
   /** Calls {@code callback} once, with {@code outcome_unknown} if the node does not respond. */
   void submit(SimulatedNode node, Request request, Consumer<Response> callback) {
+    pendingRequestCount++;
     Queue<Consumer<Response>> pending = new ArrayDeque<>(List.of(callback));
     Consumer<Response> completion =
         response -> {
           if (!pending.isEmpty()) {
+            pendingRequestCount--;
             pending.remove().accept(response);
           }
         };
     node.submit(request, response -> events.schedule(0, () -> completion.accept(response)));
     events.schedule(REQUEST_TIMEOUT, () -> completion.accept(TIMED_OUT));
+  }
+
+  /** Runs the simulation until no request is in flight, or all present ones have timed out. */
+  void awaitResponses() {
+    events.runUntil(() -> pendingRequestCount == 0, REQUEST_TIMEOUT);
   }
 
   /** Runs the simulation until a node of {@code site} has answered {@code request}. */

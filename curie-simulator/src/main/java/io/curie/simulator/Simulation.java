@@ -66,6 +66,7 @@ final class Simulation {
 
   /** Waits until every site holds all that any client has seen, and returns the records. */
   Map<String, RecordBody> checkConvergence() {
+    cluster.awaitResponses();
     Map<String, RecordBody> records =
         new ConvergenceChecker(cluster).awaitConvergence(this::findPendingWork);
     for (int site = 0; site < cluster.getSettings().siteCount(); site++) {

@@ -83,6 +83,9 @@ final class Workload {
   }
 
   private void startRequest(SiteClient client, String key) {
+    if (cluster.getEvents().getNowNanos() >= endNanos) {
+      return;
+    }
     switch (random.nextInt(20)) {
       case 0 -> queries.startQuery(client);
       case 1 -> queries.startScanOrCount(client);
@@ -95,7 +98,7 @@ final class Workload {
 
   /** Often follows a response at once with another request, which must reflect it. */
   private void continueSession(SiteClient client, String key) {
-    if (cluster.getEvents().getNowNanos() < endNanos && random.nextBoolean(0.6)) {
+    if (random.nextBoolean(0.6)) {
       startRequest(client, random.nextBoolean() ? key : drawKey());
     }
   }

@@ -69,6 +69,23 @@ final class NodeScenarioTest {
     assertThat(record.conflicts()).isEmpty();
   }
 
+  /** The wiped node cannot finish its recovery until the lagging one has its snapshot too. */
+  @ParameterizedTest(name = "wipedNode={0}")
+  @ValueSource(ints = {1, 2})
+  void laggingAndWipedNodesGetTheirSnapshotsWithoutDelay(int id) {
+    nodes.get(3 - id).crash();
+    writeRecords(0, 1000, key -> createUpdate(key, Update.builder().set("status", "open"), null));
+    sites.runSeconds(1);
+    nodes.get(id).wipe();
+    nodes.get(id).start();
+    sites.runSeconds(0.3);
+    nodes.get(3 - id).start();
+    sites.runSeconds(3);
+    for (int key = 0; key < 20; key++) {
+      sites.update(0, "k" + key, Update.builder().set("status", "closed"));
+    }
+  }
+
   @Test
   void writesContinueWithOneFullDiskAndAreRefusedWithTwo() {
     var clients = new ConcurrentClients(cluster, 0, 8, NodeScenarioTest::createAddition);

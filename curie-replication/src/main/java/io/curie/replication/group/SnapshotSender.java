@@ -50,9 +50,7 @@ final class SnapshotSender {
    * caught up from the log, which is retained until then.
    */
   boolean isFinished() {
-    return isRejected
-        || silentTicks > TIMEOUT_TICKS
-        || (isInstalled() && (leader.isCaughtUp(node) || leader.needsSnapshot(node)));
+    return isRejected || silentTicks > TIMEOUT_TICKS || (isInstalled() && leader.isCaughtUp(node));
   }
 
   boolean belongsTo(Leader currentLeader) {
@@ -98,7 +96,7 @@ final class SnapshotSender {
     }
   }
 
-  private boolean isInstalled() {
+  boolean isInstalled() {
     return !isSourceOpen && unacknowledged.isEmpty();
   }
 

@@ -9,6 +9,7 @@ import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.Environment;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,17 +41,20 @@ final class SnapshotSenders {
   void tick(GroupReplica<?> replica, long tickCount) {
     Leader leader = replica.raft.getLeader();
     SnapshotSender sender = senders.get(replica);
-    if (sender == null) {
-      if (leader != null && senders.size() < MAX_TRANSFER_COUNT) {
-        replica.getLatestMembership().getMembers().stream()
-            .filter(leader::needsSnapshot)
-            .findFirst()
-            .ifPresent(node -> start(replica, leader, node, tickCount));
+    Integer waitingNode = leader == null ? null : findWaitingNode(replica, leader);
+    if (sender != null) {
+      // An installed member that is recovering may be unable to catch up without the waiting one.
+      if (leader != null
+          && sender.belongsTo(leader)
+          && !sender.isFinished()
+          && !(sender.isInstalled() && waitingNode != null)) {
+        sender.tick();
+        return;
       }
-    } else if (leader == null || !sender.belongsTo(leader) || sender.isFinished()) {
       cancel(replica);
-    } else {
-      sender.tick();
+    }
+    if (leader != null && waitingNode != null && senders.size() < MAX_TRANSFER_COUNT) {
+      start(replica, leader, waitingNode, tickCount);
     }
   }
 
@@ -59,6 +63,15 @@ final class SnapshotSenders {
     if (sender != null) {
       sender.close();
     }
+  }
+
+  private static @Nullable Integer findWaitingNode(GroupReplica<?> replica, Leader leader) {
+    for (int node : replica.getLatestMembership().getMembers()) {
+      if (leader.needsSnapshot(node)) {
+        return node;
+      }
+    }
+    return null;
   }
 
   private void start(GroupReplica<?> replica, Leader leader, int node, long tickCount) {
