@@ -107,8 +107,7 @@ final class FaultInjector {
   /** Returns whether {@code site} has had no local fault since {@code sinceNanos}. */
   boolean isHealthySince(int site, long sinceNanos) {
     SiteState state = sites.get(site);
-    return state.activeFaultCount == 0
-        && Math.max(state.lastFaultNanos, membership.getLastStopNanos(site)) <= sinceNanos;
+    return state.activeFaultCount == 0 && state.lastFaultNanos <= sinceNanos;
   }
 
   /** May start a fault at the node of {@code shard}, unless faults have ended. */

@@ -13,21 +13,14 @@ final class MembershipChanges {
 
   private final SimulatedCluster cluster;
   private final int[] pendingCounts;
-  private final long[] lastStopNanos;
 
   MembershipChanges(SimulatedCluster cluster) {
     this.cluster = cluster;
     pendingCounts = new int[cluster.getSettings().siteCount()];
-    lastStopNanos = new long[pendingCounts.length];
   }
 
   boolean isPending(int site) {
     return pendingCounts[site] > 0;
-  }
-
-  /** Returns when a removed node last stopped, leaving its clients' requests unanswered. */
-  long getLastStopNanos(int site) {
-    return lastStopNanos[site];
   }
 
   SimulatedNode addNode(int site) {
@@ -48,13 +41,10 @@ final class MembershipChanges {
   void removeNode(SimulatedNode node) {
     Map<String, Object> arguments = Map.of("id", node.getId());
     Runnable remove =
-        () -> repeatOperation(node.getSite(), "node.remove", arguments, () -> stopNode(node));
+        () ->
+            repeatOperation(
+                node.getSite(), "node.remove", arguments, () -> cluster.decommissionNode(node));
     repeatOperation(node.getSite(), "node.drain", arguments, remove);
-  }
-
-  private void stopNode(SimulatedNode node) {
-    node.setDecommissioned(true);
-    lastStopNanos[node.getSite()] = cluster.getEvents().getNowNanos();
   }
 
   private void repeatOperation(

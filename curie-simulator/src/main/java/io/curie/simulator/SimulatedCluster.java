@@ -98,13 +98,25 @@ final class SimulatedCluster {
     }
   }
 
+  /** Sends {@code node} no more requests, and stops it once those in flight are due. */
+  void decommissionNode(SimulatedNode node) {
+    node.setDecommissioned(true);
+    events.schedule(
+        REQUEST_TIMEOUT,
+        () -> {
+          if (node.isDecommissioned()) {
+            node.crash();
+          }
+        });
+  }
+
   int getWipeCount(int site) {
     return wipeCounts[site];
   }
 
   /** Sends {@code request} to a random running node, and calls {@code callback} once, later. */
   void submit(int site, Request request, Consumer<Response> callback) {
-    List<SimulatedNode> nodes = sites.get(site).stream().filter(SimulatedNode::isRunning).toList();
+    List<SimulatedNode> nodes = getNodes(site).stream().filter(SimulatedNode::isRunning).toList();
     if (nodes.isEmpty()) {
       var refusal = new Response.Failure(ErrorCode.NO_QUORUM, "no node is running");
       events.schedule(0, () -> callback.accept(refusal));

@@ -94,10 +94,9 @@ final class SimulatedNode {
     disks.forEach(disk -> disk.log().crash(random));
   }
 
-  /** A decommissioned node is down, and ignores {@link #start}. */
+  /** A decommissioned node receives no requests, and ignores {@link #start}. */
   void setDecommissioned(boolean decommissioned) {
     isDecommissioned = decommissioned;
-    crash();
   }
 
   /** Crashes the node and replaces its disks with empty ones. */

@@ -221,7 +221,7 @@ final class NodeScenarioTest {
     nodes.forEach(SimulatedNode::wipe);
     nodes.forEach(SimulatedNode::start);
     sites.runSeconds(5);
-    survivor.setDecommissioned(true);
+    survivor.crash();
     assertThat(sites.awaitConvergence()).containsOnlyKeys("k0");
   }
 
