@@ -151,10 +151,10 @@ final class PartitionState {
         && !deltas.hasUnappliedChange(key);
   }
 
-  /** Returns whether advancing to {@code next} would change any record. */
+  /** Returns whether advancing to {@code next} could change any record. */
   boolean isChangedBy(Epoch next) {
     return next.number() > getEpochNumber()
-        && (deltas.hasStagedWithin(next.vector()) || findAdmittedCatchUp(next) != null);
+        && (deltas.hasStagedWithin(next.vector()) || mayAdmitStagedRows(next));
   }
 
   /** Returns whether {@code next} must enter the log even if no write follows it. */
@@ -259,6 +259,17 @@ final class PartitionState {
     }
     admitDeltas(next.vector());
     setEpoch(next);
+  }
+
+  /**
+   * A catch-up is no longer listed once the leaders have applied it, while a follower may still
+   * hold it as staged. So only an epoch that lists it as transferring proves that it is not
+   * admitted.
+   */
+  private boolean mayAdmitStagedRows(Epoch next) {
+    CatchUp listed = next.catchUp();
+    return rows.getPhase() == StagedRows.Phase.STAGED
+        && (listed == null || listed.id() != rows.getCatchUpId() || listed.isAdmitted());
   }
 
   private @Nullable CatchUp findAdmittedCatchUp(Epoch next) {
