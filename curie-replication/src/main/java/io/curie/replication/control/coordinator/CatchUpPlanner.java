@@ -23,6 +23,10 @@ final class CatchUpPlanner {
 
   private static final long MAX_ADMISSION_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Replaces {@link #SOURCE_TIMEOUT} while another site could be the source. */
+  private static final Duration SOURCE_SWITCH_TIMEOUT = Duration.ofSeconds(5);
+
   private static final long MAX_REQUEST_ID = 1L << 62;
 
   /** Since {@code sinceNanos}, a site with {@code vector} has had data that no stream supplies. */
@@ -193,12 +197,33 @@ final class CatchUpPlanner {
     }
     for (SiteLink link : links) {
       if (link.getSite() == catchUp.sourceSite()
-          && (link.isDisconnectedFor(SOURCE_TIMEOUT) || hasReleasedPin(link, catchUp))) {
+          && (link.isDisconnectedFor(SOURCE_TIMEOUT)
+              || (link.isDisconnectedFor(SOURCE_SWITCH_TIMEOUT) && hasOtherSource(catchUp))
+              || hasReleasedPin(link, catchUp))) {
         return true;
       }
     }
     return progress.listCurrent().stream()
         .anyMatch(report -> report.failedCatchUpId() == catchUp.id());
+  }
+
+  /**
+   * Returns whether a connected site offers at least half as many unseen epochs as {@code catchUp}.
+   * Its link must be stable: after a flap of all links, the source's may just be the last to
+   * return.
+   */
+  private boolean hasOtherSource(CatchUp catchUp) {
+    long expectedCount = countUnseenEpochs(catchUp.vectorAfter());
+    return links.stream()
+        .filter(link -> link.isConnectedFor(SOURCE_SWITCH_TIMEOUT))
+        .map(SiteLink::findLiveUpdate)
+        .anyMatch(
+            update -> update != null && 2 * countUnseenEpochs(update.vector()) >= expectedCount);
+  }
+
+  private long countUnseenEpochs(VersionVector vector) {
+    VersionVector local = state.getEpoch().vector();
+    return local.max(vector).getSum() - local.getSum();
   }
 
   private static boolean hasReleasedPin(SiteLink source, CatchUp catchUp) {

@@ -18,6 +18,7 @@ final class SiteLink {
   private @Nullable PeerUpdate lastUpdate;
   private long lastUpdateNanos;
   private long lastConnectedNanos;
+  private long reconnectionNanos;
   private int probeIndex;
 
   SiteLink(Environment environment, int site) {
@@ -36,6 +37,9 @@ final class SiteLink {
   boolean recordUpdate(PeerUpdate update) {
     if (lastUpdate != null && isHeard() && update.precedes(lastUpdate)) {
       return false;
+    }
+    if (findLiveUpdate() == null) {
+      reconnectionNanos = getNowNanos();
     }
     lastUpdate = update;
     lastUpdateNanos = getNowNanos();
@@ -60,6 +64,10 @@ final class SiteLink {
 
   boolean isHeard() {
     return lastUpdate != null && getNowNanos() - lastUpdateNanos < TIMEOUT_NANOS;
+  }
+
+  boolean isConnectedFor(Duration duration) {
+    return findLiveUpdate() != null && getNowNanos() - reconnectionNanos >= duration.toNanos();
   }
 
   boolean isDisconnectedFor(Duration duration) {

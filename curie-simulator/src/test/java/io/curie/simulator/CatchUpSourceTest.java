@@ -1,0 +1,81 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.Update;
+import io.curie.replication.catchup.CatchUpMessage.RowChunk;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Site 0 loses the source of its catch-up. Sites 1 and 2 both hold all that it lacks. */
+final class CatchUpSourceTest {
+  private static final int KEY_COUNT = 200;
+
+  private final Map<Long, Integer> sourceSitesByCatchUpId = new LinkedHashMap<>();
+  private ScriptedCluster sites;
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 2, 3})
+  void anotherSiteReplacesASourceThatIsCutOff(int seed) {
+    int sourceSite = startTransfer(seed);
+    sites.isolate(sourceSite);
+    sites.runSeconds(12);
+    assertThat(sites.scan(0)).hasSize(KEY_COUNT);
+    assertThat(sourceSitesByCatchUpId.values()).containsExactly(sourceSite, 3 - sourceSite);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 2, 3})
+  void transferResumesAfterAShortFlapOfTheSource(int seed) {
+    int sourceSite = startTransfer(seed);
+    sites.isolate(sourceSite);
+    sites.runSeconds(3);
+    verifyResumption();
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 2, 3})
+  void transferResumesIfTheSourceIsTheLastToReconnect(int seed) {
+    int sourceSite = startTransfer(seed);
+    sites.isolate(0);
+    sites.runSeconds(15);
+    sites.heal();
+    sites.isolate(sourceSite);
+    sites.runSeconds(2);
+    verifyResumption();
+  }
+
+  /** Runs until site 0 is sent its first rows; returns their sender's site. */
+  private int startTransfer(int seed) {
+    sites = new ScriptedCluster(seed, 3, ScriptedCluster.SMALL_BOUNDS);
+    sites.isolate(0);
+    for (int index = 0; index < KEY_COUNT; index++) {
+      sites.update(1, "case-" + index, Update.builder().set("status", "open"));
+    }
+    sites.runSeconds(5);
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (source, destination, message) -> {
+              if (message instanceof RowChunk chunk && destination.site() == 0) {
+                sourceSitesByCatchUpId.put(chunk.catchUpId(), source.site());
+              }
+            });
+    sites.heal();
+    EventQueue events = sites.cluster.getEvents();
+    assertThat(events.runUntil(() -> !sourceSitesByCatchUpId.isEmpty(), Duration.ofSeconds(10)))
+        .isTrue();
+    return sourceSitesByCatchUpId.values().iterator().next();
+  }
+
+  private void verifyResumption() {
+    assertThat(sites.scan(0)).isEmpty();
+    sites.heal();
+    assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT);
+    assertThat(sourceSitesByCatchUpId).hasSize(1);
+  }
+}
