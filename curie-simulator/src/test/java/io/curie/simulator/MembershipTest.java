@@ -117,6 +117,8 @@ final class MembershipTest {
     assertThat(operator.execute("node.ok_to_stop", Map.of("id", 2)))
         .containsEntry("ok", Value.of(true));
     operator.getNode(0).crash();
+    assertThat(operator.execute("node.ok_to_stop", Map.of("id", 2)))
+        .containsEntry("ok", Value.of(false));
     sites.runSeconds(5);
     assertThat(operator.getStatus("state")).isEqualTo(Value.of("degraded"));
     assertThat(operator.execute("node.ok_to_stop", Map.of("id", 2)))

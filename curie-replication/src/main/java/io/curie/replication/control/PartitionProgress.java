@@ -18,6 +18,7 @@ import io.curie.protocol.ByteWriter;
  * @param backlogBytes bytes of deltas that some other site has not acknowledged
  * @param catchUpBytes bytes received for the current catch-up
  * @param catchUpFraction estimated part of the current catch-up that is received, in [0, 1]
+ * @param requestRate writes and reads of single keys per second that the leader served lately
  */
 public record PartitionProgress(
     int partition,
@@ -30,7 +31,8 @@ public record PartitionProgress(
     long failedCatchUpId,
     long backlogBytes,
     long catchUpBytes,
-    double catchUpFraction) {
+    double catchUpFraction,
+    int requestRate) {
   private static final double FRACTION_SCALE = 10_000;
 
   public void encode(ByteWriter writer) {
@@ -39,7 +41,7 @@ public record PartitionProgress(
     writer.writeBoolean(hasWork).writeVarInt(catchUpSourceSite + 1);
     writer.writeVarLong(stagedCatchUpId).writeVarLong(appliedCatchUpId);
     writer.writeVarLong(failedCatchUpId).writeVarLong(backlogBytes).writeVarLong(catchUpBytes);
-    writer.writeVarInt((int) (catchUpFraction * FRACTION_SCALE));
+    writer.writeVarInt((int) (catchUpFraction * FRACTION_SCALE)).writeVarInt(requestRate);
   }
 
   public static PartitionProgress decode(ByteReader reader) {
@@ -54,6 +56,7 @@ public record PartitionProgress(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readVarInt() / FRACTION_SCALE);
+        reader.readVarInt() / FRACTION_SCALE,
+        reader.readVarInt());
   }
 }

@@ -38,6 +38,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
   private final StreamExchange streams;
   private final Sealer sealer;
   private final FloorPruner floorPruner;
+  private final RequestMeter requestMeter;
   private final Runnable update;
   private final List<EpochWatcher> watchers = new ArrayList<>();
   private Epoch latestEpoch;
@@ -59,6 +60,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
     proposedEpoch = state.getEpochNumber();
     update = services.environment().scheduler().createTrigger(this::update);
     sealer = new Sealer(group, update);
+    requestMeter = new RequestMeter(services.environment().clock());
     floorPruner = new FloorPruner(services.records(), group.getId(), state.getDeltas());
     streams =
         new StreamExchange(
@@ -75,7 +77,12 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
     completeWatchers(Long.MAX_VALUE);
   }
 
+  void recordRead() {
+    requestMeter.recordRequest();
+  }
+
   void write(WriteCommand command, Consumer<WriteResult> callback) {
+    requestMeter.recordRequest();
     if (!group.hasDiskSpace()) {
       callback.accept(
           WriteResult.reject(
@@ -164,6 +171,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
       propose(new Command.PruneBacklog(acknowledged, delivered));
     }
     floorPruner.findPrunableFloors(latestEpoch.actor(), streams.getLinks()).forEach(this::propose);
+    requestMeter.updateRate();
     reportedProgress = null;
     update.run();
   }
@@ -306,6 +314,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
         catchUp != null && catchUp.hasFailed() ? catchUp.getCatchUpId() : 0,
         state.getDeltas().getByteCount(),
         rows.getByteCount(),
-        catchUp == null ? 0 : catchUp.getStagedFraction());
+        catchUp == null ? 0 : catchUp.getStagedFraction(),
+        requestMeter.getRate());
   }
 }

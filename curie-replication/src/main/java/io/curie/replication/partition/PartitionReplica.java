@@ -198,6 +198,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   @Override
   public void awaitReadable(@Nullable RecordKey key, Consumer<Boolean> callback) {
     services.background().recordLiveRequest();
+    if (leader != null && key != null) {
+      leader.recordRead();
+    }
     readGate.await(key, callback);
   }
 

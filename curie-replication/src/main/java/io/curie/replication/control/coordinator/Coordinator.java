@@ -41,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
+  private static final String STOP_CHECK_OPERATION = "node.ok_to_stop";
   private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
   /** Below the tick interval, so that an epoch started between two ticks delays the next by one. */
@@ -57,6 +58,7 @@ public final class Coordinator {
   private final ControlState state;
   private final List<SiteLink> links = new ArrayList<>();
   private final ProgressTable progress;
+  private final LoadHistory loadHistory;
   private final NodeTracker nodes;
   private final HistoryExchange exchange;
   private final CatchUpPlanner catchUpPlanner;
@@ -89,6 +91,7 @@ public final class Coordinator {
     }
     var received = new ReceivedHistory();
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
+    loadHistory = new LoadHistory(environment.clock(), environment.cluster().partitionCount());
     nodes = new NodeTracker(environment, services.directory());
     exchange = new HistoryExchange(environment, state, received, links);
     backups = new BackupOperations(environment, state);
@@ -130,10 +133,13 @@ public final class Coordinator {
           .filter(link -> link.getSite() == update.getSite())
           .forEach(link -> receivePeerUpdate(link, update));
     } else if (message instanceof AdminRequest request) {
-      try {
-        executeAdmin(source, request);
-      } catch (CurieException error) {
-        environment.network().send(source, new AdminReply(request.id(), Value.NULL, error));
+      if (request.operation().equals(STOP_CHECK_OPERATION)) {
+        // Only reports that follow the request show a node that was stopped just before it.
+        environment
+            .scheduler()
+            .schedule(NodeTracker.HEALTH_TIMEOUT, () -> answerAdmin(source, request));
+      } else {
+        answerAdmin(source, request);
       }
     }
   }
@@ -153,6 +159,9 @@ public final class Coordinator {
     }
     if (tickCount % TICKS_PER_REBALANCE == 0) {
       layoutManager.rebalance();
+      if (loadHistory.recordSample(progress.listCurrent())) {
+        layoutManager.balanceLoad(loadHistory.listWindows());
+      }
       sendLayoutToDownShards();
     }
     if (mayStartEpoch()
@@ -328,6 +337,17 @@ public final class Coordinator {
     }
   }
 
+  private void answerAdmin(Address source, AdminRequest request) {
+    if (isClosed) {
+      return;
+    }
+    try {
+      executeAdmin(source, request);
+    } catch (CurieException error) {
+      environment.network().send(source, new AdminReply(request.id(), Value.NULL, error));
+    }
+  }
+
   private void executeAdmin(Address source, AdminRequest request) {
     SiteLayout layout = layoutManager.getProposedLayout();
     if (request.operation().equals(AdminClient.STATUS_OPERATION)) {
@@ -345,7 +365,7 @@ public final class Coordinator {
     } else if (BackupOperations.serves(request.operation())) {
       Value result = backups.execute(request.operation(), new AdminArguments(request.arguments()));
       environment.network().send(source, new AdminReply(request.id(), result, null));
-    } else if (request.operation().equals("node.ok_to_stop")) {
+    } else if (request.operation().equals(STOP_CHECK_OPERATION)) {
       Value result =
           new NodeOperations(layout, request.arguments())
               .checkStop(nodes.listUnhealthyNodes(layout));

@@ -70,16 +70,27 @@ final class LayoutManager {
     }
   }
 
-  /**
-   * Starts the next moves. Pinned states exist only on the present replicas, so pins pause
-   * balancing.
-   */
+  /** Starts the next moves. */
   void rebalance() {
-    Set<Integer> downNodeIds = nodes.listUnconfirmedNodes(proposedLayout);
-    Set<Integer> deadNodeIds = nodes.listDeadNodes(proposedLayout);
-    boolean mayBalance = state.getEpoch().pins().isEmpty();
-    editLayout(editor -> new Rebalancer(editor, downNodeIds, deadNodeIds).planMoves(mayBalance));
-    advanceRegister(downNodeIds);
+    editLayout(editor -> createRebalancer(editor).planMoves(mayBalance()));
+    advanceRegister(nodes.listUnconfirmedNodes(proposedLayout));
+  }
+
+  /** Relieves the nodes that {@code rateWindows} show to be overloaded. */
+  void balanceLoad(List<double[]> rateWindows) {
+    if (mayBalance()) {
+      editLayout(editor -> createRebalancer(editor).balanceLoad(rateWindows));
+    }
+  }
+
+  /** Pinned states exist only on the present replicas, so pins pause balancing. */
+  private boolean mayBalance() {
+    return state.getEpoch().pins().isEmpty();
+  }
+
+  private Rebalancer createRebalancer(LayoutEditor editor) {
+    return new Rebalancer(
+        editor, nodes.listUnconfirmedNodes(proposedLayout), nodes.listDeadNodes(proposedLayout));
   }
 
   /**

@@ -21,6 +21,9 @@ import java.util.TreeSet;
 
 /** Which nodes of the local site respond, and which one leads each partition. */
 final class NodeTracker {
+  /** A shard reports at least twice in this time. */
+  static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(1);
+
   private static final Duration DOWN_TIMEOUT = Duration.ofSeconds(2);
 
   /** Long enough for a reboot, which is far cheaper than rebuilding the node's replicas. */
@@ -108,13 +111,16 @@ final class NodeTracker {
     return nodeIds;
   }
 
-  /** Returns the nodes that are unconfirmed, or lag in some group. */
+  /**
+   * Returns the nodes that have not reported within {@link #HEALTH_TIMEOUT}, or lag in some group.
+   */
   Set<Integer> listUnhealthyNodes(SiteLayout layout) {
     Set<Integer> nodeIds = listUnconfirmedNodes(layout);
-    List<Address> downShards = listDownShards(layout);
+    List<Address> silentShards = listSilentShards(layout, HEALTH_TIMEOUT);
+    silentShards.forEach(shard -> nodeIds.add(shard.node()));
     for (Address shard : listShards(layout)) {
       ShardReport report = lastReports.get(shard);
-      if (report != null && !downShards.contains(shard)) {
+      if (report != null && !silentShards.contains(shard)) {
         nodeIds.addAll(report.laggingNodeIds());
       }
     }

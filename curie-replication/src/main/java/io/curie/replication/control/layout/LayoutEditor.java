@@ -134,6 +134,10 @@ public final class LayoutEditor {
     return nodeIds;
   }
 
+  boolean hasMoves() {
+    return !moves.isEmpty();
+  }
+
   int getPartitionCount() {
     return replicas.size();
   }

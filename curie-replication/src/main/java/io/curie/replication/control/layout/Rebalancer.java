@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /**
  * Plans one throttled round of replica moves. In order of priority: off drained and dead nodes, out
@@ -23,6 +24,9 @@ import java.util.Set;
 public final class Rebalancer {
   /** Each move sends a snapshot, so this bounds a node's incoming rebalancing traffic. */
   private static final int MAX_MOVES_PER_NODE = 2;
+
+  /** The preferred leaders of two partitions trade them, which relieves a node by {@code gain}. */
+  private record Exchange(int hotPartition, int coldPartition, double gain) {}
 
   private final LayoutEditor editor;
   private final Set<Integer> downNodeIds;
@@ -68,13 +72,77 @@ public final class Rebalancer {
       repairPartition(partition, isStable);
     }
     if (isStable) {
-      for (int targetId : listByLoad()) {
+      for (int targetId : listByReplicaCount()) {
         boolean hasMoved = true;
         while (hasMoved && hasCapacity(targetId)) {
           hasMoved = fillNode(targetId);
         }
       }
       balanceLeaders();
+    }
+  }
+
+  /**
+   * Lets each overloaded node exchange one partition that it leads for a less busy one. An exchange
+   * keeps every node's replica count and leader count, so {@link #planMoves} never undoes it.
+   *
+   * @param rateWindows per recent time window and partition, the requests per second
+   */
+  public void balanceLoad(List<double[]> rateWindows) {
+    if (editor.hasMoves() || !Collections.disjoint(eligibleNodeIds, downNodeIds)) {
+      return;
+    }
+    for (Node node : eligibleNodes) {
+      var loads = new LeaderLoads(editor, rateWindows, eligibleNodes.size());
+      if (loads.isOverloaded(node.id())) {
+        findExchange(node.id(), loads, this::canExchangeLeaders)
+            .or(() -> findExchange(node.id(), loads, this::canExchangeReplicas))
+            .ifPresent(this::applyExchange);
+      }
+    }
+  }
+
+  private Optional<Exchange> findExchange(
+      int sourceId, LeaderLoads loads, BiPredicate<Integer, Integer> isPossible) {
+    Exchange best = null;
+    for (int hot : getPartitions(sourceId)) {
+      if (getLeader(hot) == sourceId) {
+        for (int cold = 0; cold < editor.getPartitionCount(); cold++) {
+          double gain = loads.getGain(sourceId, hot, getLeader(cold), cold);
+          if (gain > (best == null ? 0 : best.gain())
+              && eligibleNodeIds.contains(getLeader(cold))
+              && !editor.isMoving(hot)
+              && !editor.isMoving(cold)
+              && isPossible.test(hot, cold)) {
+            best = new Exchange(hot, cold, gain);
+          }
+        }
+      }
+    }
+    return Optional.ofNullable(best);
+  }
+
+  private boolean canExchangeLeaders(int first, int second) {
+    return editor.getReplicas(first).contains(getLeader(second))
+        && editor.getReplicas(second).contains(getLeader(first));
+  }
+
+  private boolean canExchangeReplicas(int first, int second) {
+    return canMove(first, getLeader(first), getLeader(second))
+        && canMove(second, getLeader(second), getLeader(first))
+        && hasCapacity(getLeader(first))
+        && hasCapacity(getLeader(second));
+  }
+
+  private void applyExchange(Exchange exchange) {
+    int sourceId = getLeader(exchange.hotPartition());
+    int targetId = getLeader(exchange.coldPartition());
+    if (canExchangeLeaders(exchange.hotPartition(), exchange.coldPartition())) {
+      replaceLeader(exchange.hotPartition(), targetId);
+      replaceLeader(exchange.coldPartition(), sourceId);
+    } else {
+      moveReplica(exchange.hotPartition(), sourceId, targetId);
+      moveReplica(exchange.coldPartition(), targetId, sourceId);
     }
   }
 
@@ -110,7 +178,7 @@ public final class Rebalancer {
           !eligibleNodeIds.contains(sourceId)
               || (isStable && !isWithinZoneLimit(partition, sourceId, sourceId));
       if (isMovable && isMisplaced) {
-        for (int targetId : listByLoad()) {
+        for (int targetId : listByReplicaCount()) {
           if (canMove(partition, sourceId, targetId) && hasCapacity(targetId)) {
             moveReplica(partition, sourceId, targetId);
             return;
@@ -127,7 +195,7 @@ public final class Rebalancer {
   private boolean fillNode(int targetId) {
     Set<Integer> peerIds = new HashSet<>();
     getPartitions(targetId).forEach(partition -> peerIds.addAll(editor.getReplicas(partition)));
-    for (int sourceId : listByLoad().reversed()) {
+    for (int sourceId : listByReplicaCount().reversed()) {
       if (getPartitions(sourceId).size() <= getPartitions(targetId).size() + 1) {
         return false;
       }
@@ -153,7 +221,7 @@ public final class Rebalancer {
   boolean balanceLeaders() {
     Map<Integer, Integer> leaderCounts = new HashMap<>();
     for (int partition = 0; partition < editor.getPartitionCount(); partition++) {
-      leaderCounts.merge(editor.getReplicas(partition).getFirst(), 1, Integer::sum);
+      leaderCounts.merge(getLeader(partition), 1, Integer::sum);
     }
     int minimumCount =
         eligibleNodes.stream()
@@ -235,11 +303,16 @@ public final class Rebalancer {
   }
 
   /** Returns the eligible node ids, by ascending replica count. */
-  private List<Integer> listByLoad() {
+  private List<Integer> listByReplicaCount() {
     return eligibleNodes.stream()
         .map(Node::id)
         .sorted(Comparator.comparingInt(id -> getPartitions(id).size()))
         .toList();
+  }
+
+  /** Returns the preferred leader of {@code partition}. */
+  private int getLeader(int partition) {
+    return editor.getReplicas(partition).getFirst();
   }
 
   private List<Integer> getPartitions(int nodeId) {

@@ -6,6 +6,10 @@ import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.SiteLayout.Move;
 import io.curie.replication.control.TestNetwork;
 import io.curie.replication.runtime.ClusterConfig.Node;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +18,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,6 +116,97 @@ final class PlacementTest {
         assertThat(getDifference(layout, List::contains)).isLessThanOrEqualTo(1);
       }
     }
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void loadBalancingKeepsCountsAndSettlesDespiteNoise(int seed) {
+    var random = new SplittableRandom(seed);
+    int nodeCount = random.nextInt(3, 41);
+    SiteLayout initial = createLayout(nodeCount, random.nextInt(1, 5), 8 * nodeCount);
+    double[] rates = createZipfRates(initial.replicas().size(), random);
+    SiteLayout layout = initial;
+    Set<List<List<Integer>>> placements = new HashSet<>(Set.of(initial.replicas()));
+    for (int round = 0; round < 60; round++) {
+      List<double[]> windows = Stream.generate(() -> addNoise(rates, random)).limit(3).toList();
+      SiteLayout next = balanceLoad(layout, windows);
+      if (!next.replicas().equals(layout.replicas())) {
+        assertThat(placements.add(next.replicas())).as("is a new placement").isTrue();
+        assertThat(getPeakRate(next, rates)).isLessThanOrEqualTo(getPeakRate(layout, rates));
+      }
+      layout = next;
+    }
+    assertThat(placements).hasSizeLessThanOrEqualTo(12);
+    checkZones(layout);
+    assertThat(layout.replicas().stream().flatMap(List::stream).sorted())
+        .containsExactlyElementsOf(
+            initial.replicas().stream().flatMap(List::stream).sorted().toList());
+    assertThat(layout.replicas().stream().map(List::getFirst).sorted())
+        .containsExactlyElementsOf(
+            initial.replicas().stream().map(List::getFirst).sorted().toList());
+  }
+
+  @Test
+  void exchangesReplicasOnlyIfNoExchangeOfLeadersHelps() {
+    SiteLayout layout = createLayout(6, 3, 48);
+    double[] rates = new double[48];
+    for (int partition = 0; partition < rates.length; partition++) {
+      rates[partition] = layout.getReplicas(partition).getFirst() == 0 ? 1000 : 1;
+    }
+    layout = balanceLoad(layout, List.of(rates));
+    assertThat(moveCount).isZero();
+    for (int round = 0; round < 10; round++) {
+      layout = balanceLoad(layout, List.of(rates));
+    }
+    assertThat(moveCount).isPositive();
+    assertThat(getPeakRate(layout, rates)).isEqualTo(2 * 1000 + 6);
+  }
+
+  @Test
+  void ignoresBurstsLightLoadAndASingleHotPartition() {
+    SiteLayout layout = createLayout(3, 3, 12);
+    double[] uniform = IntStream.range(0, 12).mapToDouble(_ -> 1000).toArray();
+    double[] skewed =
+        layout.replicas().stream().mapToDouble(ids -> ids.getFirst() == 0 ? 1000 : 0).toArray();
+    double[] light = Arrays.stream(skewed).map(rate -> rate / 100).toArray();
+    double[] single = uniform.clone();
+    single[0] = 100_000;
+    assertThat(balanceLoad(layout, List.of(skewed, skewed, skewed))).isNotEqualTo(layout);
+    assertThat(balanceLoad(layout, List.of(uniform, skewed, skewed))).isEqualTo(layout);
+    assertThat(balanceLoad(layout, List.of(light, light, light))).isEqualTo(layout);
+    assertThat(balanceLoad(layout, List.of(single, single, single))).isEqualTo(layout);
+  }
+
+  /** Runs one round of load balancing, and checks that the count-based balance accepts it. */
+  private SiteLayout balanceLoad(SiteLayout layout, List<double[]> windows) {
+    var editor = new LayoutEditor(layout);
+    new Rebalancer(editor, Set.of(), Set.of()).balanceLoad(windows);
+    List<Move> moves = editor.build().moves();
+    moveCount += moves.size();
+    moves.forEach(move -> editor.finishMove(move.group()));
+    SiteLayout balanced = editor.build();
+    assertThat(rebalance(balanced, _ -> {}, Set.of()).replicas()).isEqualTo(balanced.replicas());
+    return balanced;
+  }
+
+  private static double[] createZipfRates(int partitionCount, SplittableRandom random) {
+    List<Integer> ranks =
+        new ArrayList<>(IntStream.rangeClosed(1, partitionCount).boxed().toList());
+    Collections.shuffle(ranks, random);
+    return ranks.stream().mapToDouble(rank -> 10_000 / Math.pow(rank, 0.6)).toArray();
+  }
+
+  private static double[] addNoise(double[] rates, SplittableRandom random) {
+    return Arrays.stream(rates).map(rate -> rate * random.nextDouble(0.9, 1.1)).toArray();
+  }
+
+  /** Returns the request rate of the busiest preferred leader. */
+  private static double getPeakRate(SiteLayout layout, double[] rates) {
+    double[] nodeRates = new double[layout.nodes().size()];
+    for (int partition = 0; partition < rates.length; partition++) {
+      nodeRates[layout.getReplicas(partition).getFirst()] += rates[partition];
+    }
+    return Arrays.stream(nodeRates).max().orElseThrow();
   }
 
   private static SiteLayout createLayout(int nodeCount, int zoneCount, int partitionCount) {
