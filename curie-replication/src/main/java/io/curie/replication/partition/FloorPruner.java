@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class FloorPruner {
   private static final int STEP_KEY_COUNT = 512;
 
+  /** Even a scan that finds nothing opens a RocksDB iterator, which an idle node would notice. */
+  private static final int SKIPPED_STEPS_WHEN_EMPTY = 9;
+
   private final RecordStore records;
   private final int partition;
   private final DeltaLog deltas;
@@ -32,6 +35,7 @@ final class FloorPruner {
 
   private final Map<Integer, VersionVector> usableReports = new TreeMap<>();
   private @Nullable RecordKey lastKey;
+  private int stepsToSkip;
 
   FloorPruner(RecordStore records, int partition, DeltaLog deltas) {
     this.records = records;
@@ -46,9 +50,14 @@ final class FloorPruner {
 
   /** Examines the next records that have such floors, and returns the commands that prune them. */
   List<Command> findPrunableFloors(int localActor, List<PeerLink> links) {
+    if (stepsToSkip > 0) {
+      stepsToSkip--;
+      return List.of();
+    }
     List<RecordKey> keys = records.listOrphanFloorKeys(partition, lastKey, STEP_KEY_COUNT);
     lastKey = keys.size() < STEP_KEY_COUNT ? null : keys.getLast();
     if (keys.isEmpty()) {
+      stepsToSkip = SKIPPED_STEPS_WHEN_EMPTY;
       return List.of();
     }
     updateReports(localActor, links);

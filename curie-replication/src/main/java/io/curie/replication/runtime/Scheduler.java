@@ -61,13 +61,18 @@ public final class Scheduler {
    * one wake-up. Missed runs are skipped.
    */
   public void repeat(Duration period, Runnable task) {
-    long periodNanos = period.toNanos();
-    addTimer(
-        (clock.getMonotonicNanos() / periodNanos + 1) * periodNanos,
+    scheduleAligned(
+        period,
         () -> {
           repeat(period, task);
           task.run();
         });
+  }
+
+  /** Runs {@code task} once, at the next multiple of {@code period}. */
+  public void scheduleAligned(Duration period, Runnable task) {
+    long periodNanos = period.toNanos();
+    addTimer((clock.getMonotonicNanos() / periodNanos + 1) * periodNanos, task);
   }
 
   /** Runs the due timers, then the deferred tasks, and returns the next timer's deadline. */

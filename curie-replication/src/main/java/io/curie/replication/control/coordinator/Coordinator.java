@@ -42,15 +42,21 @@ public final class Coordinator {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
   private static final String STOP_CHECK_OPERATION = "node.ok_to_stop";
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
-  /** Below the tick interval, so that an epoch started between two ticks delays the next by one. */
+  /** Shares its wake-ups with Raft's tick, so an idle coordinator adds none. */
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+
+  private static final Duration EPOCH_INTERVAL = Duration.ofMillis(20);
+
+  /** Below the epoch interval, so that an epoch started between two checks skips at most one. */
   private static final long MIN_EPOCH_NANOS = Duration.ofMillis(15).toNanos();
 
-  private static final long MAX_EPOCH_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long PEER_UPDATE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
-  private static final int TICKS_PER_CATCH_UP_CHECK = 5;
-  private static final int TICKS_PER_REBALANCE = 25;
+  // The next tick rounds these up to 1 s and 250 ms.
+  private static final long MAX_EPOCH_NANOS = Duration.ofMillis(975).toNanos();
+  private static final long PEER_UPDATE_INTERVAL_NANOS = Duration.ofMillis(225).toNanos();
+
+  private static final int TICKS_PER_CATCH_UP_CHECK = 2;
+  private static final int TICKS_PER_REBALANCE = 10;
 
   private final Services services;
   private final Environment environment;
@@ -72,6 +78,7 @@ public final class Coordinator {
 
   private boolean isClosed;
   private boolean isEpochInFlight;
+  private boolean isEpochCheckScheduled;
   private boolean hasNewLeaderHints;
   private long epochStartNanos;
   private long peerUpdateNanos;
@@ -114,7 +121,7 @@ public final class Coordinator {
     layoutManager.commitEdit(
         editor -> editor.addConfiguredSites(environment.cluster()), onCommit(this::proposeEpoch));
     isEpochInFlight = true;
-    environment.scheduler().schedule(TICK_INTERVAL, this::tick);
+    environment.scheduler().scheduleAligned(TICK_INTERVAL, this::tick);
   }
 
   void close() {
@@ -148,7 +155,7 @@ public final class Coordinator {
     if (isClosed) {
       return;
     }
-    environment.scheduler().schedule(TICK_INTERVAL, this::tick);
+    environment.scheduler().scheduleAligned(TICK_INTERVAL, this::tick);
     if (!isEstablished) {
       return;
     }
@@ -164,14 +171,33 @@ public final class Coordinator {
       }
       sendLayoutToDownShards();
     }
-    if (mayStartEpoch()
-        && (getNowNanos() - epochStartNanos >= MAX_EPOCH_NANOS
-            || progress.hasWork()
-            || planner.hasLargeAdmission()
-            || planner.isCatchUpStepDue())) {
+    if (!isEpochCheckScheduled) {
+      checkEpoch();
+    }
+  }
+
+  /** Starts an epoch or announces new leaders if that is due, and repeats while there is work. */
+  private void checkEpoch() {
+    isEpochCheckScheduled = false;
+    if (isClosed) {
+      return;
+    }
+    boolean hasWork =
+        progress.hasWork() || planner.hasLargeAdmission() || planner.isCatchUpStepDue();
+    if (hasWork || hasNewLeaderHints) {
+      scheduleEpochCheck();
+    }
+    if (mayStartEpoch() && (hasWork || getNowNanos() - epochStartNanos >= MAX_EPOCH_NANOS)) {
       proposeEpoch();
     } else if (hasNewLeaderHints && !isEpochInFlight) {
       announceEpoch(services.registerClient().getLatestEpoch());
+    }
+  }
+
+  private void scheduleEpochCheck() {
+    if (!isEpochCheckScheduled) {
+      isEpochCheckScheduled = true;
+      environment.scheduler().schedule(EPOCH_INTERVAL, this::checkEpoch);
     }
   }
 
@@ -264,10 +290,13 @@ public final class Coordinator {
       hasWork |= partitionProgress.hasWork();
     }
     layoutManager.finishMoves(report);
-    // After idleness the first write does not wait for the next tick.
+    if (hasWork || hasNewLeaderHints) {
+      scheduleEpochCheck();
+    }
+    // After idleness the first write does not wait for the next check.
     if (hasWork
         && mayStartEpoch()
-        && getNowNanos() - epochStartNanos >= 2 * TICK_INTERVAL.toNanos()) {
+        && getNowNanos() - epochStartNanos >= 2 * EPOCH_INTERVAL.toNanos()) {
       proposeEpoch();
     }
   }
