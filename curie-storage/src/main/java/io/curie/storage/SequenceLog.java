@@ -46,6 +46,10 @@ public final class SequenceLog {
   private final List<long[]> runs = new ArrayList<>();
 
   private @Nullable Chunk lastChunk;
+
+  /** The only unchanged chunk but the last that stays in memory. */
+  private @Nullable Chunk lastLoadedChunk;
+
   private long byteCount;
   private boolean isDirty;
 
@@ -237,8 +241,21 @@ public final class SequenceLog {
     if (chunk.entries == null) {
       byte[] row = Objects.requireNonNull(store.get(StoreTable.STREAMS, getKey(chunk)), "chunk");
       chunk.entries = new ByteReader(row).readList(ByteReader::readBytes);
+      releaseLoadedChunk(chunk);
     }
     return chunk.entries;
+  }
+
+  /** A reader may pass the whole log while no checkpoint runs. */
+  private void releaseLoadedChunk(Chunk replacement) {
+    Chunk previous = lastLoadedChunk;
+    if (previous != null
+        && !previous.isDirty
+        && previous.id != replacement.id
+        && previous.id != chunks.lastKey()) {
+      previous.entries = null;
+    }
+    lastLoadedChunk = replacement;
   }
 
   private byte[] getKey(Chunk chunk) {

@@ -1,9 +1,11 @@
 package io.curie.storage;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +26,13 @@ public final class Store implements StoreReader, AutoCloseable {
 
   private final List<Runnable> waitingCallbacks = new ArrayList<>();
 
-  /** The ordinals of the open snapshots, counted from 0. */
-  private final NavigableSet<Long> openSnapshots = new TreeSet<>();
+  /** The buffers of each open snapshot, by its ordinal, counted from 0. */
+  private final NavigableMap<Long, List<WriteBuffer>> openSnapshots = new TreeMap<>();
 
   private WriteBuffer activeBuffer = new WriteBuffer();
   private OverlayReader reader;
   private long frozenBytes;
+  private long retainedBytes;
 
   /** The number of oldest buffers that the waiting checkpoints cover. */
   private int requestedBufferCount;
@@ -109,8 +112,8 @@ public final class Store implements StoreReader, AutoCloseable {
     StoreSnapshot base = engine.openSnapshot();
     var overlay = new OverlayReader(List.copyOf(buffers.subList(0, buffers.size() - 1)), base);
     long ordinal = openedSnapshotCount++;
-    openSnapshots.add(ordinal);
-    return new Snapshot(overlay, base, () -> openSnapshots.remove(ordinal));
+    openSnapshots.put(ordinal, overlay.buffers());
+    return new Snapshot(overlay, base, () -> releaseSnapshot(ordinal));
   }
 
   /** Returns how many snapshots were ever opened. */
@@ -119,7 +122,7 @@ public final class Store implements StoreReader, AutoCloseable {
   }
 
   public boolean hasOpenSnapshotAmongFirst(long snapshotCount) {
-    return openSnapshots.lower(snapshotCount) != null;
+    return openSnapshots.lowerKey(snapshotCount) != null;
   }
 
   /**
@@ -143,6 +146,11 @@ public final class Store implements StoreReader, AutoCloseable {
   /** Returns the approximate heap size of the writes that are not durable yet. */
   public long getBufferedBytes() {
     return frozenBytes + activeBuffer.getSizeBytes();
+  }
+
+  /** Returns the approximate heap size of the durable writes that open snapshots keep in memory. */
+  public long getRetainedBytes() {
+    return retainedBytes;
   }
 
   /** Returns whether a checkpoint is waiting for disk space, so that the buffer cannot shrink. */
@@ -216,10 +224,24 @@ public final class Store implements StoreReader, AutoCloseable {
     }
     buffers.subList(0, written.size()).clear();
     requestedBufferCount -= written.size();
+    updateRetainedBytes();
     reader = new OverlayReader(List.copyOf(buffers), engine);
     callbacks.forEach(Runnable::run);
     isWriting = false;
     startWrite();
+  }
+
+  private void releaseSnapshot(long ordinal) {
+    if (openSnapshots.remove(ordinal) != null && retainedBytes > 0) {
+      updateRetainedBytes();
+    }
+  }
+
+  private void updateRetainedBytes() {
+    Set<WriteBuffer> retained = new HashSet<>();
+    openSnapshots.values().forEach(retained::addAll);
+    buffers.forEach(retained::remove);
+    retainedBytes = retained.stream().mapToLong(WriteBuffer::getSizeBytes).sum();
   }
 
   private record Snapshot(StoreReader overlay, StoreSnapshot base, Runnable onClosed)
@@ -238,6 +260,7 @@ public final class Store implements StoreReader, AutoCloseable {
     @Override
     public void close() {
       base.close();
+
       onClosed.run();
     }
   }

@@ -53,4 +53,20 @@ final class MemoryStorageTest {
     buffer.forEach((key, _) -> writtenKeys.add(key));
     assertThat(writtenKeys).isEmpty();
   }
+
+  @Test
+  void countsEachBufferThatOnlySnapshotsRetainOnce() {
+    store.put(METADATA, KEY, new byte[1000]);
+    long bufferBytes = store.getBufferedBytes();
+    StoreSnapshot first = store.openSnapshot();
+    StoreSnapshot second = store.openSnapshot();
+    assertThat(store.getRetainedBytes()).isZero();
+
+    store.checkpoint(() -> {});
+    assertThat(store.getRetainedBytes()).isEqualTo(bufferBytes);
+    first.close();
+    assertThat(store.getRetainedBytes()).isEqualTo(bufferBytes);
+    second.close();
+    assertThat(store.getRetainedBytes()).isZero();
+  }
 }

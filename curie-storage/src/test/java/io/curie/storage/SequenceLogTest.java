@@ -60,6 +60,21 @@ final class SequenceLogTest {
     assertThat(log.findTruncationPoint(20, 200)).isZero();
   }
 
+  @Test
+  void releasesSavedChunksThatAReaderHasPassed() {
+    var log = new SequenceLog(new MemoryStorage().openStore(Runnable::run), KEY_PREFIX, 40);
+    for (long sequence = 1; sequence <= 3; sequence++) {
+      log.append(sequence, new byte[40]);
+    }
+    log.save();
+
+    byte[] first = log.get(1);
+    assertThat(log.get(1)).isSameAs(first);
+    log.get(2);
+
+    assertThat(log.get(1)).isNotSameAs(first).isEqualTo(first);
+  }
+
   private static void verifyContents(
       SequenceLog log, TreeMap<Long, byte[]> expected, long point, String description) {
     long byteCount = 0;

@@ -16,6 +16,11 @@ final class ShardLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardLog.class);
   private static final long CHECKPOINT_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** The heap for write buffers, as a multiple of the size that starts a checkpoint. */
+  private static final int BUFFER_BUDGET_FACTOR = 3;
+
+  private static final int MIN_BUFFER_DIVISOR = 8;
+
   final ShardState state;
 
   private final Environment environment;
@@ -88,7 +93,18 @@ final class ShardLog {
 
   /** Returns whether writes to the store should wait for a checkpoint to finish. */
   boolean isStoreCongested() {
-    return store.getBufferedBytes() > 3 * environment.tuning().checkpointBytes();
+    return store.getBufferedBytes() > BUFFER_BUDGET_FACTOR * getTargetBufferBytes();
+  }
+
+  /**
+   * Buffers shrink by what snapshots retain, or each long transfer would add a full one to the
+   * heap.
+   */
+  private long getTargetBufferBytes() {
+    long fullBytes = environment.tuning().checkpointBytes();
+    return Math.max(
+        fullBytes - store.getRetainedBytes() / BUFFER_BUDGET_FACTOR,
+        fullBytes / MIN_BUFFER_DIVISOR);
   }
 
   void flush() {
@@ -104,12 +120,13 @@ final class ShardLog {
     if (isCheckpointRunning || !isStructureDurable()) {
       return false;
     }
-    long newBytes =
-        Math.max(log.getEndPosition() - state.checkpointPosition, store.getBufferedBytes());
+    long logBytes = log.getEndPosition() - state.checkpointPosition;
+    long bufferedBytes = store.getBufferedBytes();
     long ageNanos = environment.clock().getMonotonicNanos() - checkpointNanos;
     return !checkpointCallbacks.isEmpty()
-        || newBytes >= environment.tuning().checkpointBytes()
-        || (newBytes > 0 && ageNanos >= CHECKPOINT_INTERVAL_NANOS);
+        || logBytes >= environment.tuning().checkpointBytes()
+        || bufferedBytes >= getTargetBufferBytes()
+        || (logBytes + bufferedBytes > 0 && ageNanos >= CHECKPOINT_INTERVAL_NANOS);
   }
 
   /**
