@@ -23,6 +23,9 @@ final class EntryReader {
 
   private final Map<Integer, List<Entry>> decodedSegments;
 
+  /** The first entry of each segment that a search has visited. */
+  private @Nullable Entry @Nullable [] firstEntries;
+
   EntryReader(List<Entry> entries) {
     actors = VersionVector.EMPTY;
     segments = NO_SEGMENTS;
@@ -44,20 +47,33 @@ final class EntryReader {
         : decodedSegments.computeIfAbsent(index, i -> new Segment(segments[i], 0, actors));
   }
 
+  /** Returns the first entry of a segment without decoding the others. */
+  Entry getFirstEntry(int index) {
+    if (firstEntries == null) {
+      firstEntries = new Entry[segments.length];
+    }
+    Entry first = firstEntries[index];
+    if (first == null) {
+      first = Segment.getFirstEntry(segments[index], actors);
+      firstEntries[index] = first;
+    }
+    return first;
+  }
+
   /** Returns the first segment that has a key of at least {@code key}, or else the last one. */
   int findSegment(byte[] key) {
     int low = 0;
     int high = segments.length - 1;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
-      if (Segment.getFirstEntry(segments[middle], actors).compareKey(key) < 0) {
+      if (getFirstEntry(middle).compareKey(key) < 0) {
         low = middle;
       } else {
         high = middle - 1;
       }
     }
     boolean isBetweenSegments =
-        low + 1 < segments.length && getSegment(low).getLast().compareKey(key) < 0;
+        low + 1 < segments.length && findLowerBound(getSegment(low), key) == getSegment(low).size();
     return isBetweenSegments ? low + 1 : low;
   }
 

@@ -15,6 +15,9 @@ record SegmentList(byte[][] segments, Summary summary, int byteCount) {
   /** A segment with fewer entries is merged with its successor when it is next rewritten. */
   private static final int MIN_ENTRY_COUNT = Segment.MAX_ENTRY_COUNT / 4;
 
+  /** The segments that take the position of those in [start, end). */
+  private record Replacement(int start, int end, List<byte[]> segments) {}
+
   static SegmentList of(List<byte[]> segments, Summary summary) {
     return new SegmentList(segments.toArray(new byte[0][]), summary, getByteCount(segments));
   }
@@ -22,10 +25,11 @@ record SegmentList(byte[][] segments, Summary summary, int byteCount) {
   /** Returns the list after {@code delta}, or this list if nothing changes. */
   SegmentList apply(Delta delta, VersionVector actors) {
     var reader = new EntryReader(segments, actors);
-    BitSet touched = findTouchedSegments(delta, reader, actors);
-    SegmentList result = this;
+    BitSet touched = findTouchedSegments(delta, reader);
+    List<Replacement> replacements = new ArrayList<>();
+    Summary newSummary = summary;
     List<Entry> added = delta.getEntries();
-    // Descending order keeps the indexes of the remaining ranges valid in result.
+
     for (int end = touched.length(); end > 0; ) {
       int start = touched.previousClearBit(end - 1) + 1;
       int firstAdded = added.size();
@@ -41,27 +45,26 @@ record SegmentList(byte[][] segments, Summary summary, int byteCount) {
       }
       List<Entry> after = delta.applyTo(before, added.subList(firstAdded, added.size()));
       if (after.size() != before.size() || firstAdded < added.size()) {
-        Summary newSummary =
-            result.summary.replace(
-                summarizeWithNeighbors(before, start, end, reader, actors),
-                summarizeWithNeighbors(after, start, end, reader, actors));
-        result = result.replace(start, end, Segments.encodeSegments(after, actors), newSummary);
+        newSummary =
+            newSummary.replace(
+                summarizeWithNeighbors(before, start, end, reader),
+                summarizeWithNeighbors(after, start, end, reader));
+        replacements.add(new Replacement(start, end, Segments.encodeSegments(after, actors)));
       }
       added = added.subList(0, firstAdded);
       end = touched.previousSetBit(start - 1) + 1;
     }
-    return result;
+    return replacements.isEmpty() ? this : replace(replacements.reversed(), newSummary);
   }
 
-  private BitSet findTouchedSegments(Delta delta, EntryReader reader, VersionVector actors) {
+  private BitSet findTouchedSegments(Delta delta, EntryReader reader) {
     List<byte[]> prefixes = new ArrayList<>(delta.getClearedPrefixes());
     delta.getEntries().forEach(entry -> prefixes.add(entry.copyPrefix(entry.keyLength())));
     var touched = new BitSet();
     for (byte[] prefix : prefixes) {
       int start = reader.findSegment(prefix);
       int end = start + 1;
-      while (end < segments.length
-          && Segment.getFirstEntry(segments[end], actors).startsWith(prefix)) {
+      while (end < segments.length && reader.getFirstEntry(end).startsWith(prefix)) {
         end++;
       }
       boolean shouldMerge =
@@ -74,30 +77,40 @@ record SegmentList(byte[][] segments, Summary summary, int byteCount) {
   }
 
   private Summary summarizeWithNeighbors(
-      List<Entry> entries, int start, int end, EntryReader reader, VersionVector actors) {
+      List<Entry> entries, int start, int end, EntryReader reader) {
     List<Entry> range = new ArrayList<>(entries.size() + 2);
     if (start > 0) {
       range.add(reader.getSegment(start - 1).getLast());
     }
     range.addAll(entries);
     if (end < segments.length) {
-      range.add(Segment.getFirstEntry(segments[end], actors));
+      range.add(reader.getFirstEntry(end));
     }
     return Summary.of(range);
   }
 
-  private SegmentList replace(int start, int end, List<byte[]> replacement, Summary newSummary) {
-    int newEnd = start + replacement.size();
-    byte[][] result = Arrays.copyOf(segments, segments.length - end + newEnd);
-    if (newEnd != end) {
-      System.arraycopy(segments, end, result, newEnd, segments.length - end);
+  /** Copies the array once for all of the ascending {@code replacements}. */
+  private SegmentList replace(List<Replacement> replacements, Summary newSummary) {
+    int newLength = segments.length;
+    int newByteCount = byteCount;
+    for (Replacement replacement : replacements) {
+      List<byte[]> removed = Arrays.asList(segments).subList(replacement.start, replacement.end);
+      newLength += replacement.segments.size() - removed.size();
+      newByteCount += getByteCount(replacement.segments) - getByteCount(removed);
     }
-    for (int index = start; index < newEnd; index++) {
-      result[index] = replacement.get(index - start);
+    byte[][] result = new byte[newLength][];
+    int sourceIndex = 0;
+    int resultIndex = 0;
+    for (Replacement replacement : replacements) {
+      System.arraycopy(segments, sourceIndex, result, resultIndex, replacement.start - sourceIndex);
+      resultIndex += replacement.start - sourceIndex;
+      for (byte[] segment : replacement.segments) {
+        result[resultIndex++] = segment;
+      }
+      sourceIndex = replacement.end;
     }
-    int removedBytes = getByteCount(Arrays.asList(segments).subList(start, end));
-    return new SegmentList(
-        result, newSummary, byteCount - removedBytes + getByteCount(replacement));
+    System.arraycopy(segments, sourceIndex, result, resultIndex, segments.length - sourceIndex);
+    return new SegmentList(result, newSummary, newByteCount);
   }
 
   private static int getByteCount(List<byte[]> segments) {

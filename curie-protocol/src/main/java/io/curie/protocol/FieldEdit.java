@@ -1,7 +1,10 @@
 package io.curie.protocol;
 
-import java.util.ArrayList;
+import java.math.BigDecimal;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** What an {@link Update} does to one field. */
 public sealed interface FieldEdit {
@@ -66,20 +69,29 @@ public sealed interface FieldEdit {
     public EditElements {
       added = List.copyOf(added);
       removed = List.copyOf(removed);
-      List<Value> elements = new ArrayList<>(added);
-      elements.addAll(removed);
-      for (Value element : elements) {
-        if (!(element instanceof Value.StringValue || element instanceof Value.NumberValue)) {
-          throw CurieException.invalidRequest(
-              "elements of add and remove must be strings or numbers");
-        }
+      Set<String> strings = new HashSet<>();
+      // Ordered by value, and parsed once per element instead of once per comparison.
+      Set<BigDecimal> numbers = new TreeSet<>();
+      for (Value element : added) {
+        checkDistinct(element, strings, numbers);
       }
-      elements.sort(Value::compareScalars);
-      for (int index = 1; index < elements.size(); index++) {
-        if (Value.compareScalars(elements.get(index - 1), elements.get(index)) == 0) {
-          throw CurieException.invalidRequest(
-              "add and remove name the same element of a set twice");
-        }
+      for (Value element : removed) {
+        checkDistinct(element, strings, numbers);
+      }
+    }
+
+    private static void checkDistinct(Value element, Set<String> strings, Set<BigDecimal> numbers) {
+      boolean isDistinct;
+      if (element instanceof Value.StringValue string) {
+        isDistinct = strings.add(string.value());
+      } else if (element instanceof Value.NumberValue number) {
+        isDistinct = numbers.add(number.toBigDecimal());
+      } else {
+        throw CurieException.invalidRequest(
+            "elements of add and remove must be strings or numbers");
+      }
+      if (!isDistinct) {
+        throw CurieException.invalidRequest("add and remove name the same element of a set twice");
       }
     }
 
