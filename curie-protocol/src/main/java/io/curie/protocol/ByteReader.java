@@ -18,6 +18,8 @@ public final class ByteReader {
   private final byte[] buffer;
   private final int limit;
   private int position;
+  private int tokenCount;
+  private int maxTokenCount = Integer.MAX_VALUE;
 
   public ByteReader(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -131,6 +133,7 @@ public final class ByteReader {
 
   public <T> List<T> readList(Function<ByteReader, T> decoder) {
     int count = readCount();
+    countTokens(count);
     List<T> items = new ArrayList<>(Math.min(count, 1024));
     for (int index = 0; index < count; index++) {
       items.add(decoder.apply(this));
@@ -140,6 +143,19 @@ public final class ByteReader {
 
   public <T> @Nullable T readNullable(Function<ByteReader, T> decoder) {
     return readBoolean() ? decoder.apply(this) : null;
+  }
+
+  void setMaxTokenCount(int count) {
+    maxTokenCount = count;
+  }
+
+  /** Counts values and list items, which occupy far more heap than input. */
+  void countTokens(int count) {
+    if (count > maxTokenCount - tokenCount) {
+      throw CurieException.tooLarge(
+          "request has more than " + maxTokenCount + " values and list items");
+    }
+    tokenCount += count;
   }
 
   private long readFixed(int byteCount) {

@@ -9,6 +9,12 @@ public final class Limits {
   public static final int MAX_RECORD_BYTES = 4 << 20;
 
   /**
+   * Limits a request's JSON tokens, or its binary values and list items, each of which becomes an
+   * object on the heap.
+   */
+  public static final int MAX_TOKEN_COUNT = 2_000_000;
+
+  /**
    * Limits the segments of a path plus the nested objects and arrays of the value written there.
    */
   public static final int MAX_NESTING_DEPTH = 32;

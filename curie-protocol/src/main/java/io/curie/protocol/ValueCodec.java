@@ -96,6 +96,7 @@ public final class ValueCodec {
   private static Value readArray(ByteReader reader, int depth) {
     List<Value> elements = new ArrayList<>();
     for (int tag = reader.readByte(); tag != END; tag = reader.readByte()) {
+      reader.countTokens(1);
       elements.add(readTagged(tag, reader, depth));
     }
     return new Value.ArrayValue(elements);
@@ -105,6 +106,7 @@ public final class ValueCodec {
     // ObjectValue copies a map with this comparator in linear time.
     Map<String, Value> members = new TreeMap<>(Utf8.CODE_POINT_ORDER);
     for (int prefix = reader.readVarInt(); prefix != END; prefix = reader.readVarInt()) {
+      reader.countTokens(2);
       if (members.put(Utf8.readRaw(reader, prefix - 1), read(reader, depth)) != null) {
         throw CurieException.invalidRequest("object has a duplicate member");
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -121,6 +122,18 @@ final class CodecTest {
   void rejectsAnotherProtocolVersion() {
     assertThatThrownBy(() -> Hello.decode(new ByteReader(new byte[] {2, 0, 0})))
         .hasMessageContaining("protocol version is 2");
+  }
+
+  @Test
+  void rejectsRequestWithTooManyValues() {
+    Update update =
+        Update.builder().set("a", Collections.nCopies(Limits.MAX_TOKEN_COUNT + 1, true)).build();
+    var writer = new ByteWriter();
+    new Request.UpdateRecord("cases", "k", update, null).writeTo(writer);
+
+    assertThatThrownBy(() -> Frames.readRequest(new ByteReader(writer.toByteArray())))
+        .isInstanceOf(CurieException.class)
+        .hasMessageContaining("values and list items");
   }
 
   @Test

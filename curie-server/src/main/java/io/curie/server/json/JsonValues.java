@@ -35,8 +35,6 @@ import java.util.TreeMap;
 
 /** Strict JSON text for {@link Value}, opaque bytes and times. No error quotes its input. */
 public final class JsonValues {
-  /** Bounds the heap that a body of tiny values can occupy once it is parsed. */
-  private static final int MAX_TOKEN_COUNT = 2_000_000;
 
   /** A bulk wraps a record in its body, the operations array and one operation. */
   private static final int MAX_ENVELOPE_DEPTH = 3;
@@ -48,7 +46,7 @@ public final class JsonValues {
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
-              StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build())
+              StreamReadConstraints.builder().maxTokenCount(Limits.MAX_TOKEN_COUNT).build())
           .build();
 
   private JsonValues() {}
@@ -73,7 +71,7 @@ public final class JsonValues {
     } catch (StreamConstraintsException e) {
       throw CurieException.tooLarge(
           "body has more than "
-              + MAX_TOKEN_COUNT
+              + Limits.MAX_TOKEN_COUNT
               + " JSON tokens, or a number or member name that is too long");
     } catch (JsonProcessingException e) {
       throw createSyntaxError("is not valid JSON", e.getLocation());
