@@ -2,7 +2,6 @@ package io.curie.server;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.curie.replication.request.Credential;
@@ -83,8 +82,7 @@ final class DataDirectory implements AutoCloseable {
     Path file = root.resolve("identity");
     if (!Files.exists(file)) {
       PrivateFiles.write(file, String.join("\n", expectedLines) + "\n");
-      syncDirectory(root);
-      syncDirectory(PrivateFiles.getDirectory(root));
+      PrivateFiles.syncDirectory(PrivateFiles.getDirectory(root));
     }
     List<String> actualLines = Files.readAllLines(file);
     for (int i = 0; i < expectedLines.size(); i++) {
@@ -103,7 +101,7 @@ final class DataDirectory implements AutoCloseable {
 
   Path createShardDirectory(int shard) throws IOException {
     Path directory = PrivateFiles.createDirectories(getShardDirectory(shard));
-    syncDirectory(root);
+    PrivateFiles.syncDirectory(root);
     return directory;
   }
 
@@ -123,12 +121,6 @@ final class DataDirectory implements AutoCloseable {
 
   private Path getShardDirectory(int shard) {
     return root.resolve("shard" + shard);
-  }
-
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
-    }
   }
 
   @Override

@@ -1,10 +1,12 @@
 package io.curie.server;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -21,12 +23,19 @@ public final class PrivateFiles {
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
-  /** Atomically replaces {@code file} by one with mode 0600. */
+  /** Atomically and durably replaces {@code file} by one with mode 0600. */
   public static void write(Path file, String content) throws IOException {
     Path directory = createDirectories(getDirectory(file));
     Path temporaryFile = Files.createTempFile(directory, null, null);
     Files.writeString(temporaryFile, content, WRITE, SYNC);
     Files.move(temporaryFile, file, ATOMIC_MOVE);
+    syncDirectory(directory);
+  }
+
+  static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
   }
 
   static Path getDirectory(Path file) {
