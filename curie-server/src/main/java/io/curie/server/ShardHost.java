@@ -65,9 +65,9 @@ final class ShardHost implements Backend {
     shard = new Shard(environment, log, storage.store(), cacheBytes);
     network.start(shard::receive);
     shard.start();
-    long requestBytes =
+    long clientBytes =
         Math.max(heapBytes / HEAP_TO_REQUEST_BYTES_RATIO, 2L * Limits.MAX_BODY_BYTES);
-    var limits = new ConnectionLimits(loop, requestBytes, CLIENT_TRANSFER_TIMEOUT);
+    var limits = new ConnectionLimits(loop, clientBytes, CLIENT_TRANSFER_TIMEOUT);
     AuditBuffer audit = auditLog == null ? null : auditLog.createBuffer(loop.getScheduler());
     gateway = new Gateway(loop, this, config.adminTokenSha256(), audit, metrics, limits);
   }

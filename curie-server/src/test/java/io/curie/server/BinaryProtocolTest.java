@@ -15,6 +15,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,5 +159,39 @@ final class BinaryProtocolTest {
       foundCount += readReply().response() instanceof Response.Found ? 1 : 0;
     }
     assertThat(foundCount).isBetween(8, 10);
+  }
+
+  @Test
+  void closesAStalledConnectionWhenUnreadResponsesExceedTheShardBudget() throws Exception {
+    authenticate();
+    var found =
+        new Response.Found(new RecordData("k", new byte[15 << 20], new byte[1], new byte[1]));
+    node.script =
+        request -> request instanceof Request.Get ? found : new Response.Tables(List.of());
+    try (Socket first = node.connect();
+        Socket second = node.connect();
+        Socket third = node.connect()) {
+      for (Socket stalled : List.of(first, second, third)) {
+        var requests = new ByteWriter();
+        new Hello(FakeNode.TOKEN, 0).writeTo(requests);
+        Frames.writeRequest(1, GET, requests);
+        stalled.getOutputStream().write(requests.toByteArray());
+        node.takeCall();
+      }
+
+      Frames.writeRequest(1, GET, output);
+      Frames.writeRequest(2, new Request.ListTables(), output);
+      flush();
+
+      expectFailure(1, ErrorCode.OVERLOADED);
+      assertThat(readReply().response()).isInstanceOf(Response.Tables.class);
+      TestSupport.waitUntil(
+          "a large response is served again",
+          () -> {
+            Frames.writeRequest(3, GET, output);
+            flush();
+            return readReply().response() instanceof Response.Found;
+          });
+    }
   }
 }

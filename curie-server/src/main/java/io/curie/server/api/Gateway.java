@@ -102,6 +102,16 @@ public final class Gateway {
     }
   }
 
+  /**
+   * Returns whether {@link #OVERLOADED} may replace {@code response}: its request had no effect.
+   */
+  public static boolean isDiscardable(Response response) {
+    return !(response instanceof Response.WriteResult
+        || response instanceof Response.BulkResults
+        || response instanceof Response.Done
+        || response instanceof Response.Admin);
+  }
+
   /** Counts the errors in a response that is being sent, including those of the protocol layer. */
   public void recordErrors(Response response) {
     metrics.recordErrors(response);

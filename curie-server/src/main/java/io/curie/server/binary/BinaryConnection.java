@@ -29,7 +29,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   private static final int PROBE_BYTES = 1;
 
   private static final int TARGET_WRITE_BYTES = 128 << 10;
-  private static final long MAX_UNSENT_BYTES = 32 << 20;
+
   private static final Response TOO_LARGE =
       new Response.Failure(
           ErrorCode.TOO_LARGE,
@@ -38,6 +38,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Gateway gateway;
   private final ConnectionLimits limits;
+  private final ConnectionLimits.Output output;
   private final Session session;
   private final ConnectionLimits.Deadline readDeadline;
   private final ConnectionLimits.Deadline writeDeadline;
@@ -55,6 +56,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
     this.gateway = gateway;
     this.session = session;
     limits = gateway.getLimits();
+    output = limits.createOutput(channel);
     readDeadline = limits.createDeadline(channel);
     writeDeadline = limits.createDeadline(channel);
     flushTrigger = gateway.getLoop().createFlushTrigger(this::flush);
@@ -131,29 +133,24 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
         limits.release(reservedBytes);
       }
     }
-    boolean isWrite = request.unwrap() instanceof Request.Write;
     gateway.serve(
         session,
         request,
         response -> {
           limits.release(reservedBytes);
-          // Small requests can have huge responses, so stopping the input alone bounds nothing.
-          boolean isBacklogged = channel.bytesBeforeWritable() > MAX_UNSENT_BYTES;
-          respond(
-              requestId,
-              isBacklogged && !isWrite && isData(response) ? Gateway.OVERLOADED : response);
+          respond(requestId, response);
         });
   }
 
-  private static boolean isData(Response response) {
-    return !(response instanceof Response.Done
-        || response instanceof Response.Admin
-        || response instanceof Response.Failure);
-  }
-
   private void respond(long requestId, Response response) {
-    gateway.recordErrors(response);
+    int frameOffset = responses.size();
     Frames.writeResponse(requestId, response, responses);
+    if (!output.hasCapacity(responses.size() - frameOffset) && Gateway.isDiscardable(response)) {
+      responses.truncate(frameOffset);
+      respond(requestId, Gateway.OVERLOADED);
+      return;
+    }
+    gateway.recordErrors(response);
     if (responses.size() >= TARGET_WRITE_BYTES) {
       writeResponses();
     }
@@ -163,8 +160,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   private void writeResponses() {
     try {
       ByteBuf buffer = channel.alloc().ioBuffer(responses.size());
-      channel.write(
-          buffer.writeBytes(responses.array(), 0, responses.size()), channel.voidPromise());
+      output.write(buffer.writeBytes(responses.array(), 0, responses.size()), responses.size());
     } catch (OutOfMemoryError e) {
       // Socket buffers have their own memory limit, whose exhaustion leaves the shard intact.
       ClientErrors.closeOnError(channel, e);

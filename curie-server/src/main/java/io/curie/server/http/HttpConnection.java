@@ -11,6 +11,7 @@ import io.curie.server.api.Gateway;
 import io.curie.server.api.Session;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -55,6 +56,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Gateway gateway;
   private final PublicPages pages;
   private final ConnectionLimits.Deadline deadline;
+  private final ConnectionLimits.Output output;
   private final Runnable flushTrigger;
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private @Nullable Session session;
@@ -69,6 +71,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.gateway = gateway;
     this.pages = pages;
+    output = gateway.getLimits().createOutput(channel);
     deadline = gateway.getLimits().createDeadline(channel);
     deadline.startTransferTimeout();
     flushTrigger = gateway.getLoop().createFlushTrigger(channel::flush);
@@ -143,7 +146,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     isBlocked = true;
     deadline.startTransferTimeout();
     HttpUtil.setKeepAlive(reply, false);
-    channel.writeAndFlush(reply).addListener(ChannelFutureListener.CLOSE);
+    writeReply(reply).addListener(ChannelFutureListener.CLOSE);
+    channel.flush();
+  }
+
+  private ChannelFuture writeReply(FullHttpResponse reply) {
+    return output.write(reply, reply.content().readableBytes());
   }
 
   private @Nullable Session findSession(@Nullable String authorization) {
@@ -265,7 +273,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void respond(Response response) {
       try {
-        send(createReply(response));
+        FullHttpResponse reply = createReply(response);
+        boolean isShed =
+            !output.hasCapacity(reply.content().readableBytes()) && Gateway.isDiscardable(response);
+        send(isShed ? createReply(Gateway.OVERLOADED) : reply);
       } catch (RuntimeException | OutOfMemoryError e) {
         body.release();
         ClientErrors.closeOnError(channel, e);
@@ -292,7 +303,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         return;
       }
       HttpUtil.setKeepAlive(reply.headers(), head.protocolVersion(), true);
-      channel.write(reply, channel.voidPromise());
+      writeReply(reply);
       flushTrigger.run();
       deadline.startIdleTimeout();
       unblock();
