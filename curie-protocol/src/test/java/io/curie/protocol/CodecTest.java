@@ -129,7 +129,7 @@ final class CodecTest {
     Update update =
         Update.builder().set("a", Collections.nCopies(Limits.MAX_TOKEN_COUNT + 1, true)).build();
     var writer = new ByteWriter();
-    new Request.UpdateRecord("cases", "k", update, null).writeTo(writer);
+    new Request.UpdateRecord("cases", "k", update, null).encode(writer);
 
     assertThatThrownBy(() -> Frames.readRequest(new ByteReader(writer.toByteArray())))
         .isInstanceOf(CurieException.class)

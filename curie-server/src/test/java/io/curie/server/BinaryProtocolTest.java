@@ -173,7 +173,7 @@ final class BinaryProtocolTest {
         Socket third = node.connect()) {
       for (Socket stalled : List.of(first, second, third)) {
         var requests = new ByteWriter();
-        new Hello(FakeNode.TOKEN, 0).writeTo(requests);
+        new Hello(FakeNode.TOKEN, 0).encode(requests);
         Frames.writeRequest(1, GET, requests);
         stalled.getOutputStream().write(requests.toByteArray());
         node.takeCall();
