@@ -207,6 +207,8 @@ public final class Cluster implements CpuMeter {
     return directory.resolve("dc%d-node%d".formatted(site + 1, node + 1));
   }
 
+  // The JNDI address is that of a node that cluster.sh started, on the loopback interface.
+  @SuppressWarnings("BanJNDI")
   private static Node openNode(Path nodeDirectory) throws IOException {
     long pid = Long.parseLong(Files.readString(nodeDirectory.resolve("pid")).strip());
     String jmxPort = Files.readString(nodeDirectory.resolve("jmx_port")).strip();
