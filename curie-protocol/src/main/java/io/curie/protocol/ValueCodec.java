@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -71,6 +72,33 @@ public final class ValueCodec {
 
   static void writeName(byte[] bytes, int offset, int length, ByteWriter writer) {
     writer.writeVarInt(length + 1).writeRaw(bytes, offset, length);
+  }
+
+  /**
+   * Consumes the members of a trusted object, after its tag, and returns a reader of each value by
+   * name, in code point order.
+   */
+  public static SortedMap<String, ByteReader> locateMembers(ByteReader reader) {
+    SortedMap<String, ByteReader> members = new TreeMap<>(Utf8.CODE_POINT_ORDER);
+    for (int size = reader.readVarInt(); size != END; size = reader.readVarInt()) {
+      String name = new String(reader.array(), reader.skip(size - 1), size - 1, UTF_8);
+      members.put(name, new ByteReader(reader.array(), reader.position(), reader.remaining()));
+      skipTagged(reader.readByte(), reader);
+    }
+    return members;
+  }
+
+  private static void skipTagged(int tag, ByteReader reader) {
+    switch (tag) {
+      case NUMBER, COUNTER, STRING -> reader.skip(reader.readVarInt());
+      case ARRAY, SET -> {
+        for (int next = reader.readByte(); next != END; next = reader.readByte()) {
+          skipTagged(next, reader);
+        }
+      }
+      case OBJECT -> locateMembers(reader);
+      default -> {}
+    }
   }
 
   static Value read(ByteReader reader, int depth) {

@@ -160,7 +160,7 @@ public final class JsonValues {
 
   /**
    * Consumes one value in {@link ValueCodec}'s encoding that the server wrote, and writes it
-   * without decoding its strings. Members keep their encoded order.
+   * without decoding its strings. Members are sorted by name.
    */
   static void writeEncoded(ByteReader reader, JsonGenerator json) throws IOException {
     writeEncoded(reader.readByte(), reader, json);
@@ -185,9 +185,9 @@ public final class JsonValues {
       }
       case ValueCodec.OBJECT -> {
         json.writeStartObject();
-        for (int size = reader.readVarInt(); size != ValueCodec.END; size = reader.readVarInt()) {
-          json.writeFieldName(new String(reader.array(), reader.skip(size - 1), size - 1, UTF_8));
-          writeEncoded(reader, json);
+        for (Map.Entry<String, ByteReader> member : ValueCodec.locateMembers(reader).entrySet()) {
+          json.writeFieldName(member.getKey());
+          writeEncoded(member.getValue(), json);
         }
         json.writeEndObject();
       }
