@@ -1,0 +1,54 @@
+# Catching up after a long split
+
+## Problem
+
+Six hours at peak are about 3 billion writes to 30 million keys. The sites must be identical five minutes after the links
+return, so the work has to follow the keys changed and not the writes made. The disk must not grow with the writes either,
+and no read may see an effect before its cause while the difference arrives.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Replay the log of deltas | Built: it is the stream. Kept for gaps within the backlog. Time, bytes and disk grow with the writes. |
+| One coalesced delta interval per key, found by a change index | Built and chosen for longer gaps. |
+| Send whole records of the changed keys | Not built. A 300-byte change would send 2 KB. A diff names old entries by a bitmap instead. |
+| Compare Merkle trees | Not built. When 7% of the keys differ, nearly every leaf does, and both sides read all their data. |
+| Send everything | Built as the full sync, for a site that is older than the change index. |
+
+Coalescing loses the order between keys, so a partial interval is not causally closed. Hence the rest of the design: the source
+pins one epoch, the receiver stages all rows invisibly, and one epoch admits them. Applying 30 million rows cannot be atomic, so
+a read joins its own key's row first, and the background applies the others.
+
+## Replay against delta interval
+
+Two sites of three nodes on one virtual machine of 8 AMD EPYC cores, 80 ms, 100,000 keys changed on both sides. Replay is the
+same build with the backlog bound raised from 256 KiB to 4 GiB. One run each.
+
+| Link | Writes per key | Method | Heal | Bytes across the split | Disk of all nodes, before and after the split |
+| --- | --- | --- | --- | --- | --- |
+| 30 Mbit/s | 10 | Replay | 77.2 s | 322.5 MB | 0.8 GB, 4.6 GB |
+| 30 Mbit/s | 10 | Delta interval | 16.6 s | 35.4 MB | not recorded, 2.4 GB |
+| 3 Mbit/s | 1 | Delta interval | 58.1 s | 34.9 MB | 1.1 GB, 1.1 GB |
+| 3 Mbit/s | 100 | Delta interval | 68.2 s | 39.8 MB | 1.1 GB, 4.2 GB |
+
+Replay is bound by the link, so 100 writes per key would take it about ten times as long again; that was not run. The delta
+interval takes 1.17 times as long and 1.14 times the bytes for 100 times the writes.
+
+The disk still grew by 155 bytes per write over the six nodes, against 1,900 for replay. The 20 million writes took 497 s, which
+is within the lifetime of their idempotency records, and the figure includes files that await compaction. We did not separate
+the two, nor run a split long enough to see the size level off.
+
+## Where the time goes
+
+With 2 million keys on 5 x 3 machines at 67 Mbit/s, the transfer took about 50 s and the heal 165 s. The rest is applying
+rows: two shard threads per node each read, join, index and write a million records. The link is no longer the limit; the
+cost of a write to a record that is not cached is. A site of 40 nodes with 30 million changed keys has about the same 2.25
+million keys per node.
+
+## Wrong guesses
+
+- An early heal sent 2.53 times the compressed changes, and we first suspected the row encoding. On a link that is not congested
+  the same encoding sends 1.19 to 1.25 times. See [heal-flow-control.md](heal-flow-control.md) for what a slow link did.
+- Statuses are not free on a very slow link. With five sites at 3 Mbit/s the ratio is 1.76, against 1.20 with two sites, and
+  45 MB passed between sites that had no rows to exchange.
