@@ -35,6 +35,10 @@ public record Row(RecordKey key, RecordDiff diff) {
     return rows;
   }
 
+  static List<RecordKey> decodeKeys(byte[] bytes) {
+    return new ByteReader(bytes).readList(RecordKey::decode);
+  }
+
   /** Returns the diff of {@code key} in encoded rows, or null if they have none. */
   static @Nullable RecordDiff find(byte[] bytes, RecordKey key) {
     var reader = new ByteReader(bytes);

@@ -16,6 +16,7 @@ import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -46,6 +47,9 @@ public final class StagedRows {
     void write(RecordKey key, CrdtRecord before, CrdtRecord after);
   }
 
+  /** 64 KiB: 6% false positives at 30 million keys in 1,024 partitions. */
+  private static final int FILTER_BITS_LOG = 19;
+
   private static final char CHUNK_TAG = 'c';
   private static final char MARKER_TAG = 'm';
 
@@ -66,6 +70,9 @@ public final class StagedRows {
   private VersionVector localSequences = VersionVector.EMPTY;
 
   private @Nullable RecordKey lastAppliedKey;
+
+  /** The hashes of the keys with a row; null in a full sync, or if reopened after the first chunk. */
+  private @Nullable BitSet keyFilter;
 
   /** Opens the state from what {@link #save} wrote to {@code saved}, or idle if that is null. */
   public StagedRows(
@@ -144,6 +151,12 @@ public final class StagedRows {
     if (chunk.pinSequences() != null) {
       sourceSequences = chunk.pinSequences();
       deltas.openGap(sourceSequences);
+      keyFilter = chunk.end().isFullSync() ? null : new BitSet();
+    }
+    if (keyFilter != null) {
+      for (RecordKey key : Row.decodeKeys(chunk.rows())) {
+        keyFilter.set(getFilterIndex(key));
+      }
     }
     RecordKey lastKey = chunk.end().lastKey();
     if (lastKey != null && !Objects.equals(lastKey, chunk.afterKey())) {
@@ -182,6 +195,13 @@ public final class StagedRows {
     CrdtRecord stored = records.get(partition, key);
     RecordDiff diff = findPendingDiff(key);
     return diff == null ? stored : stored.join(localSequences, diff, sourceSequences);
+  }
+
+  /** Returns false only if the stored record of {@code key} is the visible one. Reads no disk. */
+  public boolean mayHavePendingRow(RecordKey key) {
+    return phase == Phase.APPLYING
+        && (lastAppliedKey == null || key.compareTo(lastAppliedKey) > 0)
+        && (keyFilter == null || keyFilter.get(getFilterIndex(key)));
   }
 
   /** Applies the pending row of {@code key}, if any. It must precede each change to the key. */
@@ -246,8 +266,7 @@ public final class StagedRows {
   }
 
   private @Nullable RecordDiff findPendingDiff(RecordKey key) {
-    if (phase != Phase.APPLYING
-        || (lastAppliedKey != null && key.compareTo(lastAppliedKey) <= 0)
+    if (!mayHavePendingRow(key)
         || store.get(StoreTable.STAGING, getRowKey(MARKER_TAG, key)) != null) {
       return null;
     }
@@ -300,5 +319,10 @@ public final class StagedRows {
     position = Position.START;
     byteCount = 0;
     lastAppliedKey = null;
+    keyFilter = null;
+  }
+
+  private static int getFilterIndex(RecordKey key) {
+    return key.hashCode() * 0x9E3779B9 >>> (Integer.SIZE - FILTER_BITS_LOG);
   }
 }

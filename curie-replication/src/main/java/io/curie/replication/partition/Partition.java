@@ -52,6 +52,9 @@ public interface Partition {
   /** Returns whether the postings lag behind {@link #getRecord}, because of a catch-up. */
   boolean isIndexing();
 
+  /** Returns false only if the postings of {@code key} agree with {@link #getRecord}. */
+  boolean mayHaveStalePostings(RecordKey key);
+
   /**
    * Returns the records of {@code table} that follow {@code after}, in key order. Some may be
    * absent or empty. Fewer than {@code limit} are returned only at the end of the table.

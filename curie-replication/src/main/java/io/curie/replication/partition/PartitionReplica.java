@@ -229,6 +229,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
+  public boolean mayHaveStalePostings(RecordKey key) {
+    return state.getRows().mayHavePendingRow(key);
+  }
+
+  @Override
   public List<KeyedRecord> scanRecords(String table, @Nullable RecordKey after, int limit) {
     List<KeyedRecord> stored = services.records().scan(partition, table, after, limit);
     if (!isIndexing()) {

@@ -21,6 +21,7 @@ import io.curie.storage.IndexTask;
 import io.curie.storage.KeyedRecord;
 import io.curie.storage.RecordStore;
 import java.time.Duration;
+import io.curie.replication.partition.Partition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -178,17 +179,16 @@ final class QueryExecutor {
         isDelayed -> {
           List<IndexHit> hits = page.getHits();
           IndexHit end = hits.size() < limit ? null : hits.getLast();
-          Predicate<CrdtRecord> filter =
-              isDelayed || slice.isIndexing ? query.getTermQuery()::matches : _ -> true;
+          Predicate<CrdtRecord> filter = query.getTermQuery()::matches;
           if (!needsRecords) {
             hits.forEach(hit -> slice.rows.add(new Row(hit, null)));
             callback.accept(slice.finish(end));
           } else if (isDelayed) {
             // The records may have changed, and the replicas may be gone.
             readBatcher.read(
-                partitions, callback, current -> slice.addRecords(hits, end, current, filter));
+                partitions, callback, current -> slice.addRecords(hits, end, current, filter, isDelayed));
           } else {
-            callback.accept(slice.addRecords(hits, end, replicas, filter));
+            callback.accept(slice.addRecords(hits, end, replicas, filter, isDelayed));
           }
         });
   }
@@ -249,17 +249,23 @@ final class QueryExecutor {
     }
 
     /**
-     * Adds the hits whose records pass {@code filter}, and finishes at {@code end} or when full.
+     * Adds the hits, except outdated ones whose records fail {@code filter}, and finishes at {@code end} or when full.
      */
     ReplicaReply addRecords(
         List<IndexHit> hits,
         @Nullable IndexHit end,
         Replicas replicas,
-        Predicate<CrdtRecord> filter) {
+        Predicate<CrdtRecord> filter, boolean isDelayed) {
       for (IndexHit hit : hits) {
-        CrdtRecord record = replicas.get(hit.partition()).getRecord(hit.key());
-        if (filter.test(record)) {
-          add(hit, record, replicas);
+        Partition replica = replicas.get(hit.partition());
+        boolean mayBeOutdated = isDelayed || replica.mayHaveStalePostings(hit.key());
+        if (mayBeOutdated || request.includesRecords()) {
+          CrdtRecord record = replica.getRecord(hit.key());
+          if (!mayBeOutdated || filter.test(record)) {
+            add(hit, record, replicas);
+          }
+        } else {
+          rows.add(new Row(hit, null));
         }
         if (isFull()) {
           return finish(hit);

@@ -141,7 +141,12 @@ final class FakeGroup {
     }
 
     @Override
-    public boolean isIndexing() {
+    public boolean mayHaveStalePostings(RecordKey key) {
+return isIndexing();
+}
+
+@Override
+public boolean isIndexing() {
       return !unappliedRecords.isEmpty();
     }
 
