@@ -26,6 +26,7 @@ final class Dispatcher implements EventLoop.Handler {
   private final ClientOptions options;
   private final List<Site> sites = new ArrayList<>();
   private final CausalHistory history;
+  private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
   private final Semaphore callerPermits;
 
   /** Callbacks cannot wait for a permit, so they do not compete with threads that can. */
@@ -94,6 +95,10 @@ final class Dispatcher implements EventLoop.Handler {
     while (!delayedExecutions.isEmpty()) {
       delayedExecutions.remove().run();
     }
+  }
+
+  private static boolean isOverloaded(Response response) {
+    return response instanceof Response.Failure failure && failure.code() == ErrorCode.OVERLOADED;
   }
 
   /** One request's attempts. After construction it is confined to the event loop. */
@@ -186,9 +191,11 @@ final class Dispatcher implements EventLoop.Handler {
       outcome = combined;
       if (!(response instanceof Response.Failure)) {
         history.recordResponse(siteIndex, awaitedVersions, response);
+        retryBudget.recordSuccess();
       }
       if (!RetryPolicy.isRetryable(request.unwrap(), response)
-          || !RetryPolicy.isRetryable(request.unwrap(), combined)) {
+          || !RetryPolicy.isRetryable(request.unwrap(), combined)
+          || (isOverloaded(response) && !retryBudget.tryAcquire(nowNanos))) {
         recordService(nowNanos);
         complete(combined);
         return;
@@ -196,7 +203,7 @@ final class Dispatcher implements EventLoop.Handler {
       if (failureCount++ == 0) {
         firstFailureNanos = nowNanos;
       }
-      if (response instanceof Response.Failure failure && failure.code() != ErrorCode.OVERLOADED) {
+      if (response instanceof Response.Failure && !isOverloaded(response)) {
         sites.get(siteIndex).markTopologyStale();
         failOverIfDue(nowNanos);
       } else {

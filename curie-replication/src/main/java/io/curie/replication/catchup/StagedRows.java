@@ -71,7 +71,9 @@ public final class StagedRows {
 
   private @Nullable RecordKey lastAppliedKey;
 
-  /** The hashes of the keys with a row; null in a full sync, or if reopened after the first chunk. */
+  /**
+   * The hashes of the keys with a row; null in a full sync, or if reopened after the first chunk.
+   */
   private @Nullable BitSet keyFilter;
 
   /** Opens the state from what {@link #save} wrote to {@code saved}, or idle if that is null. */
@@ -323,6 +325,6 @@ public final class StagedRows {
   }
 
   private static int getFilterIndex(RecordKey key) {
-    return key.hashCode() * 0x9E3779B9 >>> (Integer.SIZE - FILTER_BITS_LOG);
+    return (key.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - FILTER_BITS_LOG);
   }
 }

@@ -6,6 +6,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
+import io.curie.replication.partition.Partition;
 import io.curie.replication.request.ReadBatcher.Replicas;
 import io.curie.replication.request.ReplicaReply.Row;
 import io.curie.replication.request.ReplicaRequest.CountMatches;
@@ -21,7 +22,6 @@ import io.curie.storage.IndexTask;
 import io.curie.storage.KeyedRecord;
 import io.curie.storage.RecordStore;
 import java.time.Duration;
-import io.curie.replication.partition.Partition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -186,7 +186,9 @@ final class QueryExecutor {
           } else if (isDelayed) {
             // The records may have changed, and the replicas may be gone.
             readBatcher.read(
-                partitions, callback, current -> slice.addRecords(hits, end, current, filter, isDelayed));
+                partitions,
+                callback,
+                current -> slice.addRecords(hits, end, current, filter, isDelayed));
           } else {
             callback.accept(slice.addRecords(hits, end, replicas, filter, isDelayed));
           }
@@ -249,13 +251,15 @@ final class QueryExecutor {
     }
 
     /**
-     * Adds the hits, except outdated ones whose records fail {@code filter}, and finishes at {@code end} or when full.
+     * Adds the hits, except outdated ones whose records fail {@code filter}, and finishes at {@code
+     * end} or when full.
      */
     ReplicaReply addRecords(
         List<IndexHit> hits,
         @Nullable IndexHit end,
         Replicas replicas,
-        Predicate<CrdtRecord> filter, boolean isDelayed) {
+        Predicate<CrdtRecord> filter,
+        boolean isDelayed) {
       for (IndexHit hit : hits) {
         Partition replica = replicas.get(hit.partition());
         boolean mayBeOutdated = isDelayed || replica.mayHaveStalePostings(hit.key());

@@ -142,11 +142,11 @@ final class FakeGroup {
 
     @Override
     public boolean mayHaveStalePostings(RecordKey key) {
-return isIndexing();
-}
+      return isIndexing();
+    }
 
-@Override
-public boolean isIndexing() {
+    @Override
+    public boolean isIndexing() {
       return !unappliedRecords.isEmpty();
     }
 
