@@ -17,10 +17,12 @@ network tracks as one time per pair of sites, narrowed by every read that shows 
 
 ## Bugs in the system
 
-The first 1,000 seeds had 8 failures. No run has shown a wrong answer or a lost write.
+The first 1,000 seeds had 8 failures. A run of 100,800 seeds at `7f12b16` had 9, and two of those were the same stale read,
+the only wrong answer so far. No run has shown a lost write.
 
 | Bug | Found by | Fix | Regression test |
 | --- | --- | --- | --- |
+| A follower served the state from before a catch-up. Its read barrier preceded the admission, and its read of the epoch was so slow that the leaders had applied the catch-up and the epoch no longer listed it. A level-triggered epoch tells a *leader* everything, but not a replica that lags. | `causality`, 2 of 100,800 seeds | Staged rows hold reads back unless the epoch lists them as still transferring | `PartitionStateTest` |
 | A rebuilt site never started. One Raft batch of its previous incarnation made the empty shards believe that they had lost data, so they founded no group. A surviving added node does the same. | `availability`, 1 of 1,000 seeds | Batches name the site's founding actor | `siteIsRebuiltWhileANodeOfItsPreviousIncarnationRuns` |
 | Deltas of a site that vanished within an epoch stayed staged and counted as work, so all other sites ran 50 epochs a second for good. | `liveness`; 7 of 1,000 seeds kept such deltas, and 2 of the 4 examined also spun | Staged deltas count as work for 2 s | `deltasThatCannotBeAdmittedStartNoEpochs` |
 | Catch-up rows that were applied after the last pruning stayed in the change index until the next write. | `liveness`, in a scenario with 10,000 keys; random runs have too few rows | Rows below the horizon are not indexed | `deletesSurviveANodeAdditionDuringTheHeal` |
