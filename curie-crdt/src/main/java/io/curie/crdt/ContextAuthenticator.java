@@ -40,7 +40,7 @@ public final class ContextAuthenticator {
    */
   public ReadContext verify(RecordKey key, byte[] token) {
     int contextLength = token.length - Long.BYTES;
-    if (contextLength > 0) {
+    if (contextLength > 0 && token[0] == Formats.VERSION) {
       var writer = new ByteWriter(256);
       key.encode(writer);
       writer.writeRaw(token, 0, contextLength);

@@ -1,6 +1,7 @@
 package io.curie.cli.transfer;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.curie.cli.api.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The position of an unfinished transfer. Without a file, nothing is saved. */
 final class CheckpointFile<T> {
+  private static final int FORMAT_VERSION = 1;
   private static final long INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private record Header(int formatVersion) {}
 
   private final @Nullable Path file;
   private final Class<T> type;
@@ -22,8 +26,16 @@ final class CheckpointFile<T> {
   }
 
   @Nullable T read() throws IOException {
+    if (file == null || !Files.exists(file)) {
+      return null;
+    }
     try {
-      return file == null || !Files.exists(file) ? null : Json.readFile(file, type);
+      int version = Json.readFile(file, Header.class).formatVersion();
+      if (version != FORMAT_VERSION) {
+        throw new IllegalArgumentException(
+            file + " has unsupported format_version " + version + "; delete it to start over");
+      }
+      return Json.readFile(file, type);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(file + " is not a checkpoint; delete it to start over", e);
     }
@@ -37,7 +49,8 @@ final class CheckpointFile<T> {
   void save(T checkpoint, AppendFile output) throws IOException {
     if (file != null) {
       output.sync();
-      Json.writeFile(file, checkpoint);
+      var content = (ObjectNode) Json.toTree(checkpoint);
+      Json.writeFile(file, content.put("format_version", FORMAT_VERSION));
     }
     lastSaveNanos = System.nanoTime();
   }
