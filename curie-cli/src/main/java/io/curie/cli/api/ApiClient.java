@@ -82,7 +82,13 @@ public final class ApiClient {
         failure = e;
         refusedCount = 0;
         mayHaveApplied |= e.getStatus() == 504;
-      } catch (SSLHandshakeException | InterruptedIOException e) {
+      } catch (SSLHandshakeException e) {
+        throw new IOException(
+            url
+                + ": the TLS handshake failed; check --ca-file and the host name: "
+                + e.getMessage(),
+            e);
+      } catch (InterruptedIOException e) {
         throw new IOException(url + ": " + e.getMessage(), e);
       } catch (IOException e) {
         boolean isRefused = e instanceof ConnectException;
