@@ -1,0 +1,42 @@
+# Journal
+
+One file per design decision: the problem, the options with their numbers, and what failed. The figures date from the decision;
+[docs/](../README.md#documentation) has the current ones.
+
+| Area | File | Decision |
+| --- | --- | --- |
+| Records | [dots-per-partition](dots-per-partition.md) | A dot counts one site's deltas in one partition, and carries no epoch |
+| | [record-encoding](record-encoding.md) | A record is its encoded bytes |
+| | [concurrent-objects](concurrent-objects.md) | Concurrent objects and mixed types are conflicts, and are never blended |
+| Within a site | [own-raft](own-raft.md) | A Raft core of our own instead of a library |
+| | [evaluate-at-apply](evaluate-at-apply.md) | Each replica evaluates a write in log order |
+| | [read-barriers](read-barriers.md) | Linearizable reads without leases |
+| | [write-forwarding](write-forwarding.md) | When a forwarded write may be reported as not applied |
+| | [damaged-replicas](damaged-replicas.md) | Detecting and refilling replicas that lost data |
+| | [site-bootstrap](site-bootstrap.md) | Creating a site without trusting an empty disk |
+| | [placement](placement.md) | Even replica placement with few peers per node |
+| | [load-balance](load-balance.md) | Spreading uneven load over a site's nodes |
+| | [scrub](scrub.md) | Comparing replicas while they change |
+| Between sites | [epoch-exchange](epoch-exchange.md) | One level-triggered message for epochs and catch-ups |
+| | [peer-transport](peer-transport.md) | Noticing a silent cut, and its heal |
+| Storage | [shared-log](shared-log.md) | One write-ahead log for all groups of a shard |
+| | [write-back-store](write-back-store.md) | A write buffer and checkpoints in front of RocksDB |
+| | [heap-and-collector](heap-and-collector.md) | Keeping long-lived data away from the garbage collector |
+| | [purging-erased-data](purging-erased-data.md) | Removing erased bytes from every file |
+| | [backups](backups.md) | A backup is a catch-up |
+| Indexes | [posting-layout](posting-layout.md) | The first layout of postings, since replaced |
+| | [posting-tree](posting-tree.md) | Blocks of postings behind a change buffer |
+| | [index-term-overflow](index-term-overflow.md) | An overflow list for records with too many terms |
+| | [term-routing](term-routing.md) | An optional directory for lookups of selective terms |
+| | [paged-reads](paged-reads.md) | Cursors that span partitions and resume on any node |
+| Interfaces | [client-io](client-io.md) | The Java client's I/O and retries |
+| | [http-cost](http-cost.md) | The cost of HTTP against the binary protocol |
+| | [tls-and-audit](tls-and-audit.md) | The TLS provider and the audit log's format |
+| | [idempotent-import](idempotent-import.md) | Imports that keep types and conflicts, and resume without counting twice |
+| | [web-console](web-console.md) | A console without a build step |
+| Testing | [fault-injection](fault-injection.md) | Delays and cuts on one machine, through a proxy |
+| | [simulation-checker](simulation-checker.md) | Checking simulated histories, and the bugs that this found |
+| | [history-check](history-check.md) | Checking histories through the public API |
+| | [benchmark-oracle](benchmark-oracle.md) | Checking answers while benchmarking |
+| | [cassandra-comparison](cassandra-comparison.md) | Comparing with Cassandra on equal terms |
+| | [baseline](baseline.md) | The first version that ran end to end, and its figures |
