@@ -66,6 +66,7 @@ abstract class Binding<C> extends DB {
 
   /** Neither store keeps its records in key order. */
   @Override
+  @SuppressWarnings("NonApiType") // YCSB declares the parameter types.
   public Status scan(
       String table,
       String startKey,
