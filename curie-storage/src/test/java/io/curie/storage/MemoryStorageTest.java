@@ -69,4 +69,19 @@ final class MemoryStorageTest {
     second.close();
     assertThat(store.getRetainedBytes()).isZero();
   }
+
+  @Test
+  void canceledInsertDoesNotReachTheEngine() {
+    // insert assumes that KEY is absent. A durable value reveals any write that the engine gets.
+    store.put(METADATA, KEY, new byte[] {0});
+    store.checkpoint(() -> {});
+
+    store.insert(METADATA, KEY, new byte[] {1});
+    store.put(METADATA, KEY, new byte[] {2});
+    store.delete(METADATA, KEY);
+    store.checkpoint(() -> {});
+
+    assertThat(store.getBufferedBytes()).isZero();
+    assertThat(storage.openStore(Runnable::run).get(METADATA, KEY)).containsExactly(0);
+  }
 }
