@@ -13,6 +13,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Value;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ final class RecordScenarioTest {
     siteA.update(builder().set("f", 0));
     List<ReadContext> contexts = new ArrayList<>(Collections.nCopies(7, siteA.record.getContext()));
     var random = new Random(1);
+    int[] maxBytesPerThousand = new int[7];
     for (int value = 1; value <= 7000; value++) {
       int client = random.nextInt(7);
       siteA.update(builder().set("f", value), contexts.get(client));
@@ -37,10 +39,37 @@ final class RecordScenarioTest {
       int valueCount = Math.max(1, listConflictValues(siteA, "f").size());
       assertThat(valueCount).isLessThanOrEqualTo(7);
       assertThat(siteA.record.getSizeBytes()).isLessThanOrEqualTo(24 + 21 * valueCount);
+      int thousand = (value - 1) / 1000;
+      maxBytesPerThousand[thousand] =
+          Math.max(maxBytesPerThousand[thousand], siteA.record.getSizeBytes());
     }
+    // From the second thousand on, each value has four digits, so any growth is metadata.
+    assertThat(Arrays.copyOfRange(maxBytesPerThousand, 2, 7)).containsOnly(maxBytesPerThousand[1]);
     siteA.update(builder().set("f", "last"), siteA.record.getContext());
     assertFields(siteA, Map.of("f", "last"));
     assertThat(siteA.record.hasConflicts()).isFalse();
+    assertThat(siteA.record.getSizeBytes()).isLessThanOrEqualTo(24 + 21);
+  }
+
+  @Test
+  void contextOfRecreatedRecordOmitsTheDeleteButSitesConverge() {
+    Delta creation = siteB.update(builder().set("f", "old").set("g", "old"));
+    siteA.receive(creation);
+    siteC.receive(creation);
+    Delta deletion = siteA.write(Mutation.DELETE, null);
+    Delta concurrentEdit = siteC.update(builder().set("f", "new"));
+    siteA.receive(concurrentEdit);
+    siteB.receive(concurrentEdit);
+
+    // The record was empty in site A, so site B cannot tell that it lacks the deletion.
+    ReadContext context = siteA.record.getContext();
+    assertThat(siteB.sequences.covers(context.getFrontier())).isTrue();
+    siteB.write(Mutation.DELETE, context);
+    assertFields(siteB, Map.of("g", "old"));
+
+    siteB.receive(deletion);
+    Replica.converge(siteA, siteB, siteC);
+    assertThat(List.of(siteA, siteB, siteC)).allMatch(site -> site.record.isEmpty());
   }
 
   @Test
