@@ -38,7 +38,8 @@ Not fixed: a vanished site's staged deltas themselves stay. Dropping them needs 
 - **It also names less than it observed.** An empty record keeps no dots, so that context covers only some of the deleted
   updates. A delete with it can remove an update and leave an older one, until the first delete arrives. The alternative,
   contexts with the partition's whole vector, would answer `site_behind` for unrelated keys during every split. The
-  behavior is documented instead, and the checker allows it for exactly those updates.
+  behavior is documented instead, and the checker allows it for exactly those updates. At first it did so for the rest of the
+  run, which also exempted them after convergence. The allowance now ends once the reading site has applied the deletes.
 - **Stopping a removed node** leaves its requests unanswered, which the availability check blamed on the site.
 - **A write still in flight** completed during the final check, which then required it in every site at once.
 

@@ -160,7 +160,7 @@ final class History {
       checkTrace(read, key, trace);
       RecordBody body = record == null ? null : record.decodeBody();
       if (body != null) {
-        checkBody(getKey(key), trace, body);
+        checkBody(read, getKey(key), trace, body);
       }
       recordSettledRead(read, getKey(key), body);
     }
@@ -229,8 +229,11 @@ final class History {
     }
   }
 
-  private static void checkBody(KeyHistory key, Set<Write> trace, RecordBody body) {
-    RecordBody first = key.bodies.putIfAbsent(trace, body);
+  private static void checkBody(Read read, KeyHistory key, Set<Write> trace, RecordBody body) {
+    Set<Write> awaitingDelete = new HashSet<>(trace);
+    awaitingDelete.removeIf(write -> !mayAwaitDelete(read, key, write));
+    // While an update awaits its delete, the trace alone does not determine the record.
+    RecordBody first = awaitingDelete.isEmpty() ? key.bodies.putIfAbsent(trace, body) : null;
     if (first == null) {
       for (Write write : trace) {
         if (write.commonTrace == null) {
@@ -238,11 +241,25 @@ final class History {
         }
         write.commonTrace.retainAll(trace);
       }
-      FieldChecker.checkFields(body, trace, !key.deletes.isEmpty());
-    } else if (!(first.fields().equals(body.fields()) && first.conflicts().equals(body.conflicts()))
-        && trace.stream().noneMatch(write -> write.mayOutliveSuccessors)) {
+      FieldChecker.checkFields(body, trace, awaitingDelete, !key.deletes.isEmpty());
+    } else if (!first.fields().equals(body.fields())
+        || !first.conflicts().equals(body.conflicts())) {
       throw new Violation("divergence", "trace=" + trace + " gave " + first + " and " + body);
     }
+  }
+
+  /**
+   * Returns whether {@code update} may have outlived its successors in {@code read}. That ends once
+   * the site has applied every delete that can remove it.
+   */
+  private static boolean mayAwaitDelete(Read read, KeyHistory key, Write update) {
+    return update.mayOutliveSuccessors
+        && key.deletes.stream()
+            .anyMatch(
+                delete ->
+                    !delete.isRejected
+                        && !read.visible().isApplied(delete)
+                        && delete.mayObserve(update));
   }
 
   /** Of a site's updates that require the same unchanged record, at most one succeeds. */
