@@ -37,8 +37,8 @@ public final class CurieClientBuilder {
   /** Trusts the authorities in a PEM file instead of the JVM's defaults. */
   public CurieClientBuilder trustedCertificates(Path certificateFile) {
     try {
-      return sslContext(TlsTransport.createContext(certificateFile));
-    } catch (IOException | GeneralSecurityException e) {
+      return sslContext(TrustedCertificates.read(certificateFile).createSslContext());
+    } catch (IOException e) {
       throw new IllegalArgumentException(
           "cannot load certificateFile=" + certificateFile + ": " + e, e);
     }

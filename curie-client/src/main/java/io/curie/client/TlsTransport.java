@@ -1,22 +1,14 @@
 package io.curie.client;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
-import javax.net.ssl.TrustManagerFactory;
 
 /** A TLS stream that verifies the server's certificate and host name. */
 final class TlsTransport implements Transport {
@@ -37,27 +29,6 @@ final class TlsTransport implements Transport {
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     engine.setSSLParameters(parameters);
     engine.beginHandshake();
-  }
-
-  /** Returns a context that trusts only the PEM certificates in {@code certificateFile}. */
-  static SSLContext createContext(Path certificateFile)
-      throws IOException, GeneralSecurityException {
-    KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-    trustStore.load(null, null);
-    try (InputStream input = Files.newInputStream(certificateFile)) {
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        trustStore.setCertificateEntry("authority" + trustStore.size(), certificate);
-      }
-    }
-    if (trustStore.size() == 0) {
-      throw new GeneralSecurityException("file has no certificate");
-    }
-    var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trustManagers.init(trustStore);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, trustManagers.getTrustManagers(), null);
-    return context;
   }
 
   @Override

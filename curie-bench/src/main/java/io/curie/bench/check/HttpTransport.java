@@ -2,25 +2,18 @@ package io.curie.bench.check;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.curie.bench.driver.Endpoints;
+import io.curie.client.TrustedCertificates;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each call once, to a random node of the site. */
@@ -44,7 +37,7 @@ final class HttpTransport implements Transport, AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT);
     if (endpoints.caCertificate() != null) {
-      builder.sslContext(createSslContext(endpoints.caCertificate()));
+      builder.sslContext(TrustedCertificates.read(endpoints.caCertificate()).createSslContext());
     }
     client = builder.build();
   }
@@ -138,22 +131,5 @@ final class HttpTransport implements Transport, AutoCloseable {
             .propertyStream()
             .map(parameter -> parameter.getKey() + "=" + parameter.getValue().asText())
             .collect(Collectors.joining("&", "?", ""));
-  }
-
-  private static SSLContext createSslContext(Path caCertificate) throws IOException {
-    try (InputStream input = Files.newInputStream(caCertificate)) {
-      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-      trustStore.load(null, null);
-      trustStore.setCertificateEntry(
-          "authority", CertificateFactory.getInstance("X.509").generateCertificate(input));
-      var trustManagers =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trustManagers.init(trustStore);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trustManagers.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IOException("caCertificate=" + caCertificate + " is not a PEM certificate", e);
-    }
   }
 }

@@ -1,65 +1,40 @@
 package io.curie.cli.api;
 
+import io.curie.client.TrustedCertificates;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.http.HttpClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One connection pool per set of trusted authorities, for the lifetime of the process. */
 public final class HttpClients {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
-  private static final Map<List<Certificate>, HttpClient> CLIENTS = new HashMap<>();
+  private static final Map<Optional<TrustedCertificates>, HttpClient> CLIENTS = new HashMap<>();
 
   private HttpClients() {}
 
+  /** Returns a client that trusts {@code caCertificate}, or the JVM's defaults if it is null. */
   public static synchronized HttpClient getClient(@Nullable Path caCertificate) throws IOException {
-    try {
-      List<Certificate> authorities = caCertificate == null ? List.of() : read(caCertificate);
-      HttpClient client = CLIENTS.get(authorities);
-      if (client == null) {
-        client =
-            HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .connectTimeout(CONNECT_TIMEOUT)
-                .sslContext(authorities.isEmpty() ? SSLContext.getDefault() : trust(authorities))
-                .build();
-        CLIENTS.put(authorities, client);
+    Optional<TrustedCertificates> trusted =
+        caCertificate == null
+            ? Optional.empty()
+            : Optional.of(TrustedCertificates.read(caCertificate));
+    HttpClient client = CLIENTS.get(trusted);
+    if (client == null) {
+      HttpClient.Builder builder =
+          HttpClient.newBuilder()
+              .version(HttpClient.Version.HTTP_1_1)
+              .connectTimeout(CONNECT_TIMEOUT);
+      if (trusted.isPresent()) {
+        builder.sslContext(trusted.get().createSslContext());
       }
-      return client;
-    } catch (GeneralSecurityException e) {
-      throw new IOException(caCertificate + " is not a usable PEM certificate", e);
+      client = builder.build();
+      CLIENTS.put(trusted, client);
     }
-  }
-
-  private static List<Certificate> read(Path file) throws IOException, GeneralSecurityException {
-    try (InputStream input = Files.newInputStream(file)) {
-      return List.copyOf(CertificateFactory.getInstance("X.509").generateCertificates(input));
-    }
-  }
-
-  private static SSLContext trust(List<Certificate> authorities)
-      throws IOException, GeneralSecurityException {
-    KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-    trustStore.load(null, null);
-    for (Certificate authority : authorities) {
-      trustStore.setCertificateEntry("authority" + trustStore.size(), authority);
-    }
-    var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    trustManagers.init(trustStore);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, trustManagers.getTrustManagers(), null);
-    return context;
+    return client;
   }
 }
