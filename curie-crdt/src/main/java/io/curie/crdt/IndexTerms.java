@@ -91,16 +91,6 @@ public final class IndexTerms {
     return new TermQuery(paths, where.resolve(fields));
   }
 
-  /** Returns the length of the term, possibly {@link #OVERFLOW_TERM}, at {@code offset}. */
-  public int getTermLength(byte[] bytes, int offset) {
-    if (bytes[offset] == OVERFLOW_TERM[0]) {
-      return OVERFLOW_TERM.length;
-    }
-    var reader = new ByteReader(bytes, offset, bytes.length - offset);
-    skipFields(reader, paths.size());
-    return reader.position() - offset;
-  }
-
   /** Returns the length of the first {@code fieldCount} fields of {@code term}. */
   public static int getPrefixLength(byte[] term, int fieldCount) {
     var reader = new ByteReader(term);

@@ -46,11 +46,6 @@ public final class RecordKey implements Comparable<RecordKey> {
     return new String(bytes, 0, tableLength, UTF_8);
   }
 
-  /** Returns the length of the table's name in {@link #toBytes}, without the separator. */
-  public int getTableLength() {
-    return tableLength;
-  }
-
   public String getKey() {
     return new String(bytes, tableLength + 1, bytes.length - tableLength - 1, UTF_8);
   }

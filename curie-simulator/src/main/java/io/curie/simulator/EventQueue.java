@@ -23,10 +23,6 @@ final class EventQueue {
     return nowNanos;
   }
 
-  long getEventCount() {
-    return eventCount;
-  }
-
   void schedule(long delayNanos, Runnable action) {
     events.add(new Event(nowNanos + delayNanos, eventCount++, action));
   }

@@ -1,5 +1,6 @@
 package io.curie.replication.request;
 
+import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
@@ -109,7 +110,7 @@ public final class Catalog {
   }
 
   static long computeDigest(Value definitions) {
-    return new ByteReader(Digests.computeSha256(definitions.toBytes())).readLong();
+    return new ByteReader(Hashing.sha256().hashBytes(definitions.toBytes()).asBytes()).readLong();
   }
 
   static String getTableKey(String name) {

@@ -2,7 +2,7 @@ package io.curie.replication.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.HexFormat;
+import com.google.common.hash.Hashing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record Credential(String name, Role role, List<String> tables, String tokenHash) {
   /** Returns the hexadecimal SHA-256 of {@code token}. Tokens are random, so it needs no salt. */
   public static String hashToken(String token) {
-    return HexFormat.of().formatHex(Digests.computeSha256(token.getBytes(UTF_8)));
+    return Hashing.sha256().hashString(token, UTF_8).toString();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.curie.replication.request;
 
+import com.google.common.hash.Hashing;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
@@ -177,6 +178,7 @@ final class WriteService {
   private static byte[] deriveKey(ClientKey clientKey, RecordKey key, int operationIndex) {
     var input = new ByteWriter(128).writeString(clientKey.text()).writeVarInt(operationIndex);
     key.encode(input);
-    return Arrays.copyOf(Digests.computeSha256(input.toByteArray()), IDEMPOTENCY_KEY_BYTES);
+    byte[] digest = Hashing.sha256().hashBytes(input.array(), 0, input.size()).asBytes();
+    return Arrays.copyOf(digest, IDEMPOTENCY_KEY_BYTES);
   }
 }
