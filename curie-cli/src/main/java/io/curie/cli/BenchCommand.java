@@ -14,15 +14,7 @@ import picocli.CommandLine.Option;
     name = "bench",
     description = "Run a workload or replay a trace, and check every answer.",
     footer = "%nThe exit code is 1 if a result is wrong or the sites do not converge.")
-final class BenchCommand extends BaseCommand {
-  @Option(
-      names = {"-d", "--directory"},
-      paramLabel = "D",
-      required = true,
-      defaultValue = "${env:CURIE_DIRECTORY}",
-      description = "Directory with cluster.json (default: CURIE_DIRECTORY).")
-  private Path directory;
-
+final class BenchCommand extends DirectoryCommand {
   @Option(
       names = "--fault-program",
       paramLabel = "FILE",

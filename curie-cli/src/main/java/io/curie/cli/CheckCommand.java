@@ -29,15 +29,7 @@ import picocli.CommandLine.Option;
       "outside, and end them before the duration does. The exit code is 1 after a violation.",
       "Use a test cluster: the check's tables remain."
     })
-final class CheckCommand extends BaseCommand {
-  @Option(
-      names = {"-d", "--directory"},
-      paramLabel = "D",
-      required = true,
-      defaultValue = "${env:CURIE_DIRECTORY}",
-      description = "Directory with cluster.json (default: CURIE_DIRECTORY).")
-  private Path directory;
-
+final class CheckCommand extends DirectoryCommand {
   @Option(names = "--seed", paramLabel = "N", description = "Default: random.")
   private long seed = new Random().nextInt(Integer.MAX_VALUE);
 

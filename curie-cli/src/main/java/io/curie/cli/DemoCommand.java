@@ -1,10 +1,10 @@
 package io.curie.cli;
 
-import io.curie.cli.api.Polling;
 import io.curie.cli.demo.Demo;
 import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
-import io.curie.cli.dev.FileTrees;
+import io.curie.cli.support.FileTrees;
+import io.curie.cli.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -8,7 +8,6 @@ import io.curie.cli.dev.NodeId;
 import io.curie.cli.proxy.LinkId;
 import io.curie.cli.proxy.LinkStatus;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -49,20 +48,6 @@ final class DevCommand {
       }
     }
     return table;
-  }
-
-  abstract static class DirectoryCommand extends BaseCommand {
-    @Option(
-        names = {"-d", "--directory"},
-        paramLabel = "D",
-        required = true,
-        defaultValue = "${env:CURIE_DIRECTORY}",
-        description = "The cluster's directory (default: CURIE_DIRECTORY).")
-    Path directory;
-
-    final DevCluster openCluster() throws IOException {
-      return DevCluster.open(directory);
-    }
   }
 
   abstract static class NodeSelectionCommand extends DirectoryCommand {

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "up",
     description = "Create a cluster or start an existing one, and wait until all nodes serve.",
     footer = "%nAn existing cluster keeps its data, and the settings that are not given.")
-final class DevUpCommand extends DevCommand.DirectoryCommand {
+final class DevUpCommand extends DirectoryCommand {
   private static final ClusterShape DEFAULT_SHAPE = ClusterShape.of(5, 3);
 
   @Option(names = "--sites", paramLabel = "N", description = "Default: 5.")

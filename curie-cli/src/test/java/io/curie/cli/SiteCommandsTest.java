@@ -3,12 +3,12 @@ package io.curie.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.cli.api.Json;
-import io.curie.cli.api.Parallel;
-import io.curie.cli.api.Polling;
 import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.NodeId;
 import io.curie.cli.dev.RunOptions;
+import io.curie.cli.support.Parallel;
+import io.curie.cli.support.Polling;
 import io.curie.server.ClusterInitializer;
 import io.curie.server.NodeConfig;
 import io.curie.server.Server;

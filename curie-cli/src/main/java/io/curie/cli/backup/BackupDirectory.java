@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.curie.cli.api.Json;
-import io.curie.cli.api.Parallel;
+import io.curie.cli.support.Parallel;
 import io.curie.server.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

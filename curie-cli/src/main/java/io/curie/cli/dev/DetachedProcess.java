@@ -1,6 +1,7 @@
 package io.curie.cli.dev;
 
-import io.curie.cli.api.Polling;
+import io.curie.cli.support.FileTrees;
+import io.curie.cli.support.Polling;
 import io.curie.server.PrivateFiles;
 import java.io.File;
 import java.io.IOException;

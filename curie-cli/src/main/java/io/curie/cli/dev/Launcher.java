@@ -2,8 +2,8 @@ package io.curie.cli.dev;
 
 import io.curie.cli.Main;
 import io.curie.cli.api.Json;
-import io.curie.cli.api.Polling;
 import io.curie.cli.proxy.ProxyProcess;
+import io.curie.cli.support.Polling;
 import io.curie.server.NodeConfig;
 import java.io.IOException;
 import java.net.ConnectException;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
-import io.curie.cli.api.Parallel;
+import io.curie.cli.support.Parallel;
 import io.curie.cli.verify.ExpectedIndex.Probe;
 import io.curie.cli.verify.Verifier.Site;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package io.curie.cli.api;
+package io.curie.cli.support;
 
 import java.io.IOException;
 import java.util.List;

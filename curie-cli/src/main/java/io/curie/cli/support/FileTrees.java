@@ -1,4 +1,4 @@
-package io.curie.cli.dev;
+package io.curie.cli.support;
 
 import java.io.IOException;
 import java.nio.file.Files;

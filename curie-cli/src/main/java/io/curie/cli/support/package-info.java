@@ -1,0 +1,2 @@
+/** Blocking waits, parallel tasks and file trees, for all commands. */
+package io.curie.cli.support;
