@@ -58,7 +58,7 @@ final class CaseWorkload {
     return Call.of(Call.Kind.PUT_INDEX, Table.CASES, index).with("/fields", List.of("status"));
   }
 
-  void runStep(Session session) throws InterruptedException {
+  void runStep(CheckSession session) throws InterruptedException {
     switch (session.draw(4)) {
       case 0 -> query(session);
       case 1 -> {
@@ -74,7 +74,7 @@ final class CaseWorkload {
   }
 
   /** Reads one page of the change feed, and returns whether it was an empty one. */
-  boolean readChanges(Session session) throws InterruptedException {
+  boolean readChanges(CheckSession session) throws InterruptedException {
     Call call = Call.of(Call.Kind.CHANGES, Table.CASES, "").with("/limit", 200).with("/wait_s", 1);
     String cursor = cursorsByClient.get(session.getId());
     Reply page = session.send(cursor == null ? call : call.with("/cursor", cursor));
@@ -86,7 +86,7 @@ final class CaseWorkload {
     return page.isOk() && page.body().path("changes").isEmpty();
   }
 
-  private static void query(Session session) throws InterruptedException {
+  private static void query(CheckSession session) throws InterruptedException {
     Call query = createQuery(INDEX, session.drawElement(STATUSES));
     if (session.draw(2) == 0) {
       query = query.with("/order", session.drawElement(List.of("asc", "desc")));
@@ -94,7 +94,7 @@ final class CaseWorkload {
     session.sendPaged(session.draw(4) == 0 ? query.with("/fields", List.of("status")) : query);
   }
 
-  private void advanceOwnKey(Session session) throws InterruptedException {
+  private void advanceOwnKey(CheckSession session) throws InterruptedException {
     int slot = session.getId() * KEYS_PER_CLIENT + session.draw(KEYS_PER_CLIENT);
     OwnKey current =
         keysBySlot.computeIfAbsent(

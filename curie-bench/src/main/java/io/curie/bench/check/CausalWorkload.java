@@ -27,7 +27,7 @@ final class CausalWorkload {
     slotCount = clientCount * KEYS_PER_CLIENT;
   }
 
-  void runStep(Session session) throws InterruptedException {
+  void runStep(CheckSession session) throws InterruptedException {
     if (session.draw(4) == 0) {
       List<String> keys =
           Stream.generate(() -> drawKey(session)).limit(MULTI_GET_KEY_COUNT).distinct().toList();
@@ -39,7 +39,7 @@ final class CausalWorkload {
   }
 
   /** Reads and perhaps writes in the home site, then reads in any site with the last version. */
-  void runMigrationStep(Session session) throws InterruptedException {
+  void runMigrationStep(CheckSession session) throws InterruptedException {
     Reply reply = readCauses(session, drawKey(session));
     List<String> keys = new ArrayList<>(List.of(getLastKey(session)));
     if (session.draw(2) == 0) {
@@ -55,7 +55,7 @@ final class CausalWorkload {
   }
 
   /** Returns the last read. */
-  private Reply readCauses(Session session, String firstKey) throws InterruptedException {
+  private Reply readCauses(CheckSession session, String firstKey) throws InterruptedException {
     String key = firstKey;
     for (int depth = 1; ; depth++) {
       Reply read = session.send(Call.of(Call.Kind.GET, Table.CAUSAL, key));
@@ -67,7 +67,7 @@ final class CausalWorkload {
     }
   }
 
-  private Reply write(Session session) throws InterruptedException {
+  private Reply write(CheckSession session) throws InterruptedException {
     int slot = session.getId() * KEYS_PER_CLIENT + session.draw(KEYS_PER_CLIENT);
     String key = getKey(slot);
     Reply reply =
@@ -83,11 +83,11 @@ final class CausalWorkload {
     return reply;
   }
 
-  private String getLastKey(Session session) {
+  private String getLastKey(CheckSession session) {
     return lastKeysByClient.getOrDefault(session.getId(), getKey(0));
   }
 
-  private String drawKey(Session session) {
+  private String drawKey(CheckSession session) {
     return getKey(session.draw(slotCount));
   }
 

@@ -19,12 +19,12 @@ final class FinalReader {
 
   private final HttpTransport http;
   private final Recorder recorder;
-  private final List<Session> sessions;
+  private final List<CheckSession> sessions;
   private List<SiteSnapshot> snapshots = List.of();
   private String failure = "";
 
   /** {@code sessions} has a {@link Operation#FINAL_CLIENT} for each site. */
-  FinalReader(HttpTransport http, Recorder recorder, List<Session> sessions) {
+  FinalReader(HttpTransport http, Recorder recorder, List<CheckSession> sessions) {
     this.http = http;
     this.recorder = recorder;
     this.sessions = sessions;
@@ -67,7 +67,7 @@ final class FinalReader {
             .distinct()
             .limit(MAX_ERASED_KEY_COUNT)
             .toList();
-    for (Session session : sessions.subList(0, snapshots.size())) {
+    for (CheckSession session : sessions.subList(0, snapshots.size())) {
       for (String key : erasedKeys) {
         session.send(Call.of(Call.Kind.UPDATE, Table.ERASURES, key).with("/set/value", "late"));
       }
@@ -101,13 +101,13 @@ final class FinalReader {
    * write and its removal may both still be on their way.
    */
   private void waitForReplication() throws IOException, InterruptedException {
-    for (Session writer : sessions) {
+    for (CheckSession writer : sessions) {
       String key = "barrier" + writer.getSite();
       Call write =
           Call.of(Call.Kind.UPDATE, Table.BACKLOG, key)
               .with("/set/value", writer.createUniqueValue());
       String version = writer.sendUnrecorded(write).requireBody().path("version").asText();
-      for (Session reader : sessions) {
+      for (CheckSession reader : sessions) {
         reader
             .sendUnrecorded(Call.of(Call.Kind.GET, Table.BACKLOG, key).withAfter(version))
             .requireBody();

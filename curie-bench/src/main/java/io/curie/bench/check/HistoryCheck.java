@@ -18,12 +18,12 @@ public final class HistoryCheck {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STEP_DELAY = Duration.ofMillis(10);
   private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
-  private static final List<Session.Mode> MODES = List.of(Session.Mode.values());
+  private static final List<CheckSession.Mode> MODES = List.of(CheckSession.Mode.values());
 
   /** A step of a workload: one call, or a few that depend on each other. */
   @FunctionalInterface
   private interface Step {
-    void run(Session session) throws InterruptedException;
+    void run(CheckSession session) throws InterruptedException;
   }
 
   private final CheckOptions options;
@@ -34,8 +34,8 @@ public final class HistoryCheck {
   private final Findings findings = new Findings();
   private final Random seeds;
   private final CaseWorkload cases = new CaseWorkload();
-  private final List<Session> finalSessions = new ArrayList<>();
-  private final List<Session> feedSessions = new ArrayList<>();
+  private final List<CheckSession> finalSessions = new ArrayList<>();
+  private final List<CheckSession> feedSessions = new ArrayList<>();
   private int sessionCount;
   private volatile boolean isLoadStopped;
 
@@ -53,10 +53,10 @@ public final class HistoryCheck {
     seeds = new Random(options.seed());
     for (int site = 0; site < siteCount; site++) {
       finalSessions.add(
-          new Session(
+          new CheckSession(
               Operation.FINAL_CLIENT,
               site,
-              Session.Mode.HTTP_WITH_RETRIES,
+              CheckSession.Mode.HTTP_WITH_RETRIES,
               http,
               recorder,
               seeds.nextLong()));
@@ -101,11 +101,11 @@ public final class HistoryCheck {
   private CheckReport runPhases(@Nullable ManagedCluster cluster)
       throws IOException, InterruptedException {
     createTables();
-    Nemesis nemesis =
-        cluster == null ? null : new Nemesis(cluster, options, http, recorder, findings);
+    FaultScheduler faultScheduler =
+        cluster == null ? null : new FaultScheduler(cluster, options, http, recorder, findings);
     recorder.printProgress("the load starts");
     List<Tasks.Task> tasks = createClients();
-    tasks.add(() -> injectFaults(nemesis));
+    tasks.add(() -> injectFaults(faultScheduler));
     tasks.add(
         () -> {
           Thread.sleep(options.duration().dividedBy(2));
@@ -123,7 +123,7 @@ public final class HistoryCheck {
     var finalReader = new FinalReader(http, recorder, finalSessions);
     finalReader.checkConvergence(findings);
     double convergenceSeconds = (recorder.getMicros() - convergenceStartMicros) / 1e6;
-    for (Session session : feedSessions) {
+    for (CheckSession session : feedSessions) {
       findings.check(
           Promise.CHANGE_FEED,
           Tasks.waitUntil(FEED_TIMEOUT, () -> cases.readChanges(session)),
@@ -147,7 +147,7 @@ public final class HistoryCheck {
                     TreeMap::new,
                     Collectors.counting())),
         convergenceSeconds,
-        nemesis == null ? List.of() : nemesis.listFailovers(),
+        faultScheduler == null ? List.of() : faultScheduler.listFailovers(),
         findings.listVerdicts());
   }
 
@@ -155,7 +155,7 @@ public final class HistoryCheck {
     if (!waitUntilHealthy()) {
       throw new IOException("not all nodes are reachable and healthy after " + STARTUP_TIMEOUT);
     }
-    Session first = finalSessions.getFirst();
+    CheckSession first = finalSessions.getFirst();
     List<Call> readinessProbes =
         new ArrayList<>(List.of(CaseWorkload.createQuery(CaseWorkload.INDEX, "open")));
     for (Table table : Table.values()) {
@@ -163,7 +163,7 @@ public final class HistoryCheck {
       readinessProbes.add(Call.of(Call.Kind.GET, table, "absent"));
     }
     first.sendUnrecorded(CaseWorkload.createIndexDefinition(CaseWorkload.INDEX)).requireBody();
-    for (Session session : finalSessions) {
+    for (CheckSession session : finalSessions) {
       for (Call probe : readinessProbes) {
         if (!Tasks.waitUntil(STARTUP_TIMEOUT, () -> session.sendUnrecorded(probe).isOk())) {
           throw new IOException("site " + session.getSite() + " does not serve " + probe.table());
@@ -180,7 +180,7 @@ public final class HistoryCheck {
   }
 
   private boolean waitUntilHealthy() throws IOException, InterruptedException {
-    for (Session session : finalSessions) {
+    for (CheckSession session : finalSessions) {
       if (!Tasks.waitUntil(STARTUP_TIMEOUT, () -> http.isHealthy(session.getSite()))) {
         return false;
       }
@@ -188,12 +188,12 @@ public final class HistoryCheck {
     return true;
   }
 
-  private void injectFaults(@Nullable Nemesis nemesis) throws InterruptedException {
+  private void injectFaults(@Nullable FaultScheduler faultScheduler) throws InterruptedException {
     try {
-      if (nemesis == null) {
+      if (faultScheduler == null) {
         Thread.sleep(options.duration());
       } else {
-        nemesis.run(recorder.getMicros() + options.duration().toMillis() * 1000);
+        faultScheduler.run(recorder.getMicros() + options.duration().toMillis() * 1000);
       }
     } catch (IOException e) {
       findings.check(Promise.RECOVERY, false, () -> "the faults ended early: " + e.getMessage());
@@ -238,18 +238,18 @@ public final class HistoryCheck {
     return clients;
   }
 
-  private Session createSession(int site, int modeIndex) {
-    Session.Mode mode = MODES.get(modeIndex % MODES.size());
-    return new Session(
+  private CheckSession createSession(int site, int modeIndex) {
+    CheckSession.Mode mode = MODES.get(modeIndex % MODES.size());
+    return new CheckSession(
         sessionCount++,
         site,
         mode,
-        mode == Session.Mode.JAVA ? javaClients : http,
+        mode == CheckSession.Mode.JAVA ? javaClients : http,
         recorder,
         seeds.nextLong());
   }
 
-  private Tasks.Task repeatStep(Session session, Step step) {
+  private Tasks.Task repeatStep(CheckSession session, Step step) {
     return () -> {
       while (!isLoadStopped) {
         step.run(session);

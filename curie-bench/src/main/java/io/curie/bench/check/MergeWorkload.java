@@ -15,7 +15,7 @@ final class MergeWorkload {
 
   private MergeWorkload() {}
 
-  static void runStep(Session session) throws InterruptedException {
+  static void runStep(CheckSession session) throws InterruptedException {
     String key = session.drawKey(32, 1);
     Call update = Call.of(Call.Kind.UPDATE, Table.MERGES, key);
     String value = session.createUniqueValue();
@@ -31,7 +31,7 @@ final class MergeWorkload {
   }
 
   /** Writes keys that are never written again, alone or in a bulk. */
-  static void runInsertStep(Session session) throws InterruptedException {
+  static void runInsertStep(CheckSession session) throws InterruptedException {
     String key = session.createUniqueValue();
     if (session.draw(8) == 0) {
       List<?> updates =
@@ -46,7 +46,7 @@ final class MergeWorkload {
   }
 
   /** Writes, reads and sometimes erases keys that all sites share. */
-  static void runErasureStep(Session session) throws InterruptedException {
+  static void runErasureStep(CheckSession session) throws InterruptedException {
     int choice = session.draw(40);
     Call.Kind kind = choice == 0 ? Call.Kind.ERASE : choice < 20 ? Call.Kind.GET : Call.Kind.UPDATE;
     Call call = Call.of(kind, Table.ERASURES, session.drawKey(32, 1));
@@ -55,13 +55,13 @@ final class MergeWorkload {
   }
 
   /** Writes enough bytes that a longer split exceeds the backlog and ends with a catch-up. */
-  static void runBacklogStep(Session session) throws InterruptedException {
+  static void runBacklogStep(CheckSession session) throws InterruptedException {
     session.sendUnrecorded(
         Call.of(Call.Kind.UPDATE, Table.BACKLOG, "k" + session.draw(64))
             .with("/set/value", session.createUniqueValue() + "x".repeat(BACKLOG_FIELD_LENGTH)));
   }
 
-  private static void readAndReplace(Session session, Call update, String value)
+  private static void readAndReplace(CheckSession session, Call update, String value)
       throws InterruptedException {
     Reply read = session.send(Call.of(Call.Kind.GET, Table.MERGES, update.target()));
     if (!read.hasRecord()) {

@@ -13,7 +13,7 @@ import com.fasterxml.jackson.databind.JsonNode;
  */
 record Operation(
     int client,
-    Session.Mode mode,
+    CheckSession.Mode mode,
     int site,
     Call.Kind kind,
     Table table,

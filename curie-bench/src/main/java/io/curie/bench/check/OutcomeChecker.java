@@ -23,7 +23,7 @@ final class OutcomeChecker {
             operation);
       }
       if (areFaultsKnown
-          && operation.mode() == Session.Mode.JAVA
+          && operation.mode() == CheckSession.Mode.JAVA
           && !operation.isAfter()
           && history.listFaults(Fault.Effect.MAJORITY_AT_RISK, operation.site()).stream()
               .noneMatch(fault -> fault.overlaps(operation))) {

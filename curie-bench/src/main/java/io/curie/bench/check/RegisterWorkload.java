@@ -4,7 +4,7 @@ package io.curie.bench.check;
 final class RegisterWorkload {
   private RegisterWorkload() {}
 
-  static void runStep(Session session) throws InterruptedException {
+  static void runStep(CheckSession session) throws InterruptedException {
     String key = "s" + session.getSite() + "-" + session.drawKey(3, 4);
     Call write =
         Call.of(Call.Kind.UPDATE, Table.REGISTERS, key)

@@ -29,7 +29,7 @@ record SiteSnapshot(
   record Term(String index, String status, List<String> keys, long count) {}
 
   /** Reads the home site of {@code session}, and throws if a request fails. */
-  static SiteSnapshot read(Session session, HttpTransport http)
+  static SiteSnapshot read(CheckSession session, HttpTransport http)
       throws IOException, InterruptedException {
     Map<Table, Map<String, JsonNode>> records = new EnumMap<>(Table.class);
     Map<Table, List<String>> conflictKeys = new EnumMap<>(Table.class);
@@ -67,7 +67,7 @@ record SiteSnapshot(
     return records.getOrDefault(table, Map.of());
   }
 
-  private static ArrayNode fetchAll(Session session, Call call, String member)
+  private static ArrayNode fetchAll(CheckSession session, Call call, String member)
       throws IOException, InterruptedException {
     ArrayNode elements = Json.MAPPER.createArrayNode();
     session

@@ -54,7 +54,7 @@ final class Histories {
     boolean isAfter = words[4].equals("AFTER");
     return new Operation(
         words[0].equals("final") ? Operation.FINAL_CLIENT : Integer.parseInt(words[0]),
-        words[0].equals("9") ? Session.Mode.JAVA : Session.Mode.HTTP,
+        words[0].equals("9") ? CheckSession.Mode.JAVA : CheckSession.Mode.HTTP,
         Integer.parseInt(words[1]),
         isAfter ? Call.Kind.GET : Call.Kind.valueOf(words[4]),
         table,

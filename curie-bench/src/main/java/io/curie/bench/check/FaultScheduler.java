@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * the sites. The next round starts soon after the heal, so its faults hit the catch-up. Every third
  * round cuts no link, so that they also hit live replication.
  */
-final class Nemesis {
+final class FaultScheduler {
   private final ManagedCluster cluster;
   private final HttpTransport http;
   private final Recorder recorder;
@@ -28,7 +28,7 @@ final class Nemesis {
   private final List<FaultKind> nodeFaults;
   private final Queue<CheckReport.Failover> failovers = new ConcurrentLinkedQueue<>();
 
-  Nemesis(
+  FaultScheduler(
       ManagedCluster cluster,
       CheckOptions options,
       HttpTransport http,

@@ -10,7 +10,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One client: a home site, a transport and a retry policy. It records every call that it makes. */
-final class Session {
+final class CheckSession {
   /** How a client sends its calls. */
   enum Mode {
     JAVA,
@@ -34,7 +34,7 @@ final class Session {
   private final Random random;
   private long sequence;
 
-  Session(int id, int site, Mode mode, Transport transport, Recorder recorder, long seed) {
+  CheckSession(int id, int site, Mode mode, Transport transport, Recorder recorder, long seed) {
     this.id = id;
     this.site = site;
     this.mode = mode;
@@ -188,6 +188,6 @@ final class Session {
     if (node instanceof ObjectNode object) {
       object.remove(List.of("context", "version", "cursor", "as_of"));
     }
-    node.forEach(Session::removeTokens);
+    node.forEach(CheckSession::removeTokens);
   }
 }
