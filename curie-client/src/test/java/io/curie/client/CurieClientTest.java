@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Order;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.RecordBodyWriter;
 import io.curie.protocol.RecordData;
@@ -12,6 +13,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.protocol.Where;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -155,6 +157,30 @@ final class CurieClientTest {
                   pageIndex == 2 ? null : new byte[] {(byte) (pageIndex + 1)}));
         };
     assertThat(table.scan(2)).map(CurieRecord::getKey).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void iteratesOverTheKeysOrRecordsOfAQuery() {
+    site.handler =
+        exchange -> {
+          var query = (Request.Query) exchange.request();
+          boolean isFirstPage = query.cursor() == null;
+          String key = isFirstPage ? "a" : "b";
+          exchange.respond(
+              new Response.QueryPage(
+                  List.of(key),
+                  query.fields() == null ? null : List.of(createRecord(key)),
+                  isFirstPage ? new byte[] {1} : null,
+                  false,
+                  Map.of()));
+        };
+    Index index = table.getIndex("by_status");
+    Where where = Where.equal("status", "open");
+
+    assertThat(index.queryKeys(where, Order.ANY, 1)).containsExactly("a", "b");
+    assertThat(index.queryRecords(where, Order.ANY, 1, List.of("status")))
+        .map(CurieRecord::getKey)
+        .containsExactly("a", "b");
   }
 
   @Test
