@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ClusterFile;
-import io.curie.cli.api.Polling;
+import io.curie.cli.support.Polling;
 import io.curie.client.CurieClient;
 import io.curie.client.Table;
 import io.curie.protocol.Update;
