@@ -21,7 +21,11 @@ final class StreamReceiver {
   /** All partitions of a shard apply an admission at once, and live requests wait for them. */
   private static final int LIVE_ADMISSION_DELTA_COUNT = 4;
 
-  private static final int ADMISSION_EPOCH_COUNT = 4;
+  private static final int MIN_ADMISSION_EPOCH_COUNT = 4;
+  private static final int MAX_ADMISSION_EPOCH_COUNT = 64;
+
+  /** Less than the least period of epochs, so that a slow site still gains on their source. */
+  private static final long REPLAY_NANOS_PER_EPOCH = Duration.ofMillis(13).toNanos();
 
   /** Deltas that stay staged this long wait for something else than a new epoch. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -41,6 +45,10 @@ final class StreamReceiver {
   private long pendingEpoch;
 
   private long pendingSequence;
+
+  private long pacedSequence;
+  private long pacedSinceNanos;
+  private long admissionEpochCount = MIN_ADMISSION_EPOCH_COUNT;
 
   private long waitingSequence;
   private long waitingSinceNanos;
@@ -83,18 +91,29 @@ final class StreamReceiver {
 
   /**
    * Returns the last epoch that the coordinator may admit next. It paces the replay of a backlog:
-   * the limit moves on only when the previous admission has been applied.
+   * the limit moves on only when the previous admission has been applied, and by more epochs than
+   * the source can have started while that admission took place.
    */
   long getAdmissibleEpoch(boolean hasLiveTraffic) {
     int deltaCount = hasLiveTraffic ? LIVE_ADMISSION_DELTA_COUNT : IDLE_ADMISSION_DELTA_COUNT;
     long nextSequence = deltas.getAppliedSequences().get(actor) + 1;
+    if (nextSequence != pacedSequence) {
+      long nowNanos = environment.clock().getMonotonicNanos();
+      admissionEpochCount =
+          Math.clamp(
+              (nowNanos - pacedSinceNanos) / REPLAY_NANOS_PER_EPOCH,
+              MIN_ADMISSION_EPOCH_COUNT,
+              MAX_ADMISSION_EPOCH_COUNT);
+      pacedSequence = nextSequence;
+      pacedSinceNanos = nowNanos;
+    }
     if (deltas.getStagedSequence(actor) < nextSequence + deltaCount) {
       return getSealedEpoch();
     }
     long endEpoch =
         Math.max(
             deltas.getEpoch(actor, nextSequence + deltaCount),
-            deltas.getEpoch(actor, nextSequence) + ADMISSION_EPOCH_COUNT);
+            deltas.getEpoch(actor, nextSequence) + admissionEpochCount);
     return Math.min(getSealedEpoch(), endEpoch - 1);
   }
 
