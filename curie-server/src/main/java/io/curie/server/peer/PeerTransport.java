@@ -151,7 +151,18 @@ public final class PeerTransport {
         && nowNanos - lastNanos >= WARNING_INTERVAL_NANOS
         && lastWarningNanos.compareAndSet(lastNanos, nowNanos)) {
       LOG.warn(
-          "closing the peer connection with {}: {}", channel.remoteAddress(), reason.toString());
+          "closing the peer connection with {}: {}",
+          channel.remoteAddress(),
+          describeError(reason));
     }
+  }
+
+  /**
+   * BoringSSL reports a rejected certificate as a general problem, with the reason as its cause.
+   */
+  private static String describeError(Throwable error) {
+    return error instanceof SSLException && error.getCause() != null
+        ? error + ": " + error.getCause()
+        : error.toString();
   }
 }
