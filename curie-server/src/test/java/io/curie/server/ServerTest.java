@@ -6,12 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Frames;
+import io.curie.protocol.Hello;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
 import io.curie.replication.request.Credential;
 import io.curie.server.audit.AuditLogTest;
+import io.curie.server.net.Endpoint;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -174,6 +184,38 @@ final class ServerTest {
 
     waitForStatus(401, 1, "temporary", "GET", "/v1/status", "");
     waitForStatus(401, REMOTE_NODE, "temporary", "GET", "/v1/status", "");
+  }
+
+  @Test
+  void revokesATokenOnAnOpenBinaryConnection() throws Exception {
+    createCredential("binary", "read");
+    Endpoint endpoint = Endpoint.parse(getConfig(1).node().clientEndpoint());
+    try (Socket socket =
+        client.sslContext().getSocketFactory().createSocket(endpoint.host(), endpoint.port())) {
+      socket.setSoTimeout(60_000);
+      var hello = new ByteWriter();
+      new Hello("binary", 0).encode(hello);
+      var get = new ByteWriter();
+      Frames.writeRequest(1, new Request.Get("cases", "case-1", null), get);
+      assertThat(exchangeFrame(socket, hello)).isInstanceOf(Response.Done.class);
+      waitUntil("the record is read", () -> exchangeFrame(socket, get) instanceof Response.Found);
+
+      requestJson(0, "POST", "/v1/admin/credential.revoke", "{\"name\": \"binary\"}");
+
+      waitUntil(
+          "the token is refused",
+          () ->
+              exchangeFrame(socket, get) instanceof Response.Failure failure
+                  && failure.code() == ErrorCode.UNAUTHENTICATED);
+    }
+  }
+
+  private static Response exchangeFrame(Socket socket, ByteWriter frame) throws IOException {
+    socket.getOutputStream().write(frame.toByteArray());
+    var input = new DataInputStream(socket.getInputStream());
+    var reply = new ByteReader(input.readNBytes(input.readInt()));
+    reply.skip(Long.BYTES);
+    return Response.decode(reply);
   }
 
   @Test

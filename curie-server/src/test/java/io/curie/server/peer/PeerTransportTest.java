@@ -182,6 +182,23 @@ final class PeerTransportTest {
   }
 
   @Test
+  void resolvesHostNamesAndVerifiesThemInCertificates() throws Exception {
+    List<ClusterConfig.Site> sites =
+        TestSupport.createSites(2, 1).stream().map(PeerTransportTest::useHostName).toList();
+    List<NodeConfig> configs = createConfigs("cluster", sites, true);
+
+    sendUntilDelivered(new TestNode(configs.get(0)), new TestNode(configs.get(1)), "by name");
+  }
+
+  private static ClusterConfig.Site useHostName(ClusterConfig.Site site) {
+    ClusterConfig.Node node = site.nodes().getFirst();
+    String endpoint = node.peerEndpoint().replace("127.0.0.1", "localhost");
+    return new ClusterConfig.Site(
+        site.name(),
+        List.of(new ClusterConfig.Node(node.id(), node.zone(), endpoint, node.clientEndpoint())));
+  }
+
+  @Test
   void compressesAcrossFramesBetweenSites() throws Exception {
     List<NodeConfig> configs = createConfigs(false);
     var sender = new TestNode(configs.get(0));
@@ -283,7 +300,7 @@ final class PeerTransportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"secret", "authority", "partition count"})
+  @ValueSource(strings = {"secret", "authority", "host name", "partition count"})
   void refusesAPeerWithAnother(String difference) throws Exception {
     List<ClusterConfig.Site> sites = TestSupport.createSites(2, 1);
     List<NodeConfig> configs = createConfigs("cluster", sites, true);
@@ -293,6 +310,7 @@ final class PeerTransportTest {
         new TestNode(
             switch (difference) {
               case "secret" -> foreign.withTls(own.tls());
+              case "host name" -> own;
               case "authority" ->
                   own.withTls(
                       new NodeConfig.Tls(
@@ -315,6 +333,11 @@ final class PeerTransportTest {
             });
     var receiver = new TestNode(configs.get(1));
     CuttableProxy proxy = insertProxy(sender, configs.get(1));
+
+    if (difference.equals("host name")) {
+      // Only the proxy is dialed; the receiver's certificate lacks this advertised name.
+      sender.transport.setEndpoint(1, 0, "other.invalid:1");
+    }
 
     waitUntil(
         "three attempts were made",
