@@ -1,0 +1,54 @@
+# Memory that had no bound, and very large updates
+
+A read of the code for everything that a shard keeps in memory found four holders outside any budget.
+None had caused a failure yet. The first two fixes have unit tests, but no measurement under load.
+
+## Buffers that snapshots retain
+
+A store snapshot keeps the frozen write buffers of its moment. Eight Raft transfers and one pin per
+remote site can start in different checkpoint intervals, and each buffer is a tenth of the heap.
+
+| Option | Verdict |
+| --- | --- |
+| Write one RocksDB batch per snapshot boundary, and move each snapshot onto RocksDB | Rejected: a manual compaction or the recovery from a full disk flushes between two batches, and a crash would then return to a state that is no checkpoint |
+| Drop snapshots above a budget | Rejected: under steady writes a catch-up might never finish |
+| Deduct retained buffers from the write buffers' budget | Chosen: checkpoints become more frequent during a transfer, and nothing fails |
+
+The budget keeps an eighth of its size, so that applying never stops. Each snapshot beyond the budget
+can therefore still add up to 4% of the heap.
+
+## Chunks of a sequence log
+
+A chunk that a reader loaded stayed until the next checkpoint, and an idle shard takes none. A change
+feed consumer with an old cursor loaded 16 MiB per partition. Now one loaded chunk stays per log.
+
+## Unread responses
+
+Each connection was bounded, but not their sum, and peer connections need the same direct memory.
+Refusing all reads above a shard-wide budget would let slow clients harm the others. So small
+responses always pass, stalled connections are closed, and one connection is charged half of the budget
+at most, so that a slow link can still carry a response of any size.
+
+## Values of a binary request
+
+JSON bodies were limited to 2 million tokens, but a binary frame could decode to 8 million objects.
+Both now have the same limit.
+
+## Very large updates
+
+One legal update stalled a shard for over a second. The guess was a quadratic loop. The only one, a copy
+of the segment array per touched range, was not the whole cause: validation also parsed both numbers in
+every comparison, and every search decoded the segments' first entries again. Thread CPU time, one run
+each on a busy machine, with the three changes together:
+
+| Update | Step | Before | After |
+| --- | --- | --- | --- |
+| 2,000 numbers of 900 digits, added to a set | Decode | 689 ms | 36 ms |
+| 100,000 fields, overwritten | Evaluate and apply | 422 ms | 226 ms |
+| 100,000 new set elements | Evaluate and apply | 84 ms | 135 ms |
+
+The last row's code did not change, so it shows the noise.
+
+The cost is still paid in one step. On three cold nodes with 256 MiB of heap, writes of 100,000 elements
+or fields took 0.6 and 1.0 s. Bodies near the token limit took 5 to 7 s, caused elections and ended as
+`outcome_unknown`; no node ran out of memory. Removing that needs evaluation in slices or a lower limit.
