@@ -3,6 +3,7 @@ package io.curie.replication.request;
 import io.curie.protocol.Topology;
 import io.curie.replication.control.SiteDirectory;
 import io.curie.replication.control.SiteLayout;
+import io.curie.replication.group.GroupHost;
 import io.curie.replication.partition.Partition;
 import io.curie.replication.partition.Partitions;
 import io.curie.replication.runtime.Address;
@@ -115,10 +116,28 @@ final class ReplicaSelector {
         leaderNodes);
   }
 
-  /** Returns whether the layout gives this shard a replica of {@code partition}. */
+  /** Returns whether this shard has a replica of {@code partition} that is not moving away. */
   boolean isLocal(int partition) {
     indexLayout();
     return localPartitions.get(partition);
+  }
+
+  /**
+   * Returns the partitions that are moving away from each shard. Such a replica leaves its Raft
+   * group before the layout says so, and from then on its read barriers only time out.
+   */
+  Map<Address, BitSet> listLeavingPartitions() {
+    Map<Address, BitSet> leaving = new HashMap<>();
+    for (SiteLayout.Move move : directory.getLayout().moves()) {
+      if (move.group() != GroupHost.CONTROL_GROUP) {
+        for (int node : move.leavingNodeIds()) {
+          leaving
+              .computeIfAbsent(getShard(node, move.group()), _ -> new BitSet())
+              .set(move.group());
+        }
+      }
+    }
+    return leaving;
   }
 
   /** Returns the partitions that the layout gives {@code shard}, which must not be modified. */
@@ -199,7 +218,9 @@ final class ReplicaSelector {
             .set(partition);
       }
     }
-    localPartitions = getPartitions(environment.address());
+    localPartitions = (BitSet) getPartitions(environment.address()).clone();
+    localPartitions.andNot(
+        listLeavingPartitions().getOrDefault(environment.address(), new BitSet()));
   }
 
   /** Returns the nodes that hold the partition's data, which a joining replica may not do yet. */

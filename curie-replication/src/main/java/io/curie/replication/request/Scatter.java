@@ -7,7 +7,6 @@ import io.curie.replication.runtime.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -32,7 +31,7 @@ final class Scatter<R extends ReplicaReply> {
   private final long deadlineNanos;
   private final BitSet unanswered;
   private final List<Part<R>> parts = new ArrayList<>();
-  private final Map<Address, BitSet> excluded = new HashMap<>();
+  private final Map<Address, BitSet> excluded;
   private final BitSet building = new BitSet();
   private int retryCount;
   private boolean hasFailed;
@@ -50,6 +49,8 @@ final class Scatter<R extends ReplicaReply> {
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
     deadlineNanos = gateway.getDeadlineNanos(Gateway.RETRY_TIMEOUT);
+    // A retry lifts the exclusions, so these replicas are the last resort.
+    excluded = gateway.selector().listLeavingPartitions();
     unanswered = (BitSet) partitions.clone();
   }
 
