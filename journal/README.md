@@ -16,6 +16,8 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [site-bootstrap](site-bootstrap.md) | Creating a site without trusting an empty disk |
 | | [placement](placement.md) | Even replica placement with few peers per node |
 | | [load-balance](load-balance.md) | Spreading uneven load over a site's nodes |
+| | [node-changes](node-changes.md) | Restarting, adding and draining nodes under load |
+| | [idle-cpu](idle-cpu.md) | Fewer wake-ups on an idle node |
 | | [scrub](scrub.md) | Comparing replicas while they change |
 | Between sites | [epoch-exchange](epoch-exchange.md) | One level-triggered message for epochs and catch-ups |
 | | [peer-transport](peer-transport.md) | Noticing a silent cut, and its heal |

@@ -48,3 +48,11 @@ two sites, 2 shards and 8 partitions per node:
 
 The register's load under traffic is not measured. It grows with the site: 160 shards with a round always
 in flight at a 2 ms round trip would send each of 5 members 48,000 requests a second, all to shard 0.
+
+## Replacing a catch-up's source
+
+A receiver waited 30 s for a source that was cut off, although another site held the same data. A shorter timeout alone
+would discard a long transfer at each flap. So the timeout is 5 s only if another site offers at least half as many unseen
+epochs. Requiring all of them would fail whenever the source was cut off just after its pin. That site must also have been
+connected for 5 s, because after a flap of all links the source may simply be the last to return. In `CatchUpSourceTest` the
+heal now ends within 12 s of the cut, and a flap of 3 s resumes the same transfer.
