@@ -26,8 +26,8 @@ import io.curie.replication.runtime.Environment;
 import io.curie.replication.runtime.Message;
 import io.curie.replication.runtime.PartitionMessage;
 import io.curie.replication.runtime.Scheduler;
-import io.curie.storage.RecordStore;
 import io.curie.storage.Store;
+import io.curie.storage.records.RecordStore;
 import io.curie.storage.wal.WriteAheadLog;
 import java.util.function.Consumer;
 

@@ -4,13 +4,13 @@ import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** The keys in [{@code from}, {@code toExclusive}); a null {@code toExclusive} is unbounded. */
-record KeyRange(byte[] from, byte @Nullable [] toExclusive) {
-  static KeyRange ofPrefix(byte[] prefix) {
+public record KeyRange(byte[] from, byte @Nullable [] toExclusive) {
+  public static KeyRange ofPrefix(byte[] prefix) {
     return new KeyRange(prefix, StoreKeys.getPrefixEnd(prefix));
   }
 
   /** Returns the part of this range above {@code key}. */
-  KeyRange startAfter(byte[] key) {
+  public KeyRange startAfter(byte[] key) {
     return StoreKeys.isBelow(key, from)
         ? this
         : new KeyRange(StoreKeys.getSuccessor(key), toExclusive);
@@ -24,7 +24,7 @@ record KeyRange(byte[] from, byte @Nullable [] toExclusive) {
     return StoreKeys.isBelow(key, toExclusive) ? new KeyRange(from, key) : this;
   }
 
-  StoreCursor openCursor(StoreReader reader, StoreTable table, boolean reverse) {
+  public StoreCursor openCursor(StoreReader reader, StoreTable table, boolean reverse) {
     return reader.openCursor(table, from, toExclusive, reverse);
   }
 

@@ -63,7 +63,7 @@ public final class Store implements StoreReader, AutoCloseable {
   }
 
   /** Acts as {@link #insert} if {@code isAbsent}. */
-  void put(StoreTable table, byte[] key, byte[] value, boolean isAbsent) {
+  public void put(StoreTable table, byte[] key, byte[] value, boolean isAbsent) {
     activeBuffer.getTable(table).put(key, value, isAbsent);
   }
 
@@ -81,7 +81,7 @@ public final class Store implements StoreReader, AutoCloseable {
    *
    * @param isAbsent whether the caller knows that {@code key} is absent, as for {@link #insert}
    */
-  void putDeferred(
+  public void putDeferred(
       StoreTable table, byte[] key, Supplier<byte[]> encoder, int valueBytes, boolean isAbsent) {
     activeBuffer.getTable(table).putDeferred(key, encoder, valueBytes, isAbsent);
   }
@@ -139,7 +139,7 @@ public final class Store implements StoreReader, AutoCloseable {
   }
 
   /** Runs {@code listener} at the start of each checkpoint, which includes its writes. */
-  void setCheckpointListener(Runnable listener) {
+  public void setCheckpointListener(Runnable listener) {
     checkpointListener = listener;
   }
 

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoreCorruptedException extends StoreException {
   private static final long serialVersionUID = 1;
 
-  StoreCorruptedException(String message, @Nullable Throwable cause) {
+  public StoreCorruptedException(String message, @Nullable Throwable cause) {
     super(message, cause);
   }
 }

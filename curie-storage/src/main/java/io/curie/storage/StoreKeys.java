@@ -39,12 +39,12 @@ public final class StoreKeys {
     return (key[offset] & 0xFF) << Byte.SIZE | (key[offset + 1] & 0xFF);
   }
 
-  static byte[] getMinimum(byte[] first, byte[] second) {
+  public static byte[] getMinimum(byte[] first, byte[] second) {
     return isBelow(second, first) ? second : first;
   }
 
   /** Returns whether {@code key} is below {@code bound}; null is above every key. */
-  static boolean isBelow(byte[] key, byte @Nullable [] bound) {
+  public static boolean isBelow(byte[] key, byte @Nullable [] bound) {
     return bound == null || Arrays.compareUnsigned(key, bound) < 0;
   }
 }

@@ -5,13 +5,13 @@ package io.curie.storage;
  * data that a partition owns start with the partition as two big-endian bytes.
  */
 public enum StoreTable {
-  /** Merged records; written only by {@link RecordStore}. */
+  /** Merged records; written only by {@code RecordStore}. */
   RECORDS,
   /**
-   * Headers and logs of indexes, and lists of flagged records; written only by {@link RecordStore}.
+   * Headers and logs of indexes, and lists of flagged records; written only by {@code RecordStore}.
    */
   POSTINGS,
-  /** Blocks of index postings; written only by {@link RecordStore}. */
+  /** Blocks of index postings; written only by {@code RecordStore}. */
   POSTING_BLOCKS,
   /** Sequence logs: the replication backlog, the change feed and the epoch history. */
   STREAMS,

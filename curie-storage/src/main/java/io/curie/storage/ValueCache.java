@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * of the key's hash and the entry's position, which counts all bytes ever appended; so overwriting
  * a slab invalidates its slots without visiting them.
  */
-final class ValueCache {
+public final class ValueCache {
   private static final int SET_SIZE = 8;
   private static final int MIN_SLAB_COUNT = 8;
   private static final int TAG_BITS = 16;
@@ -28,7 +28,7 @@ final class ValueCache {
   private int appendOffset;
 
   /** Creates a cache that is full with entries of about {@code expectedEntryBytes}. */
-  ValueCache(long capacityBytes, int expectedEntryBytes) {
+  public ValueCache(long capacityBytes, int expectedEntryBytes) {
     slabBytes = Math.clamp(capacityBytes / MIN_SLAB_COUNT, 1, Slab.MAX_BYTES);
     slabs = new byte[(int) Math.max(MIN_SLAB_COUNT, capacityBytes / slabBytes)][];
     slots =
@@ -39,7 +39,7 @@ final class ValueCache {
   }
 
   /** Returns a copy of the value of {@code key}, or null if it is not cached. */
-  byte @Nullable [] get(byte[] key) {
+  public byte @Nullable [] get(byte[] key) {
     long hash = KeyHash.compute(key);
     int index = findSlot(key, hash);
     if (index < 0) {
@@ -54,7 +54,7 @@ final class ValueCache {
   }
 
   /** Caches a copy of {@code value}, unless it is too large. The old value is gone either way. */
-  void put(byte[] key, byte[] value) {
+  public void put(byte[] key, byte[] value) {
     long hash = KeyHash.compute(key);
     int index = findSlot(key, hash);
     if (index < 0) {
@@ -64,7 +64,7 @@ final class ValueCache {
     }
   }
 
-  void remove(byte[] key) {
+  public void remove(byte[] key) {
     int index = findSlot(key, KeyHash.compute(key));
     if (index >= 0) {
       slots[index] = 0;

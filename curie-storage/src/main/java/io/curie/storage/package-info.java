@@ -1,2 +1,2 @@
-/** Write-ahead log, record store and index store. */
+/** A shard's ordered key-value store: a write-back buffer over RocksDB or memory. */
 package io.curie.storage;

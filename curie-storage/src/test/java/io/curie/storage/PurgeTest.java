@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.Update;
+import io.curie.storage.records.RecordStore;
+import io.curie.storage.records.RecordWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.curie.storage;
 
-import static io.curie.storage.RecordWriter.TABLE;
 import static io.curie.storage.StoreTable.RECORDS;
+import static io.curie.storage.records.RecordWriter.TABLE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -11,6 +11,13 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
+import io.curie.storage.records.HitOrder;
+import io.curie.storage.records.IndexDefinition;
+import io.curie.storage.records.IndexHit;
+import io.curie.storage.records.IndexQuery;
+import io.curie.storage.records.KeyedRecord;
+import io.curie.storage.records.RecordStore;
+import io.curie.storage.records.RecordWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** Makes the calling thread a store's thread. */
-final class TaskQueue implements Executor {
+public final class TaskQueue implements Executor {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
 
   @Override
@@ -19,7 +19,7 @@ final class TaskQueue implements Executor {
   }
 
   /** Runs one task if one is queued. */
-  void runNextTask() {
+  public void runNextTask() {
     Runnable task = tasks.poll();
     if (task != null) {
       task.run();
@@ -27,7 +27,7 @@ final class TaskQueue implements Executor {
   }
 
   /** Starts {@code operation} and runs tasks until it has called its callback. */
-  void awaitCallback(Consumer<Runnable> operation) {
+  public void awaitCallback(Consumer<Runnable> operation) {
     var isDone = new AtomicBoolean();
     operation.accept(() -> isDone.set(true));
     try {

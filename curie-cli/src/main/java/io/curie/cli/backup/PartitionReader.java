@@ -7,7 +7,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.replication.catchup.BackupPage;
 import io.curie.replication.catchup.Row;
-import io.curie.storage.KeyedRecord;
+import io.curie.storage.records.KeyedRecord;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;

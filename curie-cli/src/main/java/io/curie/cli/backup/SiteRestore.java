@@ -11,7 +11,7 @@ import io.curie.replication.catchup.CatchUpMessage.Position;
 import io.curie.replication.catchup.CatchUpMessage.RowChunk;
 import io.curie.replication.catchup.Row;
 import io.curie.replication.control.AdminArguments;
-import io.curie.storage.KeyedRecord;
+import io.curie.storage.records.KeyedRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

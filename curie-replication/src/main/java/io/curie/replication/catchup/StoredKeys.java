@@ -1,8 +1,8 @@
 package io.curie.replication.catchup;
 
 import io.curie.crdt.RecordKey;
-import io.curie.storage.RecordCursor;
 import io.curie.storage.StoreReader;
+import io.curie.storage.records.RecordCursor;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -6,7 +6,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.replication.stream.DeltaLog;
 import io.curie.replication.stream.PeerLink;
 import io.curie.replication.stream.StreamMessage.Status;
-import io.curie.storage.RecordStore;
+import io.curie.storage.records.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

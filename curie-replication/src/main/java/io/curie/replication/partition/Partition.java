@@ -3,7 +3,7 @@ package io.curie.replication.partition;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.storage.KeyedRecord;
+import io.curie.storage.records.KeyedRecord;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

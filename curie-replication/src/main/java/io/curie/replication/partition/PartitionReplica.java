@@ -11,7 +11,7 @@ import io.curie.replication.group.SnapshotSource;
 import io.curie.replication.group.StateMachine;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.PartitionMessage;
-import io.curie.storage.KeyedRecord;
+import io.curie.storage.records.KeyedRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

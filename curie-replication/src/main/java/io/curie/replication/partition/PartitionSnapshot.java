@@ -5,11 +5,11 @@ import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.replication.group.SnapshotSource;
-import io.curie.storage.RecordCursor;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreSnapshot;
 import io.curie.storage.StoreTable;
+import io.curie.storage.records.RecordCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

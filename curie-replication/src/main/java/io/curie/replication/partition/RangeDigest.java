@@ -2,8 +2,8 @@ package io.curie.replication.partition;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
-import io.curie.storage.RecordCursor;
 import io.curie.storage.StoreReader;
+import io.curie.storage.records.RecordCursor;
 import org.jspecify.annotations.Nullable;
 
 /**

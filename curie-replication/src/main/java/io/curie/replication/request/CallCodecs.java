@@ -4,7 +4,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.MalformedDataException;
-import io.curie.storage.HitOrder;
+import io.curie.storage.records.HitOrder;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

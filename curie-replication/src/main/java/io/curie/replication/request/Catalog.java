@@ -4,7 +4,7 @@ import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
-import io.curie.storage.IndexDefinition;
+import io.curie.storage.records.IndexDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -5,7 +5,7 @@ import io.curie.protocol.Limits;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
 import io.curie.replication.partition.Partition;
-import io.curie.storage.KeyedRecord;
+import io.curie.storage.records.KeyedRecord;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -8,7 +8,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import io.curie.storage.IndexDefinition;
+import io.curie.storage.records.IndexDefinition;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

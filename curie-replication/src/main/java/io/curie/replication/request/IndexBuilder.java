@@ -1,8 +1,8 @@
 package io.curie.replication.request;
 
 import io.curie.replication.runtime.Scheduler;
-import io.curie.storage.IndexDefinition;
-import io.curie.storage.IndexStore;
+import io.curie.storage.records.IndexDefinition;
+import io.curie.storage.records.IndexStore;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

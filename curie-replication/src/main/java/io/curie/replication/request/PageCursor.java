@@ -2,7 +2,7 @@ package io.curie.replication.request;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.storage.IndexHit;
+import io.curie.storage.records.IndexHit;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 

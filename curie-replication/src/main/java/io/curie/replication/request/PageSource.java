@@ -4,8 +4,8 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Where;
-import io.curie.storage.HitOrder;
-import io.curie.storage.IndexDefinition;
+import io.curie.storage.records.HitOrder;
+import io.curie.storage.records.IndexDefinition;
 
 /** The keys that a paged read lists. Sources without an index give every hit an empty term. */
 sealed interface PageSource {

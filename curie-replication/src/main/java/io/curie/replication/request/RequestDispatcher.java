@@ -8,7 +8,7 @@ import io.curie.protocol.Response;
 import io.curie.replication.control.AdminArguments;
 import io.curie.replication.control.EpochService;
 import io.curie.replication.control.SiteDirectory;
-import io.curie.storage.IndexDefinition;
+import io.curie.storage.records.IndexDefinition;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -3,7 +3,7 @@ package io.curie.replication.request;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.storage.IndexDefinition;
+import io.curie.storage.records.IndexDefinition;
 import java.util.List;
 
 /** What one shard found when it checked its replicas. */

@@ -15,7 +15,7 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.replication.request.ReplicaRequest.PartitionKey;
-import io.curie.storage.IndexDefinition;
+import io.curie.storage.records.IndexDefinition;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;

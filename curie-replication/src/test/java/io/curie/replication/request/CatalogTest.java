@@ -12,7 +12,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
-import io.curie.storage.RecordStore;
+import io.curie.storage.records.RecordStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

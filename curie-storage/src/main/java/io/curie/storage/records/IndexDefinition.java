@@ -1,0 +1,22 @@
+package io.curie.storage.records;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FieldPath;
+import java.util.List;
+
+/** Identifies an index. A definition with the same name and other fields is another index. */
+public record IndexDefinition(String table, String name, List<FieldPath> fields) {
+  public IndexDefinition {
+    fields = List.copyOf(fields);
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeString(table).writeString(name).writeList(fields, FieldPath::encode);
+  }
+
+  public static IndexDefinition decode(ByteReader reader) {
+    return new IndexDefinition(
+        reader.readString(), reader.readString(), reader.readList(FieldPath::decode));
+  }
+}

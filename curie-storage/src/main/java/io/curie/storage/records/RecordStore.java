@@ -1,0 +1,133 @@
+package io.curie.storage.records;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.storage.Store;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreReader;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's merged records and everything derived from them. Each change goes straight to the
+ * {@link Store}, so every checkpoint and snapshot has indexes that agree with its records. A key
+ * must always be used with the same partition. Not thread-safe.
+ */
+public final class RecordStore {
+  private static final int CONFLICT_LIST_ID = 0;
+  private static final int ORPHAN_FLOOR_LIST_ID = 1;
+
+  private final Store store;
+  private final RecordCache cache;
+  private final IndexStore indexes;
+  private final RecordList conflictList;
+  private final RecordList orphanFloorList;
+
+  /** {@code cacheBytes} bounds the heap that cached records and indexes use together. */
+  public RecordStore(Store store, long cacheBytes) {
+    long indexBytes = cacheBytes / 4;
+    this.store = store;
+    cache = new RecordCache(cacheBytes - indexBytes);
+    indexes = new IndexStore(store, indexBytes);
+    conflictList = new RecordList(store, CONFLICT_LIST_ID, CrdtRecord::hasConflicts);
+    orphanFloorList = new RecordList(store, ORPHAN_FLOOR_LIST_ID, CrdtRecord::hasOrphanFloors);
+  }
+
+  /** Reads a record without the cache, for example from a snapshot. */
+  public static CrdtRecord read(StoreReader reader, int partition, RecordKey key) {
+    byte[] bytes = reader.get(StoreTable.RECORDS, RecordKeys.encode(partition, key));
+    return bytes == null ? CrdtRecord.EMPTY : CrdtRecord.fromBytes(bytes);
+  }
+
+  public IndexStore getIndexes() {
+    return indexes;
+  }
+
+  /** Returns the record, or {@link CrdtRecord#EMPTY}. */
+  public CrdtRecord get(int partition, RecordKey key) {
+    CrdtRecord record = cache.get(key);
+    if (record == null) {
+      record = read(store, partition, key);
+      cache.put(key, record);
+    }
+    return record;
+  }
+
+  /**
+   * Replaces {@code before}, which must be what {@link #get} returns, with {@code after}. A large
+   * record is encoded only when it is checkpointed, on the checkpoint's thread.
+   */
+  public void put(int partition, RecordKey key, CrdtRecord before, CrdtRecord after) {
+    byte[] storeKey = RecordKeys.encode(partition, key);
+    if (RecordCache.isLarge(after)) {
+      store.putDeferred(
+          StoreTable.RECORDS, storeKey, after::toBytes, after.getSizeBytes(), before.isEmpty());
+    } else if (!after.isEmpty()) {
+      store.put(StoreTable.RECORDS, storeKey, after.toBytes(), before.isEmpty());
+    } else if (!before.isEmpty()) {
+      store.delete(StoreTable.RECORDS, storeKey);
+    }
+    cache.put(key, after);
+    updateDerivedData(storeKey, before, after);
+  }
+
+  /**
+   * Returns up to {@code limit} stored records of {@code table} that follow {@code after},
+   * including those that are not {@linkplain CrdtRecord#isPresent present}.
+   */
+  public List<KeyedRecord> scan(int partition, String table, @Nullable RecordKey after, int limit) {
+    List<KeyedRecord> records = new ArrayList<>();
+    try (var cursor = new RecordCursor(store, partition, table, after)) {
+      while (records.size() < limit && cursor.next()) {
+        records.add(new KeyedRecord(cursor.getKey(), cursor.getRecord()));
+      }
+    }
+    return records;
+  }
+
+  /**
+   * Returns, in order, up to {@code limit} keys after {@code after} whose records have conflicts.
+   */
+  public List<RecordKey> listConflictKeys(
+      int partition, String table, @Nullable RecordKey after, int limit) {
+    return conflictList.listKeys(partition, table, after, limit);
+  }
+
+  /** Returns, in order, up to {@code limit} keys after {@code after} that have orphan floors. */
+  public List<RecordKey> listOrphanFloorKeys(int partition, @Nullable RecordKey after, int limit) {
+    return orphanFloorList.listKeys(partition, null, after, limit);
+  }
+
+  /**
+   * Deletes a bounded number of the partition's records, with their index entries.
+   *
+   * @return true if no record is left
+   */
+  public boolean clearPartitionStep(int partition) {
+    byte[] prefix = StoreKeys.getPartitionPrefix(partition);
+    byte[] clearedEnd = prefix;
+    var budget = new StepBudget();
+    try (StoreCursor cursor = store.openPrefixCursor(StoreTable.RECORDS, prefix)) {
+      while (!budget.isExhausted() && cursor.next()) {
+        byte[] storeKey = cursor.getKey();
+        CrdtRecord record = CrdtRecord.fromBytes(cursor.getValue());
+        cache.remove(RecordKeys.decode(storeKey, 0));
+        updateDerivedData(storeKey, record, CrdtRecord.EMPTY);
+        clearedEnd = StoreKeys.getSuccessor(storeKey);
+        budget.chargeRow(record.getSizeBytes());
+      }
+    }
+    // The next step skips a deleted range in one seek; it would rescan single deletions.
+    store.deleteRange(StoreTable.RECORDS, prefix, clearedEnd);
+    return !budget.isExhausted();
+  }
+
+  private void updateDerivedData(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
+    conflictList.update(storeKey, before, after);
+    orphanFloorList.update(storeKey, before, after);
+    indexes.update(storeKey, before, after);
+  }
+}
