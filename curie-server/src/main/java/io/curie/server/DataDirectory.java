@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.curie.replication.request.Credential;
+import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -82,7 +83,7 @@ final class DataDirectory implements AutoCloseable {
     Path file = root.resolve("identity");
     if (!Files.exists(file)) {
       PrivateFiles.write(file, String.join("\n", expectedLines) + "\n");
-      PrivateFiles.syncDirectory(PrivateFiles.getDirectory(root));
+      FileSync.syncPath(PrivateFiles.getDirectory(root));
     }
     List<String> actualLines = Files.readAllLines(file);
     for (int i = 0; i < expectedLines.size(); i++) {
@@ -101,7 +102,7 @@ final class DataDirectory implements AutoCloseable {
 
   Path createShardDirectory(int shard) throws IOException {
     Path directory = PrivateFiles.createDirectories(getShardDirectory(shard));
-    PrivateFiles.syncDirectory(root);
+    FileSync.syncPath(root);
     return directory;
   }
 

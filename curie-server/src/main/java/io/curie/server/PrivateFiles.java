@@ -1,12 +1,11 @@
 package io.curie.server;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.curie.storage.FileSync;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -29,13 +28,7 @@ public final class PrivateFiles {
     Path temporaryFile = Files.createTempFile(directory, null, null);
     Files.writeString(temporaryFile, content, WRITE, SYNC);
     Files.move(temporaryFile, file, ATOMIC_MOVE);
-    syncDirectory(directory);
-  }
-
-  static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
-    }
+    FileSync.syncPath(directory);
   }
 
   static Path getDirectory(Path file) {

@@ -3,7 +3,6 @@ package io.curie.storage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -183,9 +182,7 @@ final class RocksEngine implements Engine {
   private static void prepareDirectory(Path directory) throws IOException {
     Files.createDirectories(directory);
     // RocksDB syncs its own directory, but not that directory's entry in the parent.
-    try (var parent = FileChannel.open(directory.resolve(".."))) {
-      parent.force(true);
-    }
+    FileSync.syncPath(directory.resolve(".."));
     // Without CURRENT, RocksDB would create an empty database and delete the data files.
     try (var dataFiles = Files.newDirectoryStream(directory, "*.sst")) {
       if (dataFiles.iterator().hasNext() && Files.notExists(directory.resolve("CURRENT"))) {

@@ -7,8 +7,8 @@ import com.google.common.io.MoreFiles;
 import io.curie.cli.api.Json;
 import io.curie.cli.support.Parallel;
 import io.curie.server.PrivateFiles;
+import io.curie.storage.FileSync;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -111,10 +111,10 @@ public record BackupDirectory(Path root) {
     String text = Json.toTree(manifest).toPrettyString() + "\n";
     PrivateFiles.write(
         directory.resolve(MANIFEST_CHECKSUM), Hashing.sha256().hashString(text, UTF_8) + "\n");
-    syncFile(directory);
+    FileSync.syncPath(directory);
     PrivateFiles.write(directory.resolve(MANIFEST), text);
-    syncFile(directory);
-    syncFile(root);
+    FileSync.syncPath(directory);
+    FileSync.syncPath(root);
   }
 
   static String computeSha256(Path file) throws IOException {
@@ -124,12 +124,6 @@ public record BackupDirectory(Path root) {
   static void checkFile(Path file, String expectedSha256) throws IOException {
     if (!computeSha256(file).equals(expectedSha256)) {
       throw new IOException(file + " is damaged: its checksum differs");
-    }
-  }
-
-  static void syncFile(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      channel.force(true);
     }
   }
 }

@@ -13,6 +13,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.replication.catchup.BackupPage;
 import io.curie.replication.control.AdminArguments;
 import io.curie.server.PrivateFiles;
+import io.curie.storage.FileSync;
 import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -154,7 +155,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory) {
       } while (after != null);
       output.writeInt(0);
     }
-    BackupDirectory.syncFile(path);
+    FileSync.syncPath(path);
     return new PartitionFile(
         partition,
         AdminArguments.encode(page.sequences()::encode),

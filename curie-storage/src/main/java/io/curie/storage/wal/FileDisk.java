@@ -1,9 +1,9 @@
 package io.curie.storage.wal;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -59,7 +59,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.reserveBytes = reserveBytes;
     this.shardExecutor = shardExecutor;
     createDirectory(this.directory);
-    syncFile(this.directory);
+    FileSync.syncPath(this.directory);
     fileStore = Files.getFileStore(this.directory);
   }
 
@@ -75,7 +75,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public byte[] readFile(String name) {
     try {
-      syncFile(directory.resolve(name));
+      FileSync.syncPath(directory.resolve(name));
       return Files.readAllBytes(directory.resolve(name));
     } catch (IOException exception) {
       throw wrapFailure(exception);
@@ -138,7 +138,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       Files.deleteIfExists(file);
       return false;
     }
-    syncFile(directory);
+    FileSync.syncPath(directory);
     return true;
   }
 
@@ -187,13 +187,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectory(parent);
       Files.createDirectories(directory);
-      syncFile(parent);
-    }
-  }
-
-  private static void syncFile(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
-      channel.force(true);
+      FileSync.syncPath(parent);
     }
   }
 
