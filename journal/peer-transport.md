@@ -40,7 +40,7 @@ thread. For the first two minutes the JIT compiler adds 2 to 7%.
 - **The HMAC challenge runs inside TLS too.** There is one handshake to test, and two clusters under one corporate authority cannot mix.
 - **Messages for a node that is down are dropped,** not queued: every protocol above retries with fresher state.
 
-## Failure found in review
+## A malformed endpoint could stop a site
 
 `setEndpoint` threw on a malformed `host:port`. Endpoints come from an operator through the control group's log, and an exception in
 a shard halts the node, so one typing error could have stopped every node of a site, again at each restart. It now logs a warning.
