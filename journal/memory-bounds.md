@@ -51,4 +51,5 @@ The last row's code did not change, so it shows the noise.
 
 The cost is still paid in one step. On three cold nodes with 256 MiB of heap, writes of 100,000 elements
 or fields took 0.6 and 1.0 s. Bodies near the token limit took 5 to 7 s, caused elections and ended as
-`outcome_unknown`; no node ran out of memory. Removing that needs evaluation in slices or a lower limit.
+`outcome_unknown`; no node ran out of memory. An update is therefore limited to 200,000 fields and
+elements. Removing the remaining stall needs evaluation in slices.

@@ -22,6 +22,9 @@ public final class Limits {
   /** Limits bulk operations, multi-get keys, page sizes and the values of an {@code in}. */
   public static final int MAX_ITEM_COUNT = 10_000;
 
+  /** Fields and set elements in one update, which every replica evaluates in a single step. */
+  public static final int MAX_UPDATE_ENTRY_COUNT = 200_000;
+
   public static final int DEFAULT_PAGE_SIZE = 100;
   public static final int MAX_NAME_LENGTH = 64;
   public static final int MAX_INDEX_FIELD_COUNT = 8;

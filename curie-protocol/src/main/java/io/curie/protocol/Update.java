@@ -23,6 +23,7 @@ public record Update(
   // Explicit, because a compact constructor loses @Nullable on arrays in the class file.
   public Update(
       List<FieldEdit> edits, boolean keep, byte @Nullable [] context, Requirement require) {
+    checkEntryCount(edits);
     FieldEdit[] sorted = edits.toArray(new FieldEdit[0]);
     Arrays.sort(sorted, PATH_ORDER);
     for (int index = 1; index < sorted.length; index++) {
@@ -38,6 +39,34 @@ public record Update(
     this.keep = keep;
     this.context = context;
     this.require = require;
+  }
+
+  private static void checkEntryCount(List<FieldEdit> edits) {
+    long entryCount = 0;
+    for (FieldEdit edit : edits) {
+      if (edit instanceof FieldEdit.EditElements elements) {
+        entryCount += elements.added().size() + elements.removed().size();
+      } else {
+        entryCount += edit instanceof FieldEdit.SetValue set ? countEntries(set.value()) : 1;
+      }
+    }
+    if (entryCount > Limits.MAX_UPDATE_ENTRY_COUNT) {
+      throw CurieException.tooLarge(
+          "update has "
+              + entryCount
+              + " fields and set elements; the limit is "
+              + Limits.MAX_UPDATE_ENTRY_COUNT);
+    }
+  }
+
+  private static long countEntries(Value value) {
+    long entryCount = 1;
+    if (value instanceof Value.ObjectValue object) {
+      for (Value member : object.members().values()) {
+        entryCount += countEntries(member);
+      }
+    }
+    return entryCount;
   }
 
   public static Builder builder() {

@@ -70,6 +70,18 @@ final class ValidationTest {
   }
 
   @Test
+  void limitsTheFieldsAndElementsOfOneUpdate() {
+    Object[] elements = IntStream.range(2, Limits.MAX_UPDATE_ENTRY_COUNT).boxed().toArray();
+    Update.Builder update = Update.builder().add("ids", elements).set("lab", Map.of("result", 1));
+    assertThat(update.build().edits()).hasSize(2);
+
+    assertThatThrownBy(() -> update.unset("phone").build())
+        .isInstanceOfSatisfying(
+            CurieException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.TOO_LARGE));
+  }
+
+  @Test
   void ordersScalarsByValueAndCodePoint() {
     List<Value> expected =
         Value.from(Arrays.asList(null, false, true, -1, 9, 10, "", "10", "\uFFFD", "😀")).asList();
