@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteWriter;
 import io.curie.replication.DecoderFuzzer;
-import io.curie.storage.IndexHit;
+import io.curie.storage.records.IndexHit;
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 
