@@ -3,8 +3,13 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Order;
+import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
+import io.curie.protocol.Where;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +89,30 @@ final class MembershipTest {
     operator.increment("case-0", "last");
     writeCount++;
     verifyWrites();
+  }
+
+  @Test
+  void queriesDoNotWaitForAReplicaThatHasLeftItsGroup() {
+    startSites(7);
+    operator.execute("node.add", startNewNode());
+    operator.execute("node.drain", Map.of("id", 0));
+    var query =
+        new Request.Query(
+            ScriptedCluster.TABLE,
+            ScriptedCluster.INDEX,
+            Where.equal("status", "open"),
+            Order.ANY,
+            10,
+            null,
+            null);
+    for (int index = 0; index < 500; index++) {
+      List<Response> responses = new ArrayList<>();
+      operator.getNode(0).submit(query, responses::add);
+      sites.cluster.getEvents().runUntil(() -> !responses.isEmpty(), Duration.ofMillis(150));
+      assertThat(responses).singleElement().isInstanceOf(Response.QueryPage.class);
+      sites.runSeconds(0.02);
+    }
+    assertThat(operator.listNodeValues("replica_count").getFirst().asLong()).isZero();
   }
 
   @Test
