@@ -8,6 +8,8 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.replication.catchup.CatchUpMessage;
 import io.curie.replication.runtime.Tuning;
+import io.curie.replication.stream.StreamMessage;
+import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -129,6 +131,25 @@ final class HealingTest {
     int writeCount = clients.stopClients();
     assertThat(sites.awaitQuiescence()).hasSize(KEY_COUNT + writeCount);
     assertThat(catchUpIds).hasSize(1);
+  }
+
+  /** The link stays up, so the sender's subscription remains ahead of what has arrived. */
+  @Test
+  void lostBatchesWhoseSuccessorsArePrunedHealByCatchUp() {
+    var tuning =
+        new Tuning(32 << 20, 32 << 20, 16, 1 << 20, 64 << 10, 256, 2000, Duration.ofDays(1));
+    var sites = new ScriptedCluster(7, 2, tuning);
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new LinkFault((from, _) -> from.site() == 0, StreamMessage.Batch.class, 1, 0, 0, 0));
+    for (int index = 0; index < KEY_COUNT; index++) {
+      sites.update(0, "case-" + index, Update.builder().set("note", "x".repeat(200)));
+    }
+    sites.runSeconds(1);
+    sites.heal();
+    assertThat(sites.awaitQuiescence()).hasSize(KEY_COUNT);
   }
 
   /** Deletes every tenth record on the left side, and edits each other one on both sides. */

@@ -71,9 +71,12 @@ final class StreamReceiver {
     return link.equals(source) ? generation : 0;
   }
 
-  /** Returns whether the source no longer holds the next delta, so that a catch-up is needed. */
+  /**
+   * Returns whether the source no longer holds a delta that is missing here, so that a catch-up is
+   * needed. That delta is not the next one if the source's last batches were lost.
+   */
   boolean isBlocked() {
-    return source != null && unavailableSequence == deltas.getReceivedSequence(actor) + 1;
+    return source != null && unavailableSequence > deltas.getReceivedSequence(actor);
   }
 
   /** Returns the last epoch whose deltas are all applied or staged. */
