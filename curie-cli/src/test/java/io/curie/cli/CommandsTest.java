@@ -49,7 +49,7 @@ final class CommandsTest {
             execute("get edits a/ü?%+ --site site1 --after=" + version).parseJson().path("fields"))
         .hasToString(
             """
-            {"dose":1.50,"mass":1e3,"contacts":2,"postcode":"02134","symptoms":["fever"]}""");
+            {"contacts":2,"dose":1.50,"mass":1e3,"postcode":"02134","symptoms":["fever"]}""");
     execute("update edits a/ü?%+ --set a=b --require absent")
         .assertFailure(1, "precondition_failed");
     execute("delete edits a/ü?%+").assertSuccess();
