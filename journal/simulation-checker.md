@@ -26,8 +26,8 @@ the only wrong answer so far. No run has shown a lost write.
 | A rebuilt site never started. One Raft batch of its previous incarnation made the empty shards believe that they had lost data, so they founded no group. A surviving added node does the same. | `availability`, 1 of 1,000 seeds | Batches name the site's founding actor | `siteIsRebuiltWhileANodeOfItsPreviousIncarnationRuns` |
 | Deltas of a site that vanished within an epoch stayed staged and counted as work, so all other sites ran 50 epochs a second for good. | `liveness`; 7 of 1,000 seeds kept such deltas, and 2 of the 4 examined also spun | Staged deltas count as work for 2 s | `deltasThatCannotBeAdmittedStartNoEpochs` |
 | Catch-up rows that were applied after the last pruning stayed in the change index until the next write. | `liveness`, in a scenario with 10,000 keys; random runs have too few rows | Rows below the horizon are not indexed | `deletesSurviveANodeAdditionDuringTheHeal` |
-| A partition with one wiped and one lagging replica was unavailable for 10 s or more. A group sends one snapshot at a time, and the transfer to the wiped replica ended only when that had recovered, which needs a commit with the lagging one. | `availability`, 1 of about 3,000 seeds | An installed transfer yields to a waiting member | `laggingAndWipedNodesGetTheirSnapshotsWithoutDelay` |
-| A site stopped receiving another's writes for good, with the link up. The last batches of a stream were lost, and the sender then pruned their successors. It reported the delta after those batches as unavailable, but the receiver asked for a catch-up only if that was its next one, and no further batch revealed the gap. | `liveness`, seed 2001006 at 7f12b16 | Any unavailable delta that the receiver lacks starts a catch-up | `lostBatchesWhoseSuccessorsArePrunedHealByCatchUp` |
+| A partition with one wiped and one lagging replica was unavailable for 10 s or more. A group sends one snapshot at a time, and the transfer to the wiped replica ended only when that had recovered, which needs a commit with the lagging one. | `availability`, 1 of about 3,000 seeds, then 3 of 100,800 | An installed transfer yields to a waiting member | `laggingAndWipedNodesGetTheirSnapshotsWithoutDelay` |
+| A site stopped receiving another's writes for good, with the link up. The last batches of a stream were lost, and the sender then pruned their successors. It reported the delta after those batches as unavailable, but the receiver asked for a catch-up only if that was its next one, and no further batch revealed the gap. | `liveness`, 3 of 100,800 seeds | Any unavailable delta that the receiver lacks starts a catch-up | `lostBatchesWhoseSuccessorsArePrunedHealByCatchUp` |
 
 Not fixed: a vanished site's staged deltas themselves stay. Dropping them needs all sites to agree on the dead incarnation's last epoch.
 
