@@ -145,6 +145,11 @@ public final class Leader implements Role {
     }
   }
 
+  /** Makes the next flush send the commit index to each member that has not been sent it. */
+  public void announceCommitIndex() {
+    replicators.forEach(Replicator::announceCommitIndex);
+  }
+
   void advanceCommitIndex() {
     long index =
         getQuorumValue(

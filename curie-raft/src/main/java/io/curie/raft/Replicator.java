@@ -108,14 +108,17 @@ final class Replicator {
 
   void tick() {
     silentTicks = Math.min(silentTicks + 1, Timeouts.RESPONSE_TICKS);
-    long commitIndex = local.state.commitIndex;
     // Under load the next append carries the commit index. Otherwise it waits for this tick.
-    isHeartbeatDue |= sentCommitIndex < commitIndex;
+    announceCommitIndex();
     if (local.tickCount % Timeouts.HEARTBEAT_TICKS == 0) {
       isHeartbeatDue = true;
       isKeepingUp = hasState && matchIndex > 0 && matchIndex >= heartbeatCommitIndex;
-      heartbeatCommitIndex = commitIndex;
+      heartbeatCommitIndex = local.state.commitIndex;
     }
+  }
+
+  void announceCommitIndex() {
+    isHeartbeatDue |= sentCommitIndex < local.state.commitIndex;
   }
 
   void flush() {

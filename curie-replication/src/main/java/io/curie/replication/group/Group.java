@@ -79,6 +79,12 @@ public interface Group<R> {
   boolean removeMember(int node);
 
   /**
+   * On the leader, sends the commit index to the followers now. They otherwise learn it from the
+   * next append or tick.
+   */
+  void announceCommitIndex();
+
+  /**
    * Starts a transfer to the voter {@code node}, if it {@link #isCaughtUp} and has disk space.
    * {@link #isLeader} turns false, but earlier proposals still complete.
    */

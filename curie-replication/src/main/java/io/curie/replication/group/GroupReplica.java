@@ -254,6 +254,15 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   @Override
+  public void announceCommitIndex() {
+    startChange(
+        leader -> {
+          leader.announceCommitIndex();
+          return true;
+        });
+  }
+
+  @Override
   public boolean transferLeadership(int node) {
     boolean isStarted = startChange(leader -> leader.transferLeadership(node));
     if (isStarted) {

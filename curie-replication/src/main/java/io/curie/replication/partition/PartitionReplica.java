@@ -109,6 +109,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
       case Command.Advance advance -> {
         if (leader != null) {
           leader.prepareAdvance(advance.epoch());
+          // Reads on the followers wait in ReadGate until this entry is applied there.
+          group.announceCommitIndex();
         }
         state.apply(command);
         releaseReads.run();
