@@ -13,8 +13,6 @@ import io.curie.server.ClusterInitializer;
 import io.curie.server.NodeConfig;
 import io.curie.server.Server;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -22,8 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -145,21 +141,8 @@ final class SiteCommandsTest {
         Server.start(NodeConfig.read(ClusterInitializer.getConfigFile(directory, site, node))));
   }
 
-  /** Returns three loopback nodes on ports below the ephemeral range. */
   private static String describeFreeNodes() {
-    while (true) {
-      int base = ThreadLocalRandom.current().nextInt(10_000, 32_000);
-      if (IntStream.range(base, base + 6).allMatch(SiteCommandsTest::isPortFree)) {
-        return "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(base, base + 2, base + 4);
-      }
-    }
-  }
-
-  private static boolean isPortFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+    int base = FreePorts.findRange(6);
+    return "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(base, base + 2, base + 4);
   }
 }
