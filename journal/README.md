@@ -20,10 +20,13 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [idle-cpu](idle-cpu.md) | Fewer wake-ups on an idle node |
 | | [scrub](scrub.md) | Comparing replicas while they change |
 | Between sites | [epoch-exchange](epoch-exchange.md) | One level-triggered message for epochs and catch-ups |
+| | [catch-up](catch-up.md) | A heal whose cost follows the keys changed, not the writes |
+| | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |
 | | [peer-transport](peer-transport.md) | Noticing a silent cut, and its heal |
 | Storage | [shared-log](shared-log.md) | One write-ahead log for all groups of a shard |
 | | [write-back-store](write-back-store.md) | A write buffer and checkpoints in front of RocksDB |
 | | [heap-and-collector](heap-and-collector.md) | Keeping long-lived data away from the garbage collector |
+| | [memory-bounds](memory-bounds.md) | Bounding the memory of a shard, and the size of an update |
 | | [purging-erased-data](purging-erased-data.md) | Removing erased bytes from every file |
 | | [backups](backups.md) | A backup is a catch-up |
 | Indexes | [posting-layout](posting-layout.md) | The first layout of postings, since replaced |
