@@ -5,7 +5,8 @@ package io.curie.client;
  * returns dozens of times, and the node does little else than refuse them.
  */
 final class RetryBudget {
-  static final int MAX_RETRY_COUNT = 1000;
+  /** Enough for the retries of a busy client during a stall of a few seconds. */
+  static final int MAX_RETRY_COUNT = 20_000;
 
   private static final double RETRIES_PER_SUCCESS = 0.1;
 

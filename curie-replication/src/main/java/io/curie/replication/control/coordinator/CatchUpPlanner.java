@@ -21,7 +21,7 @@ final class CatchUpPlanner {
   /** Lets the other links come up after a heal, and outdated reports be replaced. */
   private static final long NEED_DELAY_NANOS = Duration.ofMillis(600).toNanos();
 
-  private static final long MAX_ADMISSION_WAIT_NANOS = Duration.ofSeconds(45).toNanos();
+  private static final long MAX_ADMISSION_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
   private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(30);
 
   /** Replaces {@link #SOURCE_TIMEOUT} while another site could be the source. */
