@@ -45,13 +45,30 @@ Two runs each, on four machines. Without a heal, the write p99 was 16 to 53 ms.
 | Query p99 over the heal | 21.5 s and 25.5 s | 1,146 ms and 728 ms |
 | Heal | 76 s and 93 s | 143 s and 178 s |
 
+## A pace that was too slow
+
+The limit of 4 deltas or 4 epochs per admission broke steady replication on 5 x 40 machines. An admission there waits for the slowest
+of 480 partitions, which takes longer than 4 epochs of 20 ms, so the lag grew by almost half a second each second: visibility p99
+was 27 s after a minute. The number of epochs now follows the duration of the last admission. At a higher load, p99 was then 1.8 to
+2.4 s. Small clusters had hidden this.
+
+## Overload is flow control too
+
+At three times the capacity for writes, throughput fell to 45% and stopped for seconds at a time. The servers shed correctly, but the
+Java client retried each refusal until its deadline: one node refused 20 million attempts, and the partitions of that slowest node
+soon held all of the clients' requests. A retry budget in the client ended it; [performance.md](../docs/performance.md#faults) has the
+result. A first budget of 1,000 retries failed 833 requests during one stall in a heal, so it is now 20,000.
+
 ## What still misses
 
 - **Latency after the admission.** For 20 to 50 s, p99 is several times normal, and that of queries far more. The staged deltas
   replay, the rows apply, and each index hit needs its record and its row. In this benchmark every key has a pending row, where a
-  real split leaves 7%; but without an in-memory filter of pending keys, a hit without a row costs nearly as much.
+  real split leaves 7%. An in-memory filter now spares the hits without a row; its gain was not measured by itself.
 - **Visibility between sites that stayed connected** reached 61 s. A site that has admitted its catch-up writes deltas that depend
   on it. Its neighbor cannot show them until it has admitted its own and replayed as far, and a site waits only 5 s for its
-  neighbors. Slower replay helps latency and hurts this figure.
+  neighbors. Slower replay helps latency and hurts this figure. Waiting 45 s instead gained nothing (63 s, and a heal of 200 s
+  against 189 s), so it was reverted.
+- **A heal that starts while one side is still replicating internally** needs two catch-ups in each site, because the first pin lacks
+  the deltas of the source's neighbors, and they have left the backlog. One such heal of 500,000 keys took 338 s.
 - Counting the replay against the background share was rejected: under a steady remote load above that share, rows would never
   be applied.
