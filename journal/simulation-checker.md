@@ -31,6 +31,16 @@ the only wrong answer so far. No run has shown a lost write.
 
 Not fixed: a vanished site's staged deltas themselves stay. Dropping them needs all sites to agree on the dead incarnation's last epoch.
 
+Not fixed: an added node can keep the layout of an abandoned founding (`liveness: state=no_coordinator`, seed 7700345 at
+`081981d`). After a site wipe, node 0 founded an incarnation and sent the layout to node 4, which was waiting to be added.
+Node 0 lost its disk 2 ms later, before nodes 1 and 2 had the layout, so the three founded a second incarnation. `node.add`
+succeeded there, but `ControlPlane` ignores announcements and layouts of another actor, so node 4 never learns the
+coordinator and never reports. The site has a coordinator and stays `degraded`. With node 4 wiped and restarted at 60 s,
+the seed passes. A fix must either withhold the first layout from unconfigured nodes until the control group has committed
+it, or let a node discard an incarnation, which is unsafe without proof that it is the older one.
+The first guess, that the epoch register lost its majority while the control group shrank, was wrong for this seed: the
+register stayed at its first configuration. That suspicion is neither confirmed nor excluded.
+
 ## Bugs in the checker
 
 - **A context observes more than its record shows.** A read of a record that was deleted and created again has observed
