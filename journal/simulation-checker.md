@@ -23,6 +23,7 @@ the only wrong answer so far. No run has shown a lost write.
 | Bug | Found by | Fix | Regression test |
 | --- | --- | --- | --- |
 | A follower served the state from before a catch-up. Its read barrier preceded the admission, and its read of the epoch was so slow that the leaders had applied the catch-up and the epoch no longer listed it. A level-triggered epoch tells a *leader* everything, but not a replica that lags. | `causality`, 2 of 100,800 seeds | Staged rows hold reads back unless the epoch lists them as still transferring | `PartitionStateTest` |
+| The first `verify` after a node's restart left its replicas unverified. A broadcast skipped shards that an old timeout had made suspect, and did not repeat a call that a restarted shard had refused. The convergence check hid it by retrying, until `ok-to-stop` made each attempt slow. | `liveness`, a few in 10,000 seeds at `081981d` | A broadcast asks every shard, and repeats a refused call | `firstVerificationAfterARestartReachesEveryReplica` |
 | A rebuilt site never started. One Raft batch of its previous incarnation made the empty shards believe that they had lost data, so they founded no group. A surviving added node does the same. | `availability`, 1 of 1,000 seeds | Batches name the site's founding actor | `siteIsRebuiltWhileANodeOfItsPreviousIncarnationRuns` |
 | Deltas of a site that vanished within an epoch stayed staged and counted as work, so all other sites ran 50 epochs a second for good. | `liveness`; 7 of 1,000 seeds kept such deltas, and 2 of the 4 examined also spun | Staged deltas count as work for 2 s | `deltasThatCannotBeAdmittedStartNoEpochs` |
 | Catch-up rows that were applied after the last pruning stayed in the change index until the next write. | `liveness`, in a scenario with 10,000 keys; random runs have too few rows | Rows below the horizon are not indexed | `deletesSurviveANodeAdditionDuringTheHeal` |

@@ -15,6 +15,7 @@ import io.curie.protocol.Where;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +31,24 @@ final class NodeScenarioTest {
   private final SimulatedCluster cluster = sites.cluster;
   private final List<SimulatedNode> nodes = cluster.getNodes(0);
   private final MembershipChanges membership = new MembershipChanges(cluster);
+
+  @Test
+  void firstVerificationAfterARestartReachesEveryReplica() {
+    var verify = new Request.Admin("verify", Value.from(Map.of()));
+    for (boolean isOutageNoticed : List.of(false, true)) {
+      cluster.call(nodes.getFirst(), verify);
+      nodes.getLast().crash();
+      if (isOutageNoticed) {
+        cluster.call(nodes.getFirst(), verify);
+      }
+      cluster.startNodes();
+      sites.runSeconds(5);
+
+      var response = (Response.Admin) cluster.call(nodes.getFirst(), verify);
+      assertThat(response.result().asMap())
+          .containsEntry("unverified_partitions", Value.from(List.of()));
+    }
+  }
 
   @Test
   void deletesSurviveANodeAdditionDuringTheHeal() {

@@ -112,8 +112,7 @@ final class ScrubTest {
 
   private void assertRepaired() {
     sites.runSeconds(4 * PERIOD_SECONDS);
-    // The first call to a restarted node is not delivered, which leaves its replicas unverified.
-    operator.execute("verify", Map.of());
+
     assertThat(operator.execute("verify", Map.of()))
         .containsEntry("consistent", Value.from(true))
         .containsEntry("unverified_partitions", Value.from(List.of()));

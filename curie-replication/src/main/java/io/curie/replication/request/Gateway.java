@@ -48,16 +48,16 @@ record Gateway(Environment environment, CallClient calls, ReplicaSelector select
     environment.scheduler().schedule(delay, task);
   }
 
-  /** Calls this shard and every other live shard of the site once, and collects the replies. */
+  /** Sends an idempotent request to every shard of the site, and collects the replies. */
   void broadcast(
       Function<Address, ReplicaRequest> requestFactory,
       Duration timeout,
       Consumer<Map<Address, ReplicaReply>> callback) {
-    Set<Address> shards = new LinkedHashSet<>(selector.listLiveShards());
+    Set<Address> shards = new LinkedHashSet<>(selector.listShards());
     shards.add(environment.address());
     Map<Address, ReplicaReply> replies = new LinkedHashMap<>();
     for (Address shard : shards) {
-      calls.call(
+      callAcrossRestart(
           shard,
           requestFactory.apply(shard),
           getDeadlineNanos(timeout),
@@ -68,6 +68,24 @@ record Gateway(Environment environment, CallClient calls, ReplicaSelector select
             }
           });
     }
+  }
+
+  /** Repeats the call if {@code shard} has restarted since the last one, and so did not run it. */
+  private void callAcrossRestart(
+      Address shard, ReplicaRequest request, long deadlineNanos, Consumer<ReplicaReply> callback) {
+    calls.call(
+        shard,
+        request,
+        deadlineNanos,
+        reply -> {
+          if (reply instanceof ReplicaReply.Unknown
+              && !calls.isSuspected(shard)
+              && !hasPassed(deadlineNanos)) {
+            calls.call(shard, request, deadlineNanos, callback);
+          } else {
+            callback.accept(reply);
+          }
+        });
   }
 
   /** Schedules {@code retry} after a delay that grows with {@code failureCount}. */

@@ -156,15 +156,15 @@ final class ReplicaSelector {
     return getReplicaNodes(partition).size();
   }
 
-  /** Returns every shard of the site that is not suspected to be down. */
-  List<Address> listLiveShards() {
+  /** Returns every shard of the site. */
+  List<Address> listShards() {
     List<Address> shards = new ArrayList<>();
     for (var node : directory.getLayout().nodes()) {
       for (int shard = 0; shard < environment.cluster().shardCount(); shard++) {
         shards.add(new Address(environment.address().site(), node.id(), shard));
       }
     }
-    shards.removeIf(calls::isSuspected);
+
     return shards;
   }
 
