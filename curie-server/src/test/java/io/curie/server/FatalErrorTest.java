@@ -5,13 +5,16 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -162,10 +165,24 @@ final class FatalErrorTest {
     }
   }
 
+  /** One checkpoint also writes large files for other tables, so the size alone is not enough. */
   private List<Path> listRecordFiles() throws IOException {
     return listFiles(shardDirectory.resolve("store"), ".sst").stream()
-        .filter(file -> file.toFile().length() > VALUE_BYTES)
+        .filter(file -> file.toFile().length() > VALUE_BYTES && isInRecordsTable(file))
         .toList();
+  }
+
+  /** The properties at the end of a complete file name its column family. */
+  private static boolean isInRecordsTable(Path file) {
+    try (FileChannel channel = FileChannel.open(file)) {
+      ByteBuffer tail = ByteBuffer.allocate(4096);
+      channel.read(tail, channel.size() - tail.capacity());
+      return new String(tail.array(), StandardCharsets.ISO_8859_1).contains("records");
+    } catch (NoSuchFileException e) {
+      return false; // A compaction has replaced it.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static List<Path> listFiles(Path parent, String suffix) throws IOException {
