@@ -17,8 +17,7 @@ network tracks as one time per pair of sites, narrowed by every read that shows 
 
 ## Bugs in the system
 
-The first 1,000 seeds had 8 failures. A run of 100,800 seeds at `7f12b16` had 9, and two of those were the same stale read,
-the only wrong answer so far. No run has shown a lost write.
+The first 1,000 seeds had 8 failures. A run of 100,800 seeds at `7f12b16` had 9, and two of those were the same stale read. No run has shown a lost write.
 
 | Bug | Found by | Fix | Regression test |
 | --- | --- | --- | --- |
@@ -41,6 +40,26 @@ the seed passes. A fix must either withhold the first layout from unconfigured n
 it, or let a node discard an incarnation, which is unsafe without proof that it is the older one.
 The first guess, that the epoch register lost its majority while the control group shrank, was wrong for this seed: the
 register stayed at its first configuration. That suspicion is neither confirmed nor excluded.
+
+## Large runs
+
+A seed replays only at its own commit.
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| `7f12b16` | 100,800 | 9: the stale read (2), a stalled stream (3), a waiting snapshot (3), and a write in flight during the final check (1). All are fixed. |
+| `081981d` | 96,600 | 66: unverified replicas (64; fixed, and the 14 that were replayed pass), and the first two below |
+| `c89dafc` | 61,200 | 2: the last two below. Another 39,600 were stopped before their end, and had reported none. |
+
+| Seed, not fixed | Commit | Failure | What is known |
+| --- | --- | --- | --- |
+| 7700345 | `081981d` | `liveness` | An added node keeps the layout of an abandoned founding; see above. |
+| 7573562 | `081981d` | `availability` | A node that was being added had no layout 8 s after the faults ended. Not analyzed further. |
+| 10013430 | `c89dafc` | `availability` | `no_quorum` in a site that counted as healthy. Not analyzed. |
+| 12652033 | `c89dafc` | `counter` | A site applied a delete whose context came from a site that had seen two earlier deletes, which this one lacked. It then showed a counter that is higher than the surviving update's increment. The trace matches the context that names less than it observed, described below; that the sites then converge was not confirmed. |
+
+That context is a real deviation: the write should fail with `site_behind`. The fix is for a re-created or surviving record's
+frontier to cover the deletes that emptied it.
 
 ## Bugs in the checker
 
