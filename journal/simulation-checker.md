@@ -48,7 +48,7 @@ A seed replays only at its own commit.
 | Commit | Seeds | Failures |
 | --- | --- | --- |
 | `7f12b16` | 100,800 | 9: the stale read (2), a stalled stream (3), a waiting snapshot (3), and a write in flight during the final check (1). All are fixed. |
-| `081981d` | 96,600 | 66: unverified replicas (64; fixed, and the 14 that were replayed pass), and the first two below |
+| `081981d` | 96,600 | 64: unverified replicas (62; fixed, and the 14 that were replayed pass), and the first two below |
 | `c89dafc` | 61,200 | 2: the last two below. Another 39,600 were stopped before their end, and had reported none. |
 
 | Seed, not fixed | Commit | Failure | What is known |
