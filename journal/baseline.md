@@ -21,3 +21,12 @@ figures show that it works, not how fast it is.
 A profile of one node during the load: 45% garbage collection, 28% RocksDB flushes and compactions, and
 25% everything else. The estimate before the first run had been 100 µs per operation. It assumed the
 costs of the building blocks in isolation, where their data stays in the processor's caches.
+
+## On a quiet machine
+
+With 15 server cores, TLS, 3 GiB of heap and 100,000 records, the median of three runs of the tag was 33,627 operations/s at
+426 µs each. [docs/performance.md](../docs/performance.md#against-the-baseline) has all runs beside the current code's. So much of
+the 988 µs above came from the shared machine, the small heap and the larger data set, and is no gain of later tuning.
+
+The heal above was not repeated on the tag. A later run of the current code with a million records, at three times the load and with
+ZGC, took 30 s to heal and had failed requests; the cause was not investigated.

@@ -59,3 +59,25 @@ comparable with the table above.
 | Less inlining, 200,000 records | 270 | 250, on another machine | No; it halves the warm-up (15 s of compilation against 29) |
 
 Wrong guess: that huge pages would help, because a third of the profile is cache misses.
+
+## ZGC
+
+5 x 3 nodes on 15 cores of a quiet machine, 3 GiB of heap, 100,000 records. Open-loop trials of 6 s, one each; cells are the p99 of
+writes, reads and pages in ms.
+
+| Rate | G1, 10 ms pause goal | ZGC |
+| --- | --- | --- |
+| 8,000/s | 7.4, 5.1, 7.5 | 5.8, 4.5, 6.1 |
+| 12,000/s | 9.2, 7.1, 9.7; repeated: 10.6, 7.1, 11.4 | 7.4, 5.5, 7.8 |
+| 14,000/s | 13.5, 9.0, 16.4 | 7.0, 5.1, 7.4 |
+| 14,500/s | Not run | 8.2, 5.9, 7.9; repeated: 8.8, 6.9, 9.0 |
+| 15,000/s | Not run | 48, 19, 40 |
+| 16,000/s, directly after the load | 68, 56, 101 | 96, 75, 119 |
+| Closed loop | 275 to 279 µs per operation | 258 µs, 54,733/s |
+
+With 1 GiB of heap and one core per node, a load of 300,000 records into one site cost 417 µs each under ZGC and 379 under G1. A million
+records through a split and a heal did not exhaust that heap.
+
+ZGC has the lower p99 at similar CPU. G1 is still the default, because only these single runs have used ZGC, and none had a heap
+under 1 GiB. Set `-XX:+UseZGC` where latency matters. Both collectors have occasional trials with a p99 of 35 ms or more (G1 at
+13,000/s), so those stalls probably have another cause.
