@@ -103,6 +103,14 @@ public sealed interface CatchUpMessage extends PartitionMessage {
       implements CatchUpMessage {
     private static final int TAG = 1;
 
+    /** Reads a chunk that is embedded in a request or a log entry. */
+    public static RowChunk decode(ByteReader reader) {
+      if (CatchUpMessage.decode(reader) instanceof RowChunk chunk) {
+        return chunk;
+      }
+      throw new MalformedDataException("embedded catch-up message is not a chunk");
+    }
+
     boolean follows(Position position) {
       return !position.isEnd()
           && Objects.equals(afterKey, position.lastKey())

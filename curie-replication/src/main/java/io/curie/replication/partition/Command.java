@@ -5,7 +5,6 @@ import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
-import io.curie.replication.catchup.CatchUpMessage;
 import io.curie.replication.catchup.CatchUpMessage.RowChunk;
 import io.curie.replication.catchup.ChangeIndex;
 import io.curie.replication.control.Epoch;
@@ -87,7 +86,7 @@ sealed interface Command {
       case 0 -> new Write(WriteCommand.decode(reader), reader.readSignedVarLong());
       case 1 -> new Advance(Epoch.decode(reader));
       case 2 -> new StageDeltas(DeltaRun.decode(reader));
-      case 3 -> new StageRows((RowChunk) CatchUpMessage.decode(reader));
+      case 3 -> new StageRows(RowChunk.decode(reader));
       case 4 -> new ApplyRows(reader.readVarInt());
       case 5 -> new PruneBacklog(VersionVector.decode(reader), VersionVector.decode(reader));
       case 6 ->

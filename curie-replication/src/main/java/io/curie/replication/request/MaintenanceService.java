@@ -9,7 +9,6 @@ import io.curie.protocol.Limits;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
-import io.curie.replication.catchup.CatchUpMessage;
 import io.curie.replication.catchup.CatchUpMessage.RowChunk;
 import io.curie.replication.catchup.Row;
 import io.curie.replication.control.AdminArguments;
@@ -77,7 +76,7 @@ record MaintenanceService(Gateway gateway, SiteDirectory directory) {
 
   /** A row that cannot be joined would stop every replica, so each one is joined here first. */
   private RowChunk decodeChunk(ByteReader reader) {
-    var chunk = (RowChunk) CatchUpMessage.decode(reader);
+    var chunk = RowChunk.decode(reader);
     RecordKey lastKey = chunk.afterKey();
     boolean isValid =
         chunk.partition() >= 0

@@ -7,7 +7,6 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Where;
-import io.curie.replication.catchup.CatchUpMessage;
 import io.curie.replication.catchup.CatchUpMessage.RowChunk;
 import io.curie.replication.partition.WriteCommand;
 import io.curie.storage.records.IndexDefinition;
@@ -64,7 +63,7 @@ sealed interface ReplicaRequest {
               reader.readLong(),
               VersionVector.decode(reader),
               reader.readNullable(RecordKey::decode));
-      case 21 -> new StageRestoredChunk((RowChunk) CatchUpMessage.decode(reader));
+      case 21 -> new StageRestoredChunk(RowChunk.decode(reader));
       case 22 -> new FindErasedKeys(reader.readList(PartitionKey::decode));
       case 23 -> new CheckPurge(PartitionKey.decode(reader));
       default -> throw new MalformedDataException("replica request has an unknown tag");
