@@ -1,8 +1,8 @@
 package io.curie.cli;
 
 import io.curie.cli.api.ApiRequest;
-import io.curie.replication.request.Credential;
-import io.curie.replication.request.Role;
+import io.curie.replication.request.catalog.Credential;
+import io.curie.replication.request.catalog.Role;
 import io.curie.server.ClusterInitializer;
 import java.io.IOException;
 import java.util.ArrayList;

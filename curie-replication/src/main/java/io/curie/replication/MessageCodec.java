@@ -7,7 +7,7 @@ import io.curie.replication.catchup.CatchUpMessage;
 import io.curie.replication.control.ControlMessage;
 import io.curie.replication.group.GroupMessage;
 import io.curie.replication.partition.ScrubDigest;
-import io.curie.replication.request.RequestMessage;
+import io.curie.replication.request.call.RequestMessage;
 import io.curie.replication.runtime.Message;
 import io.curie.replication.stream.StreamMessage;
 

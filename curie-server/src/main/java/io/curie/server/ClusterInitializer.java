@@ -1,6 +1,6 @@
 package io.curie.server;
 
-import io.curie.replication.request.Credential;
+import io.curie.replication.request.catalog.Credential;
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.server.net.Endpoint;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.replication.Shard;
-import io.curie.replication.request.Catalog;
+import io.curie.replication.request.catalog.Catalog;
 import io.curie.replication.runtime.Environment;
 import io.curie.replication.runtime.Tuning;
 import io.curie.server.api.Backend;

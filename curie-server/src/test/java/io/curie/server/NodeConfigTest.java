@@ -3,7 +3,7 @@ package io.curie.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.curie.replication.request.Credential;
+import io.curie.replication.request.catalog.Credential;
 import io.curie.replication.runtime.ClusterConfig;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -13,7 +13,7 @@ import io.curie.protocol.Frames;
 import io.curie.protocol.Hello;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
-import io.curie.replication.request.Credential;
+import io.curie.replication.request.catalog.Credential;
 import io.curie.server.audit.AuditLogTest;
 import io.curie.server.net.Endpoint;
 import io.netty.handler.ssl.JdkSslContext;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.curie.replication.control.ControlMessage;
 import io.curie.replication.control.coordinator.CoordinatorMessage;
 import io.curie.replication.group.GroupMessage;
-import io.curie.replication.request.RequestMessage;
+import io.curie.replication.request.call.RequestMessage;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.Message;
 import io.curie.replication.runtime.PartitionMessage;

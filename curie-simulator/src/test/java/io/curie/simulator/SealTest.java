@@ -7,7 +7,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.replication.group.GroupMessage;
-import io.curie.replication.request.RequestMessage;
+import io.curie.replication.request.call.RequestMessage;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.PartitionMessage;
 import io.curie.replication.runtime.Tuning;

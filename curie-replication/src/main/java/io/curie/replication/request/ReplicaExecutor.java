@@ -1,5 +1,13 @@
 package io.curie.replication.request;
 
+import io.curie.replication.request.admin.MaintenanceExecutor;
+import io.curie.replication.request.admin.ShardVerifier;
+import io.curie.replication.request.call.ReplicaReply;
+import io.curie.replication.request.call.ReplicaRequest;
+import io.curie.replication.request.catalog.CatalogExecutor;
+import io.curie.replication.request.query.ChangeExecutor;
+import io.curie.replication.request.query.QueryExecutor;
+import io.curie.replication.request.record.RecordExecutor;
 import java.util.function.Consumer;
 
 /** Hands each {@link ReplicaRequest} to the part of this shard that executes it. */

@@ -8,13 +8,29 @@ import io.curie.protocol.Response;
 import io.curie.replication.control.AdminArguments;
 import io.curie.replication.control.EpochService;
 import io.curie.replication.control.SiteDirectory;
+import io.curie.replication.request.admin.CatalogService;
+import io.curie.replication.request.admin.CredentialService;
+import io.curie.replication.request.admin.MaintenanceService;
+import io.curie.replication.request.admin.SiteVerification;
+import io.curie.replication.request.call.SiteClient;
+import io.curie.replication.request.catalog.Catalog;
+import io.curie.replication.request.catalog.CatalogCache;
+import io.curie.replication.request.query.ChangeFeedRead;
+import io.curie.replication.request.query.QueryService;
+import io.curie.replication.request.query.TermDirectory;
+import io.curie.replication.request.record.GetService;
+import io.curie.replication.request.record.MultiGet;
+import io.curie.replication.request.record.RecordExecutor;
+import io.curie.replication.request.record.WriteService;
+import io.curie.replication.request.replica.RecordRenderer;
+import io.curie.replication.request.replica.Tokens;
 import io.curie.storage.records.IndexDefinition;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Resolves an admitted request's names in the catalog, and starts the operation that serves it. */
 final class RequestDispatcher {
-  private final Gateway gateway;
+  private final SiteClient siteClient;
   private final EpochService epochs;
   private final SiteDirectory directory;
   private final Tokens tokens;
@@ -27,24 +43,24 @@ final class RequestDispatcher {
   private final MaintenanceService maintenance;
 
   RequestDispatcher(
-      Gateway gateway,
+      SiteClient siteClient,
       EpochService epochs,
       SiteDirectory directory,
       RecordRenderer renderer,
       CatalogCache catalogs,
       RecordExecutor localExecutor) {
-    this.gateway = gateway;
+    this.siteClient = siteClient;
     this.epochs = epochs;
     this.directory = directory;
     this.catalogs = catalogs;
     tokens = renderer.tokens();
-    gets = new GetService(gateway, localExecutor);
-    var termDirectory = new TermDirectory(gateway, catalogs, tokens);
-    writes = new WriteService(gateway, renderer.contextAuthenticator(), termDirectory);
-    queries = new QueryService(gateway, epochs, tokens, termDirectory);
-    catalogService = new CatalogService(gateway, catalogs, writes);
+    gets = new GetService(siteClient, localExecutor);
+    var termDirectory = new TermDirectory(siteClient, catalogs, tokens);
+    writes = new WriteService(siteClient, renderer.contextAuthenticator(), termDirectory);
+    queries = new QueryService(siteClient, epochs, tokens, termDirectory);
+    catalogService = new CatalogService(siteClient, catalogs, writes);
     credentials = new CredentialService(catalogService);
-    maintenance = new MaintenanceService(gateway, directory);
+    maintenance = new MaintenanceService(siteClient, directory);
   }
 
   /** Returns whether {@link #dispatch} serves {@code request}, rather than the control plane. */
@@ -76,7 +92,7 @@ final class RequestDispatcher {
       case "credential.create" -> credentials.createCredential(request.arguments(), callback);
       case "credential.list" -> credentials.listCredentials(callback);
       case "credential.revoke" -> credentials.revokeCredential(request.arguments(), callback);
-      case "verify" -> SiteVerification.start(gateway, callback);
+      case "verify" -> SiteVerification.start(siteClient, callback);
       default ->
           maintenance.execute(
               request.operation(), new AdminArguments(request.arguments()), callback);
@@ -120,11 +136,11 @@ final class RequestDispatcher {
       case Request.Count count ->
           queries.count(table, getIndex(catalog, table, count.index()), count, callback);
       case Request.Bulk bulk -> writes.writeBulk(table, bulk, callback);
-      case Request.MultiGet get -> new MultiGet(gateway, epochs, get, callback).startAttempt();
+      case Request.MultiGet get -> new MultiGet(siteClient, epochs, get, callback).startAttempt();
       case Request.Scan scan -> queries.scan(scan, callback);
       case Request.ListConflicts list -> queries.listConflicts(list, callback);
       case Request.ReadChanges read ->
-          new ChangeFeedRead(gateway, tokens, directory.getLayout().actor(), read, callback)
+          new ChangeFeedRead(siteClient, tokens, directory.getLayout().actor(), read, callback)
               .startRound();
       case Request.PutTable put -> catalogService.putTable(put, callback);
       case Request.GetTable _ -> callback.accept(describeTable(table));

@@ -11,6 +11,26 @@ import io.curie.replication.control.EpochService;
 import io.curie.replication.control.SiteDirectory;
 import io.curie.replication.partition.Maintenance;
 import io.curie.replication.partition.Partitions;
+import io.curie.replication.request.admin.MaintenanceExecutor;
+import io.curie.replication.request.admin.ShardVerifier;
+import io.curie.replication.request.call.CallClient;
+import io.curie.replication.request.call.CallServer;
+import io.curie.replication.request.call.ReplicaReply;
+import io.curie.replication.request.call.ReplicaRequest;
+import io.curie.replication.request.call.ReplicaSelector;
+import io.curie.replication.request.call.RequestMessage;
+import io.curie.replication.request.call.SiteClient;
+import io.curie.replication.request.catalog.Catalog;
+import io.curie.replication.request.catalog.CatalogCache;
+import io.curie.replication.request.catalog.CatalogExecutor;
+import io.curie.replication.request.catalog.IndexBuilder;
+import io.curie.replication.request.query.ChangeExecutor;
+import io.curie.replication.request.query.QueryExecutor;
+import io.curie.replication.request.record.RecordExecutor;
+import io.curie.replication.request.replica.ReadBatcher;
+import io.curie.replication.request.replica.RecordRenderer;
+import io.curie.replication.request.replica.ReplicaMonitor;
+import io.curie.replication.request.replica.Tokens;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.replication.runtime.Environment;
@@ -42,7 +62,7 @@ public final class RequestRouter {
   private final AdmissionControl admission = new AdmissionControl();
   private final Tokens tokens;
   private final VersionWaiter versionWaiter;
-  private final Gateway gateway;
+  private final SiteClient siteClient;
   private final IndexBuilder indexBuilder;
   private final CatalogCache catalogs;
   private final ReplicaExecutor executor;
@@ -73,11 +93,11 @@ public final class RequestRouter {
     versionWaiter = new VersionWaiter(scheduler, epochs);
 
     var calls = new CallClient(environment, this::execute);
-    gateway =
-        new Gateway(
+    siteClient =
+        new SiteClient(
             environment, calls, new ReplicaSelector(environment, directory, partitions, calls));
     indexBuilder = new IndexBuilder(scheduler, records.getIndexes());
-    catalogs = new CatalogCache(gateway, directory, store, indexBuilder);
+    catalogs = new CatalogCache(siteClient, directory, store, indexBuilder);
 
     List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
     var renderer =
@@ -94,7 +114,8 @@ public final class RequestRouter {
             new MaintenanceExecutor(maintenance, readBatcher));
     callServer = new CallServer(environment, executor::execute);
     dispatcher =
-        new RequestDispatcher(gateway, epochs, directory, renderer, catalogs, executor.records());
+        new RequestDispatcher(
+            siteClient, epochs, directory, renderer, catalogs, executor.records());
   }
 
   /** Starts the periodic refresh of the catalog. */
@@ -123,10 +144,10 @@ public final class RequestRouter {
     }
     switch (message) {
       case RequestMessage.Call call -> callServer.onCall(source, call);
-      case RequestMessage.Reply reply -> gateway.calls().onReply(reply);
-      case RequestMessage.Running running -> gateway.calls().onRunning(running.callId());
+      case RequestMessage.Reply reply -> siteClient.calls().onReply(reply);
+      case RequestMessage.Running running -> siteClient.calls().onRunning(running.callId());
       case RequestMessage.Open open -> callServer.onOpen(source, open.clientId());
-      case RequestMessage.Opened opened -> gateway.calls().onOpened(source, opened);
+      case RequestMessage.Opened opened -> siteClient.calls().onOpened(source, opened);
     }
   }
 
@@ -138,7 +159,7 @@ public final class RequestRouter {
     } else if (!directory.hasLayout()) {
       callback.accept(NO_LAYOUT);
     } else if (operation instanceof Request.GetTopology) {
-      callback.accept(gateway.selector().getTopology());
+      callback.accept(siteClient.selector().getTopology());
     } else if (operation instanceof Request.ReadChanges read && read.waitMillis() > 0) {
       admitLongPoll(request, callback);
     } else {

@@ -1,6 +1,7 @@
 /**
  * Serves client requests on any shard. The shard that receives a request is its gateway: it
- * validates the request and sends {@link io.curie.replication.request.ReplicaRequest}s to the
- * shards that hold the partitions, itself included.
+ * validates the request and sends {@link io.curie.replication.request.call.ReplicaRequest}s to the
+ * shards that hold the partitions, itself included. In the subpackages, a service is the gateway
+ * side of an operation, and an executor is its replica side.
  */
 package io.curie.replication.request;

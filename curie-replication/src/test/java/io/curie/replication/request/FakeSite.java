@@ -17,6 +17,8 @@ import io.curie.replication.control.PartitionProgress;
 import io.curie.replication.control.SiteDirectory;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.partition.Partition;
+import io.curie.replication.request.call.ReplicaRequest;
+import io.curie.replication.request.call.RequestMessage;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.Clock;
 import io.curie.replication.runtime.ClusterConfig;

@@ -9,6 +9,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.replication.partition.Partition;
+import io.curie.replication.request.call.RecordStamp;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -10,6 +10,8 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.replication.request.record.RecordExecutor;
+import io.curie.replication.request.replica.Tokens;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

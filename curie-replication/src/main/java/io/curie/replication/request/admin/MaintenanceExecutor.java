@@ -1,0 +1,62 @@
+package io.curie.replication.request.admin;
+
+import io.curie.replication.partition.Maintenance;
+import io.curie.replication.request.call.ReplicaReply;
+import io.curie.replication.request.call.ReplicaRequest;
+import io.curie.replication.request.call.ReplicaRequest.PartitionKey;
+import io.curie.replication.request.record.RecordExecutor;
+import io.curie.replication.request.replica.ReadBatcher;
+import java.util.BitSet;
+import java.util.function.Consumer;
+
+/** Executes this shard's part of the operations of {@link MaintenanceService}. */
+public record MaintenanceExecutor(Maintenance replicas, ReadBatcher readBatcher) {
+  public void readBackupPage(
+      ReplicaRequest.ReadBackupPage request, Consumer<ReplicaReply> callback) {
+    replicas.readBackupPage(
+        request.partition(),
+        request.pinId(),
+        request.knownSequences(),
+        request.after(),
+        page ->
+            callback.accept(
+                page == null
+                    ? createRefusal(request.partition())
+                    : new ReplicaReply.BackedUp(page)));
+  }
+
+  public void stageChunk(
+      ReplicaRequest.StageRestoredChunk request, Consumer<ReplicaReply> callback) {
+    replicas.stageRestoredChunk(
+        request.chunk(),
+        isStaged -> callback.accept(confirmIf(isStaged, request.chunk().partition())));
+  }
+
+  public void findErasedKeys(
+      ReplicaRequest.FindErasedKeys request, Consumer<ReplicaReply> callback) {
+    readBatcher.read(
+        RecordExecutor.getPartitions(request.keys()),
+        callback,
+        readable ->
+            new ReplicaReply.ErasedKeys(
+                request.keys().stream()
+                    .filter(key -> readable.get(key.partition()).getRecord(key.key()).isErased())
+                    .map(PartitionKey::key)
+                    .toList()));
+  }
+
+  public void checkPurge(ReplicaRequest.CheckPurge request, Consumer<ReplicaReply> callback) {
+    PartitionKey key = request.key();
+    callback.accept(confirmIf(replicas.isPurged(key.partition(), key.key()), key.partition()));
+  }
+
+  private static ReplicaReply confirmIf(boolean isDone, int partition) {
+    return isDone ? new ReplicaReply.Confirmed() : createRefusal(partition);
+  }
+
+  private static ReplicaReply createRefusal(int partition) {
+    var partitions = new BitSet();
+    partitions.set(partition);
+    return new ReplicaReply.Unreadable(partitions);
+  }
+}

@@ -1,0 +1,2 @@
+/** Changes of the catalog, backup and restore, erasure checks, and the verification of replicas. */
+package io.curie.replication.request.admin;

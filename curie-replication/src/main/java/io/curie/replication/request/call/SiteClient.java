@@ -1,0 +1,109 @@
+package io.curie.replication.request.call;
+
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Partitioner;
+import io.curie.protocol.Response.Failure;
+import io.curie.replication.request.call.ReplicaRequest.PartitionKey;
+import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.Environment;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The means of calling the shards of the local site, which the operations of a gateway share. */
+public record SiteClient(Environment environment, CallClient calls, ReplicaSelector selector) {
+  /** How long an operation retries. It spans several elections. */
+  static final Duration RETRY_TIMEOUT = Duration.ofSeconds(4);
+
+  public static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+  private static final int MAX_RETRY_DELAY_FACTOR = 5;
+
+  /** Bounds the records of one response. */
+  public static final int MAX_RESPONSE_BYTES = 64 << 20;
+
+  /** A shard ends its part of a page at this size, and the gateway asks again for the rest. */
+  public static final int MAX_REPLY_BYTES = 4 << 20;
+
+  public static final Failure RESPONSE_TOO_LARGE =
+      new Failure(
+          ErrorCode.TOO_LARGE,
+          "the records exceed " + MAX_RESPONSE_BYTES + " bytes; ask for fewer records or fields");
+
+  public long getDeadlineNanos(Duration timeout) {
+    return environment.clock().getMonotonicNanos() + timeout.toNanos();
+  }
+
+  public boolean hasPassed(long deadlineNanos) {
+    return environment.clock().getMonotonicNanos() >= deadlineNanos;
+  }
+
+  public void schedule(Duration delay, Runnable task) {
+    environment.scheduler().schedule(delay, task);
+  }
+
+  /** Sends an idempotent request to every shard of the site, and collects the replies. */
+  public void broadcast(
+      Function<Address, ReplicaRequest> requestFactory,
+      Duration timeout,
+      Consumer<Map<Address, ReplicaReply>> callback) {
+    Set<Address> shards = new LinkedHashSet<>(selector.listShards());
+    shards.add(environment.address());
+    Map<Address, ReplicaReply> replies = new LinkedHashMap<>();
+    for (Address shard : shards) {
+      callAcrossRestart(
+          shard,
+          requestFactory.apply(shard),
+          getDeadlineNanos(timeout),
+          reply -> {
+            replies.put(shard, reply);
+            if (replies.size() == shards.size()) {
+              callback.accept(replies);
+            }
+          });
+    }
+  }
+
+  /** Repeats the call if {@code shard} has restarted since the last one, and so did not run it. */
+  private void callAcrossRestart(
+      Address shard, ReplicaRequest request, long deadlineNanos, Consumer<ReplicaReply> callback) {
+    calls.call(
+        shard,
+        request,
+        deadlineNanos,
+        reply -> {
+          if (reply instanceof ReplicaReply.Unknown
+              && !calls.isSuspected(shard)
+              && !hasPassed(deadlineNanos)) {
+            calls.call(shard, request, deadlineNanos, callback);
+          } else {
+            callback.accept(reply);
+          }
+        });
+  }
+
+  /** Schedules {@code retry} after a delay that grows with {@code failureCount}. */
+  void scheduleRetry(int failureCount, Runnable retry) {
+    schedule(RETRY_DELAY.multipliedBy(Math.min(failureCount, MAX_RETRY_DELAY_FACTOR)), retry);
+  }
+
+  public int getPartition(String table, String key) {
+    return Partitioner.getPartition(table, key, environment.cluster().partitionCount());
+  }
+
+  public PartitionKey getPartitionKey(String table, String key) {
+    return new PartitionKey(getPartition(table, key), RecordKey.of(table, key));
+  }
+
+  public BitSet getAllPartitions() {
+    var partitions = new BitSet();
+    partitions.set(0, environment.cluster().partitionCount());
+    return partitions;
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * Calls between the shards of one site: their messages, at-most-once delivery, the choice of
+ * replicas, and retries.
+ */
+package io.curie.replication.request.call;

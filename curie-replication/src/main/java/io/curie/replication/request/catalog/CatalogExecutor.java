@@ -1,0 +1,87 @@
+package io.curie.replication.request.catalog;
+
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.Limits;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Value;
+import io.curie.replication.partition.Partition;
+import io.curie.replication.request.call.ReplicaReply;
+import io.curie.replication.request.call.ReplicaRequest;
+import io.curie.replication.request.replica.ReadBatcher;
+import io.curie.storage.records.KeyedRecord;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Serves the system table to other shards' caches, and refreshes this shard's on demand. */
+public final class CatalogExecutor {
+  private static final int SCAN_STEP_RECORD_COUNT = 256;
+  private static final Duration BUILD_TIMEOUT = Duration.ofMillis(500);
+
+  private final ReadBatcher readBatcher;
+  private final List<String> siteNames;
+  private final CatalogCache catalogs;
+  private final IndexBuilder indexBuilder;
+
+  public CatalogExecutor(
+      ReadBatcher readBatcher,
+      List<String> siteNames,
+      CatalogCache catalogs,
+      IndexBuilder indexBuilder) {
+    this.readBatcher = readBatcher;
+    this.siteNames = siteNames;
+    this.catalogs = catalogs;
+    this.indexBuilder = indexBuilder;
+  }
+
+  public void readCatalog(ReplicaRequest.ReadCatalog request, Consumer<ReplicaReply> callback) {
+    var partitions = new BitSet();
+    partitions.set(CatalogCache.SYSTEM_PARTITION);
+    readBatcher.read(
+        partitions,
+        callback,
+        replicas -> {
+          Value definitions = readDefinitions(replicas.get(CatalogCache.SYSTEM_PARTITION));
+          boolean isKnown = Catalog.computeDigest(definitions) == request.knownDigest();
+          return new ReplicaReply.Definitions(isKnown ? null : definitions);
+        });
+  }
+
+  private Value readDefinitions(Partition replica) {
+    Map<String, Value> definitions = new HashMap<>();
+    RecordKey after = null;
+    List<KeyedRecord> step;
+    do {
+      step = replica.scanRecords(Limits.SYSTEM_TABLE, after, SCAN_STEP_RECORD_COUNT);
+      for (KeyedRecord keyed : step) {
+        after = keyed.key();
+        if (keyed.record().isPresent()) {
+          RecordBody body = RecordBody.fromBytes(keyed.record().render(null, siteNames));
+          Value definition = body.fields().get(Catalog.DEFINITION_FIELD);
+          if (definition != null) {
+            definitions.put(after.getKey(), definition);
+          }
+        }
+      }
+    } while (step.size() == SCAN_STEP_RECORD_COUNT);
+    return new Value.ObjectValue(definitions);
+  }
+
+  public void syncCatalog(ReplicaRequest.SyncCatalog request, Consumer<ReplicaReply> callback) {
+    Runnable reply =
+        () -> callback.accept(new ReplicaReply.CatalogSynced(indexBuilder.listBuildingIndexes()));
+    catalogs.refresh(
+        isCurrent -> {
+          if (!isCurrent) {
+            callback.accept(new ReplicaReply.Unknown());
+          } else if (request.awaitsBuild()) {
+            indexBuilder.awaitBuild(BUILD_TIMEOUT, reply);
+          } else {
+            reply.run();
+          }
+        });
+  }
+}

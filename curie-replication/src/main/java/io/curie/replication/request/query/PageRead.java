@@ -1,0 +1,159 @@
+package io.curie.replication.request.query;
+
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Response.Failure;
+import io.curie.replication.request.call.PageSource;
+import io.curie.replication.request.call.ReplicaReply;
+import io.curie.replication.request.call.ReplicaReply.Row;
+import io.curie.replication.request.call.ReplicaRequest;
+import io.curie.replication.request.call.Scatter;
+import io.curie.replication.request.call.Scatter.Part;
+import io.curie.replication.request.call.SiteClient;
+import io.curie.replication.request.replica.RecordRenderer;
+import io.curie.storage.records.HitOrder;
+import io.curie.storage.records.IndexHit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects one page of a query, scan or conflict list.
+ *
+ * <p>Partitions are visited in groups, and the hits of a group are merged in the source's order. An
+ * ordered read has one group of all partitions. An unordered one starts with the partitions of one
+ * shard, and then adds as many shards as the hits so far suggest it needs.
+ */
+final class PageRead {
+  /** What to read. Rows have the {@code fields} of their records if {@code includesRecords}. */
+  record Parameters(
+      PageSource source, int limit, boolean includesRecords, @Nullable List<FieldPath> fields) {}
+
+  /**
+   * A page, which is short only at the end or at {@link SiteClient#MAX_RESPONSE_BYTES}.
+   *
+   * @param cursor null if no row follows
+   */
+  record Result(List<Row> rows, @Nullable PageCursor cursor, boolean isIndexing) {}
+
+  /** So few partitions, as after a directory lookup, are not worth a second round. */
+  private static final int MAX_SINGLE_GROUP_PARTITION_COUNT = 4;
+
+  private final SiteClient siteClient;
+  private final Parameters parameters;
+  private final HitOrder order;
+  private final Consumer<Result> onSuccess;
+  private final Consumer<? super Failure> onFailure;
+  private final List<Row> rows = new ArrayList<>();
+  private final BitSet unvisited;
+  private BitSet current;
+  private @Nullable IndexHit position;
+  private long sizeBytes;
+  private int visitedShardCount;
+  private boolean isIndexing;
+
+  PageRead(
+      SiteClient siteClient,
+      Parameters parameters,
+      PageCursor cursor,
+      Consumer<Result> onSuccess,
+      Consumer<? super Failure> onFailure) {
+    this.siteClient = siteClient;
+    this.parameters = parameters;
+    this.onSuccess = onSuccess;
+    this.onFailure = onFailure;
+    order = parameters.source().order();
+    unvisited = (BitSet) cursor.unvisited().clone();
+    current = cursor.current();
+    position = cursor.position();
+  }
+
+  void startRound() {
+    if (current.isEmpty()) {
+      current = selectGroup();
+      unvisited.andNot(current);
+    }
+    // One row beyond the limit shows whether the page is the last.
+    int rowCount = parameters.limit() + 1 - rows.size();
+    IndexHit after = position;
+    Scatter.start(
+        siteClient,
+        current,
+        ReplicaReply.Page.class,
+        subset ->
+            new ReplicaRequest.ReadPage(
+                subset,
+                parameters.source(),
+                after,
+                rowCount,
+                parameters.includesRecords(),
+                parameters.fields()),
+        this::mergeParts,
+        onFailure);
+  }
+
+  private BitSet selectGroup() {
+    if (order != HitOrder.UNORDERED
+        || unvisited.cardinality() <= MAX_SINGLE_GROUP_PARTITION_COUNT) {
+      return (BitSet) unvisited.clone();
+    }
+    var group = new BitSet();
+    for (var assignment :
+        siteClient.selector().selectReplicas(unvisited, Map.of(), estimateFanOut())) {
+      group.or(assignment.partitions());
+      visitedShardCount++;
+    }
+    return group;
+  }
+
+  /** Returns the number of shards that probably hold the missing rows. */
+  private int estimateFanOut() {
+    if (visitedShardCount == 0) {
+      return 1;
+    }
+    int missingCount = parameters.limit() + 1 - rows.size();
+    return Math.ceilDiv(missingCount * visitedShardCount, Math.max(1, rows.size()));
+  }
+
+  private void mergeParts(List<Part<ReplicaReply.Page>> parts) {
+    IndexHit end = null;
+    List<Row> candidates = new ArrayList<>();
+    for (Part<ReplicaReply.Page> part : parts) {
+      IndexHit partEnd = part.reply().end();
+      if (partEnd != null && (end == null || order.compare(partEnd, end) < 0)) {
+        end = partEnd;
+      }
+      candidates.addAll(part.reply().rows());
+      isIndexing |= part.reply().isIndexing();
+    }
+    if (parts.size() > 1) {
+      candidates.sort(Comparator.comparing(Row::hit, order));
+    }
+    for (Row row : candidates) {
+      if (end != null && order.compare(row.hit(), end) > 0) {
+        break; // Another shard may have rows before this one.
+      }
+      if (rows.size() == parameters.limit() || sizeBytes > SiteClient.MAX_RESPONSE_BYTES) {
+        onSuccess.accept(
+            new Result(rows, new PageCursor(unvisited, current, position), isIndexing));
+        return;
+      }
+      rows.add(row);
+      sizeBytes += RecordRenderer.getSizeBytes(row.record());
+      position = row.hit();
+    }
+    position = end;
+    if (end != null) {
+      siteClient.schedule(Duration.ZERO, this::startRound); // Other events run between the slices.
+    } else if (unvisited.isEmpty()) {
+      onSuccess.accept(new Result(rows, null, isIndexing));
+    } else {
+      current = new BitSet();
+      startRound();
+    }
+  }
+}

@@ -1,0 +1,304 @@
+package io.curie.replication.request.query;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Response;
+import io.curie.replication.partition.Partition;
+import io.curie.replication.request.call.PageSource;
+import io.curie.replication.request.call.ReplicaReply;
+import io.curie.replication.request.call.ReplicaReply.Row;
+import io.curie.replication.request.call.ReplicaRequest.CountMatches;
+import io.curie.replication.request.call.ReplicaRequest.ReadPage;
+import io.curie.replication.request.call.SiteClient;
+import io.curie.replication.request.catalog.CatalogCache;
+import io.curie.replication.request.replica.ReadBatcher;
+import io.curie.replication.request.replica.ReadBatcher.Replicas;
+import io.curie.replication.request.replica.RecordRenderer;
+import io.curie.replication.runtime.Scheduler;
+import io.curie.storage.records.IndexCount;
+import io.curie.storage.records.IndexDefinition;
+import io.curie.storage.records.IndexHit;
+import io.curie.storage.records.IndexPage;
+import io.curie.storage.records.IndexQuery;
+import io.curie.storage.records.IndexStore;
+import io.curie.storage.records.IndexTask;
+import io.curie.storage.records.KeyedRecord;
+import io.curie.storage.records.RecordStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Executes this shard's part of queries, counts, scans and conflict lists, in bounded slices. */
+public final class QueryExecutor {
+  private static final int MAX_SLICE_KEY_COUNT = 2048;
+  private static final int MAX_SLICE_RECORD_COUNT = 256;
+
+  /** Bounds the memory of a scan step, since a record may have several megabytes. */
+  private static final int SCAN_STEP_RECORD_COUNT = 32;
+
+  private static final byte[] NO_TERM = {};
+
+  /** Lists up to {@code limit} keys of one partition; fewer only at its end. */
+  private interface KeyLister {
+    List<KeyedRecord> list(int partition, @Nullable RecordKey after, int limit);
+  }
+
+  private final Scheduler scheduler;
+  private final ReadBatcher readBatcher;
+  private final RecordRenderer renderer;
+  private final RecordStore records;
+  private final IndexStore indexes;
+  private final CatalogCache catalogs;
+
+  public QueryExecutor(
+      Scheduler scheduler,
+      ReadBatcher readBatcher,
+      RecordRenderer renderer,
+      RecordStore records,
+      CatalogCache catalogs) {
+    this.scheduler = scheduler;
+    this.readBatcher = readBatcher;
+    this.renderer = renderer;
+    this.records = records;
+    this.catalogs = catalogs;
+    indexes = records.getIndexes();
+  }
+
+  public void readPage(ReadPage request, Consumer<ReplicaReply> callback) {
+    BitSet partitions = request.partitions();
+    switch (request.source()) {
+      case PageSource.Matches source ->
+          awaitIndex(
+              source.index(),
+              partitions,
+              callback,
+              replicas -> readMatches(request, source, replicas, callback));
+      case PageSource.AllRecords(String table) ->
+          readBatcher.read(
+              partitions, callback, replicas -> readAllRecords(request, table, replicas));
+      case PageSource.Conflicts(String table) ->
+          readBatcher.read(
+              partitions, callback, replicas -> readConflicts(request, table, replicas));
+    }
+  }
+
+  public void countMatches(CountMatches request, Consumer<ReplicaReply> callback) {
+    awaitIndex(
+        request.index(),
+        request.partitions(),
+        callback,
+        replicas -> {
+          IndexQuery query =
+              indexes.createQuery(request.index(), request.where(), request.partitions());
+          IndexCount count = query.startCount(request.groupFieldIndex());
+          boolean isIndexing = replicas.isIndexing(request.partitions());
+          runSteps(count, callback, _ -> callback.accept(createCounts(count, isIndexing)));
+        });
+  }
+
+  private static ReplicaReply createCounts(IndexCount count, boolean isIndexing) {
+    List<ReplicaReply.Group> groups = new ArrayList<>(count.getGroups().size());
+    count.getGroups().forEach((term, size) -> groups.add(new ReplicaReply.Group(term, size)));
+    return new ReplicaReply.Counts(count.getTotal(), groups, isIndexing);
+  }
+
+  /**
+   * Runs each step of {@code task} as its own scheduler task, then closes it.
+   *
+   * @param onComplete receives whether other tasks have run since this call
+   */
+  private void runSteps(
+      IndexTask task, Consumer<ReplicaReply> onFailure, Consumer<Boolean> onComplete) {
+    try {
+      if (!task.step()) {
+        scheduler.schedule(
+            Duration.ZERO, () -> runSteps(task, onFailure, _ -> onComplete.accept(true)));
+        return;
+      }
+    } catch (CurieException e) {
+      task.close();
+      onFailure.accept(new ReplicaReply.Failed(Response.Failure.of(e)));
+      return;
+    }
+    task.close();
+    onComplete.accept(false);
+  }
+
+  /** Runs {@code action} once {@code partitions} are readable, if {@code index} is built here. */
+  private void awaitIndex(
+      IndexDefinition index,
+      BitSet partitions,
+      Consumer<ReplicaReply> callback,
+      Consumer<Replicas> action) {
+    Consumer<Replicas> checkedAction =
+        replicas -> {
+          if (indexes.isReady(index)) {
+            action.accept(replicas);
+          } else if (isDefined(index)) {
+            callback.accept(new ReplicaReply.IndexBuilding());
+          } else {
+            callback.accept(
+                new ReplicaReply.Failed(
+                    ErrorCode.UNKNOWN_INDEX, "index " + index.name() + " was dropped or replaced"));
+          }
+        };
+    if (isDefined(index)) {
+      readBatcher.await(partitions, callback, checkedAction);
+      return;
+    }
+    catalogs.refresh(
+        isCurrent -> {
+          if (isCurrent) {
+            readBatcher.await(partitions, callback, checkedAction);
+          } else {
+            callback.accept(new ReplicaReply.Unreadable(partitions));
+          }
+        });
+  }
+
+  private boolean isDefined(IndexDefinition index) {
+    return index.equals(catalogs.get().findIndex(index.table(), index.name()));
+  }
+
+  private void readMatches(
+      ReadPage request,
+      PageSource.Matches source,
+      Replicas replicas,
+      Consumer<ReplicaReply> callback) {
+    BitSet partitions = request.partitions();
+    IndexQuery query = indexes.createQuery(source.index(), source.where(), partitions);
+    var slice = new Slice(request, replicas.isIndexing(partitions));
+    boolean needsRecords = request.includesRecords() || slice.isIndexing;
+    int limit =
+        Math.min(request.limit(), needsRecords ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT);
+    IndexPage page = query.startPage(source.order(), request.after(), limit);
+    runSteps(
+        page,
+        callback,
+        isDelayed -> {
+          List<IndexHit> hits = page.getHits();
+          IndexHit end = hits.size() < limit ? null : hits.getLast();
+          Predicate<CrdtRecord> filter = query.getTermQuery()::matches;
+          if (!needsRecords) {
+            hits.forEach(hit -> slice.rows.add(new Row(hit, null)));
+            callback.accept(slice.finish(end));
+          } else if (isDelayed) {
+            // The records may have changed, and the replicas may be gone.
+            readBatcher.read(
+                partitions,
+                callback,
+                current -> slice.addRecords(hits, end, current, filter, isDelayed));
+          } else {
+            callback.accept(slice.addRecords(hits, end, replicas, filter, isDelayed));
+          }
+        });
+  }
+
+  private ReplicaReply readAllRecords(ReadPage request, String table, Replicas replicas) {
+    KeyLister lister = (id, after, limit) -> replicas.get(id).scanRecords(table, after, limit);
+    return readPartitions(request, replicas, lister, CrdtRecord::isPresent);
+  }
+
+  private ReplicaReply readConflicts(ReadPage request, String table, Replicas replicas) {
+    KeyLister lister =
+        (id, after, limit) ->
+            records.listConflictKeys(id, table, after, limit).stream()
+                .map(key -> new KeyedRecord(key, replicas.get(id).getRecord(key)))
+                .toList();
+    return readPartitions(request, replicas, lister, CrdtRecord::hasConflicts);
+  }
+
+  /** Reads the partitions one after another, each in key order. */
+  private ReplicaReply readPartitions(
+      ReadPage request, Replicas replicas, KeyLister lister, Predicate<CrdtRecord> filter) {
+    var slice = new Slice(request, replicas.isIndexing(request.partitions()));
+    IndexHit start = request.after();
+    int partition = request.partitions().nextSetBit(start == null ? 0 : start.partition());
+    RecordKey after = start != null && start.partition() == partition ? start.key() : null;
+    int examinedCount = 0;
+    while (partition >= 0) {
+      int limit = Math.min(request.limit() - slice.rows.size(), SCAN_STEP_RECORD_COUNT);
+      List<KeyedRecord> step = lister.list(partition, after, limit);
+      for (KeyedRecord keyed : step) {
+        after = keyed.key();
+        var hit = new IndexHit(NO_TERM, partition, after);
+        if (filter.test(keyed.record())) {
+          slice.add(hit, keyed.record(), replicas);
+        }
+        if (slice.isFull() || ++examinedCount == MAX_SLICE_RECORD_COUNT) {
+          return slice.finish(hit);
+        }
+      }
+      if (step.size() < limit) {
+        partition = request.partitions().nextSetBit(partition + 1);
+        after = null;
+      }
+    }
+    return slice.finish(null);
+  }
+
+  /** The rows of one reply. */
+  private final class Slice {
+    final ReadPage request;
+    final boolean isIndexing;
+    final List<Row> rows = new ArrayList<>();
+    long sizeBytes;
+
+    Slice(ReadPage request, boolean isIndexing) {
+      this.request = request;
+      this.isIndexing = isIndexing;
+    }
+
+    /**
+     * Adds the hits, except outdated ones whose records fail {@code filter}, and finishes at {@code
+     * end} or when full.
+     */
+    ReplicaReply addRecords(
+        List<IndexHit> hits,
+        @Nullable IndexHit end,
+        Replicas replicas,
+        Predicate<CrdtRecord> filter,
+        boolean isDelayed) {
+      for (IndexHit hit : hits) {
+        Partition replica = replicas.get(hit.partition());
+        boolean mayBeOutdated = isDelayed || replica.mayHaveStalePostings(hit.key());
+        if (mayBeOutdated || request.includesRecords()) {
+          CrdtRecord record = replica.getRecord(hit.key());
+          if (!mayBeOutdated || filter.test(record)) {
+            add(hit, record, replicas);
+          }
+        } else {
+          rows.add(new Row(hit, null));
+        }
+        if (isFull()) {
+          return finish(hit);
+        }
+      }
+      return finish(end);
+    }
+
+    void add(IndexHit hit, CrdtRecord record, Replicas replicas) {
+      RecordData data =
+          request.includesRecords()
+              ? renderer.render(replicas.get(hit.partition()), hit.key(), record, request.fields())
+              : null;
+      rows.add(new Row(hit, data));
+      sizeBytes += record.getSizeBytes();
+    }
+
+    boolean isFull() {
+      return rows.size() == request.limit() || sizeBytes >= SiteClient.MAX_REPLY_BYTES;
+    }
+
+    ReplicaReply finish(@Nullable IndexHit end) {
+      return new ReplicaReply.Page(rows, end, isIndexing);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.curie.replication.request.record;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.replication.request.call.ReplicaReply;
+import io.curie.replication.request.call.ReplicaRequest;
+import io.curie.replication.request.call.Scatter;
+import io.curie.replication.request.call.SiteClient;
+import java.util.function.Consumer;
+
+/** The gateway side of point reads. */
+public final class GetService {
+  private final SiteClient siteClient;
+  private final RecordExecutor localExecutor;
+
+  public GetService(SiteClient siteClient, RecordExecutor localExecutor) {
+    this.siteClient = siteClient;
+    this.localExecutor = localExecutor;
+  }
+
+  /** Reads from a replica on this shard without any call bookkeeping, or else from any replica. */
+  public void getRecord(Request.Get request, Consumer<Response> callback) {
+    var read =
+        new ReplicaRequest.GetRecord(
+            siteClient.getPartitionKey(request.table(), request.key()), request.fields());
+    if (!siteClient.selector().isLocal(read.key().partition())) {
+      readFromAnyReplica(read, callback);
+      return;
+    }
+    localExecutor.getRecord(
+        read,
+        reply -> {
+          switch (reply) {
+            case ReplicaReply.Found found -> callback.accept(new Response.Found(found.record()));
+            case ReplicaReply.Failed failed -> callback.accept(failed.failure());
+            default -> readFromAnyReplica(read, callback);
+          }
+        });
+  }
+
+  private void readFromAnyReplica(ReplicaRequest.GetRecord read, Consumer<Response> callback) {
+    Scatter.start(
+        siteClient,
+        read.key().partition(),
+        ReplicaReply.Found.class,
+        read,
+        found -> callback.accept(new Response.Found(found.record())),
+        callback);
+  }
+}

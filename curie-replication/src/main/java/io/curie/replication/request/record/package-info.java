@@ -1,0 +1,2 @@
+/** Reads and writes of records by key. */
+package io.curie.replication.request.record;

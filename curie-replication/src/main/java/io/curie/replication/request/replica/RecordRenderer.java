@@ -1,0 +1,31 @@
+package io.curie.replication.request.replica;
+
+import io.curie.crdt.ContextAuthenticator;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordData;
+import io.curie.replication.partition.Partition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns stored records into what clients receive. */
+public record RecordRenderer(
+    List<String> siteNames, ContextAuthenticator contextAuthenticator, Tokens tokens) {
+  /** Returns {@code fields} of {@code record}, or all if none is named; null if it is absent. */
+  public @Nullable RecordData render(
+      Partition partition, RecordKey key, CrdtRecord record, @Nullable List<FieldPath> fields) {
+    if (!record.isPresent()) {
+      return null;
+    }
+    return new RecordData(
+        key.getKey(),
+        record.render(fields == null || fields.isEmpty() ? null : fields, siteNames),
+        contextAuthenticator.sign(key, record.getContext()),
+        tokens.signVersion(partition.getVersion()));
+  }
+
+  public static int getSizeBytes(@Nullable RecordData record) {
+    return record == null ? 0 : record.body().length + record.context().length;
+  }
+}
