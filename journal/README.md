@@ -6,6 +6,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | Area | File | Decision |
 | --- | --- | --- |
 | Records | [dots-per-partition](dots-per-partition.md) | A dot counts one site's deltas in one partition, and carries no epoch |
+| | [contexts](contexts.md) | A context names exactly the changes to its own record, deletes included, without a tombstone |
 | | [record-encoding](record-encoding.md) | A record is its encoded bytes |
 | | [concurrent-objects](concurrent-objects.md) | Concurrent objects and mixed types are conflicts, and are never blended |
 | Within a site | [own-raft](own-raft.md) | A Raft core of our own instead of a library |

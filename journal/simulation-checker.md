@@ -58,19 +58,13 @@ A seed replays only at its own commit.
 | 10013430 | `c89dafc` | `availability` | `no_quorum` in a site that counted as healthy. Not analyzed. |
 | 12652033 | `c89dafc` | `counter` | A site applied a delete whose context came from a site that had seen two earlier deletes, which this one lacked. It then showed a counter that is higher than the surviving update's increment. The trace matches the context that names less than it observed, described below; that the sites then converge was not confirmed. |
 
-That context is a real deviation: the write should fail with `site_behind`. The fix is for a re-created or surviving record's
-frontier to cover the deletes that emptied it.
+That context was a real fault, and is [fixed](contexts.md).
 
 ## Bugs in the checker
 
-- **A context observes more than its record shows.** A read of a record that was deleted and created again has observed
-  the deleted updates. In a site that lacks the delete, a write with that context rightly removes their values. The
-  checker reported a lost edit in 1 of 4,000 seeds.
-- **It also names less than it observed.** An empty record keeps no dots, so that context covers only some of the deleted
-  updates. A delete with it can remove an update and leave an older one, until the first delete arrives. The alternative,
-  contexts with the partition's whole vector, would answer `site_behind` for unrelated keys during every split. The
-  behavior is documented instead, and the checker allows it for exactly those updates. At first it did so for the rest of the
-  run, which also exempted them after convergence. The allowance now ends once the reading site has applied the deletes.
+- **Two allowances hid a fault of the system.** A write with the context of a re-created record, in a site that lacked the
+  delete, gave a "lost edit" in 1 of 4,000 seeds. The checker was taught to accept that, and then a second symptom. Both came from
+  a context that [did not name the delete](contexts.md), and both allowances are gone.
 - **Stopping a removed node** leaves its requests unanswered, which the availability check blamed on the site.
 - **A write still in flight** completed during the final check, which then required it in every site at once.
 

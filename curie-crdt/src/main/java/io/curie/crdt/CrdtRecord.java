@@ -79,8 +79,8 @@ public final class CrdtRecord {
     if (segments.isEmpty()) {
       throw new MalformedDataException("segmented record has no segment");
     }
-    Summary summary = Summary.of(Segments.decodeSegments(segments, frontier));
-    return new CrdtRecord(header, SegmentList.of(segments, summary), null, 0);
+    List<Entry> entries = Segments.decodeSegments(segments, frontier);
+    return new CrdtRecord(header, SegmentList.of(segments, entries), null, 0);
   }
 
   /** Returns the encoding, which must not be modified. Only a large record has to assemble it. */
@@ -125,7 +125,7 @@ public final class CrdtRecord {
   }
 
   /**
-   * Returns each actor's last sequence that changed this record. It serves contexts only, and may
+   * Returns each actor's last sequence that changed this record since it was last empty. It may
    * differ between converged sites.
    */
   public VersionVector getFrontier() {
@@ -155,15 +155,31 @@ public final class CrdtRecord {
     return digest;
   }
 
-  /** Returns what a read of this record observes. */
-  public ReadContext getContext() {
+  /**
+   * Returns what a read of this record observes, in a partition that has applied {@code sequences}.
+   */
+  public ReadContext getContext(VersionVector sequences) {
     EntryReader reader = openReader();
     Summary summary = getSummary(reader);
     List<Entry> totals =
         summary.totalCount() == 0
             ? List.of()
             : Entries.filter(Entries.omitPlain(reader.listOutline()), Entry::isTotal);
-    return new ReadContext(getFrontier(), summary.idDigest(), totals);
+
+    return new ReadContext(
+        getFrontier(), sequences, getOldestSequences(), summary.idDigest(), totals);
+  }
+
+  /**
+   * Returns whether this record, in a partition that has applied {@code sequences}, lacks a change
+   * that {@code context} observed. Changes to other records do not count.
+   */
+  public boolean isBehind(ReadContext context, VersionVector sequences) {
+    return !sequences.covers(context.getSequences())
+        && (!sequences.covers(context.getFrontier())
+            || openReader().listAll().stream()
+                .anyMatch(
+                    entry -> !entry.isFloor() && context.hasObservedDeletion(entry.getDot())));
   }
 
   /**
@@ -185,7 +201,8 @@ public final class CrdtRecord {
   /**
    * Returns the effect of {@code mutation} on this record.
    *
-   * @param context limits the removals to what it observed; the partition must cover its frontier
+   * @param context limits the removals to what it observed; this record must not be {@link
+   *     #isBehind behind} it
    * @throws CurieException for {@code type_mismatch}, {@code precondition_failed}, {@code
    *     too_large}, {@code erased}, and {@code invalid_request} if a counter would overflow
    */
@@ -289,6 +306,13 @@ public final class CrdtRecord {
     return before.identity.equals(predecessorIdentity) ? changedFieldMask : -1;
   }
 
+  private VersionVector getOldestSequences() {
+    if (segmentList != null) {
+      return segmentList.oldestSequences();
+    }
+    return isEmpty() ? VersionVector.EMPTY : getSegment().getOldestSequences();
+  }
+
   private Segment getSegment() {
     Segment parsed = segment;
     if (parsed == null) {
@@ -340,12 +364,14 @@ public final class CrdtRecord {
     if (entries.isEmpty()) {
       return EMPTY;
     }
-    Summary summary = Summary.of(entries);
     if (!Segments.fitsInSegment(entries)) {
       List<byte[]> segments = Segments.encodeSegments(entries, frontier);
-      return create(frontier, SegmentList.of(segments, summary), fieldMask);
+      return create(frontier, SegmentList.of(segments, entries), fieldMask);
     }
-    int flags = Entries.isErased(entries) ? IS_ERASED : getFlags(new EntryReader(entries), summary);
+    int flags =
+        Entries.isErased(entries)
+            ? IS_ERASED
+            : getFlags(new EntryReader(entries), Summary.of(entries));
     var writer = new ByteWriter(Segments.estimateSize(entries) + 10 * frontier.size());
     frontier.encode(writer.writeByte(Formats.VERSION).writeByte(flags));
     SegmentWriter.write(entries, frontier, writer);

@@ -224,6 +224,15 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     return matches;
   }
 
+  /** Returns each actor's lowest sequence among the entries. */
+  VersionVector getOldestSequences() {
+    VersionVector oldest = VersionVector.EMPTY;
+    for (int stamp = 0; getStampEnd(stamp) <= bytes.length; stamp++) {
+      oldest = oldest.withAtMost(getActor(stamp), getSequence(stamp));
+    }
+    return oldest;
+  }
+
   VersionVector getActors() {
     return actors;
   }

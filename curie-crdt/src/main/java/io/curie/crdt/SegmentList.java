@@ -10,16 +10,25 @@ import java.util.List;
  * segments that it touches and shares the others.
  *
  * @param byteCount the total length of {@code segments}
+ * @param oldestSequences for each actor with an entry, a lower bound of its entries' sequences. It
+ *     was exact at some time since the record was last empty.
  */
-record SegmentList(byte[][] segments, Summary summary, int byteCount) {
+record SegmentList(
+    byte[][] segments, Summary summary, int byteCount, VersionVector oldestSequences) {
   /** A segment with fewer entries is merged with its successor when it is next rewritten. */
   private static final int MIN_ENTRY_COUNT = Segment.MAX_ENTRY_COUNT / 4;
 
   /** The segments that take the position of those in [start, end). */
   private record Replacement(int start, int end, List<byte[]> segments) {}
 
-  static SegmentList of(List<byte[]> segments, Summary summary) {
-    return new SegmentList(segments.toArray(new byte[0][]), summary, getByteCount(segments));
+  /** Returns the list of {@code segments}, which encode {@code entries}. */
+  static SegmentList of(List<byte[]> segments, List<Entry> entries) {
+    VersionVector oldest = VersionVector.EMPTY;
+    for (Entry entry : entries) {
+      oldest = oldest.withAtMost(entry.getDot().actor(), entry.getDot().sequence());
+    }
+    return new SegmentList(
+        segments.toArray(new byte[0][]), Summary.of(entries), getByteCount(segments), oldest);
   }
 
   /** Returns the list after {@code delta}, or this list if nothing changes. */
@@ -54,7 +63,9 @@ record SegmentList(byte[][] segments, Summary summary, int byteCount) {
       added = added.subList(0, firstAdded);
       end = touched.previousSetBit(start - 1) + 1;
     }
-    return replacements.isEmpty() ? this : replace(replacements.reversed(), newSummary);
+    return replacements.isEmpty()
+        ? this
+        : replace(replacements.reversed(), newSummary, delta.getDot());
   }
 
   private BitSet findTouchedSegments(Delta delta, EntryReader reader) {
@@ -90,7 +101,7 @@ record SegmentList(byte[][] segments, Summary summary, int byteCount) {
   }
 
   /** Copies the array once for all of the ascending {@code replacements}. */
-  private SegmentList replace(List<Replacement> replacements, Summary newSummary) {
+  private SegmentList replace(List<Replacement> replacements, Summary newSummary, Dot dot) {
     int newLength = segments.length;
     int newByteCount = byteCount;
     for (Replacement replacement : replacements) {
@@ -110,7 +121,8 @@ record SegmentList(byte[][] segments, Summary summary, int byteCount) {
       sourceIndex = replacement.end;
     }
     System.arraycopy(segments, sourceIndex, result, resultIndex, segments.length - sourceIndex);
-    return new SegmentList(result, newSummary, newByteCount);
+    return new SegmentList(
+        result, newSummary, newByteCount, oldestSequences.withAtMost(dot.actor(), dot.sequence()));
   }
 
   private static int getByteCount(List<byte[]> segments) {

@@ -75,6 +75,12 @@ public final class VersionVector {
     return dot.isCoveredBy(this) ? this : with(dot.actor(), dot.sequence());
   }
 
+  /** Returns a vector in which {@code actor} is present, with at most {@code counter}. */
+  VersionVector withAtMost(int actor, long counter) {
+    long current = get(actor);
+    return current != 0 && current <= counter ? this : with(actor, counter);
+  }
+
   /** Returns the pointwise maximum. */
   public VersionVector max(VersionVector other) {
     VersionVector result = this;

@@ -30,14 +30,17 @@ final class DecoderFuzzTest {
           Replica replica = history.chooseReplica();
           CrdtRecord record = replica.record;
           Random random = history.random;
-          fuzz(random, record.toBytes(), bytes -> CrdtRecord.fromBytes(bytes).getContext());
+          fuzz(
+              random,
+              record.toBytes(),
+              bytes -> CrdtRecord.fromBytes(bytes).getContext(VersionVector.EMPTY));
           fuzz(
               random,
               record.diff(history.chooseReplica().sequences).toBytes(),
               RecordDiff::fromBytes);
           fuzz(
               random,
-              encode(record.getContext()::encode),
+              encode(record.getContext(record.getFrontier())::encode),
               bytes -> ReadContext.decode(new ByteReader(bytes)));
           Mutation mutation = history.mutations.createMutation();
           fuzz(random, encode(mutation::encode), bytes -> Mutation.decode(new ByteReader(bytes)));
@@ -59,7 +62,7 @@ final class DecoderFuzzTest {
 
   @Test
   void contextTokenIsValidOnlyUnchangedAndForItsKeyAndSecret() {
-    ReadContext context = new CaseRecords(1).replicas.getFirst().record.getContext();
+    ReadContext context = new CaseRecords(1).replicas.getFirst().getContext();
     byte[] token = authenticator.sign(KEY, context);
     assertThat(encode(authenticator.verify(KEY, token)::encode)).isEqualTo(encode(context::encode));
     assertRejected(authenticator, RecordKey.of("cases", "case-18"), token);

@@ -54,7 +54,7 @@ final class RandomHistory {
     }
     snapshots.add(replica.copy());
     if (replica.record.isPresent()) {
-      reads.add(new Read(replica.record.getContext(), replica.sequences));
+      reads.add(new Read(replica.getContext(), replica.sequences));
     }
   }
 

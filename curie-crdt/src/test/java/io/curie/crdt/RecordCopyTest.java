@@ -54,7 +54,7 @@ final class RecordCopyTest {
   }
 
   private static void writeContent(RecordContent content, Replica target) {
-    ReadContext context = target.record.isPresent() ? target.record.getContext() : null;
+    ReadContext context = target.record.isPresent() ? target.getContext() : null;
     for (Update update : content.toUpdates(context == null ? null : new byte[1])) {
       // The displayed value must not depend on the clock.
       target.clockMillis -= 1000;

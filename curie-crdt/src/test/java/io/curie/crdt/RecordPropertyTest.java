@@ -66,6 +66,25 @@ final class RecordPropertyTest {
         });
   }
 
+  @Test
+  void siteThatAcceptsContextHasEveryChangeThatItsReadObserved() {
+    Seeds.runEach(
+        500,
+        seed -> {
+          var history = new RandomHistory(seed);
+          for (int step = 0; step < STEP_COUNT; step++) {
+            Replica reader = history.chooseReplica();
+            history.runStep(reader);
+            for (Replica target : history.replicas) {
+              if (reader.record.isPresent() && !target.isBehind(reader.getContext())) {
+                assertThat(join(target, reader).record.getDigest())
+                    .isEqualTo(target.record.getDigest());
+              }
+            }
+          }
+        });
+  }
+
   private static Replica join(Replica left, Replica right) {
     Replica result = left.copy();
     result.join(right);

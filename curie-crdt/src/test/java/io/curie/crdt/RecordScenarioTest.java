@@ -10,6 +10,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordBody.Candidate;
 import io.curie.protocol.Requirement;
+import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -19,7 +20,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RecordScenarioTest {
   private final Replica siteA = new Replica(0);
@@ -29,13 +33,13 @@ final class RecordScenarioTest {
   @Test
   void interleavedClientsWithContextsCauseNoSiblingExplosion() {
     siteA.update(builder().set("f", 0));
-    List<ReadContext> contexts = new ArrayList<>(Collections.nCopies(7, siteA.record.getContext()));
+    List<ReadContext> contexts = new ArrayList<>(Collections.nCopies(7, siteA.getContext()));
     var random = new Random(1);
     int[] maxBytesPerThousand = new int[7];
     for (int value = 1; value <= 7000; value++) {
       int client = random.nextInt(7);
       siteA.update(builder().set("f", value), contexts.get(client));
-      contexts.set(client, siteA.record.getContext());
+      contexts.set(client, siteA.getContext());
       int valueCount = Math.max(1, listConflictValues(siteA, "f").size());
       assertThat(valueCount).isLessThanOrEqualTo(7);
       assertThat(siteA.record.getSizeBytes()).isLessThanOrEqualTo(24 + 21 * valueCount);
@@ -45,31 +49,47 @@ final class RecordScenarioTest {
     }
     // From the second thousand on, each value has four digits, so any growth is metadata.
     assertThat(Arrays.copyOfRange(maxBytesPerThousand, 2, 7)).containsOnly(maxBytesPerThousand[1]);
-    siteA.update(builder().set("f", "last"), siteA.record.getContext());
+    siteA.update(builder().set("f", "last"), siteA.getContext());
     assertFields(siteA, Map.of("f", "last"));
     assertThat(siteA.record.hasConflicts()).isFalse();
     assertThat(siteA.record.getSizeBytes()).isLessThanOrEqualTo(24 + 21);
   }
 
-  @Test
-  void contextOfRecreatedRecordOmitsTheDeleteButSitesConverge() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 200})
+  void contextNamesDeleteThatLeftNoTrace(int elementCount) {
     Delta creation = siteB.update(builder().set("f", "old").set("g", "old"));
     siteA.receive(creation);
     siteC.receive(creation);
     Delta deletion = siteA.write(Mutation.DELETE, null);
-    Delta concurrentEdit = siteC.update(builder().set("f", "new"));
-    siteA.receive(concurrentEdit);
-    siteB.receive(concurrentEdit);
+    Update.Builder edit = builder().set("f", "new");
+    IntStream.range(0, elementCount).forEach(element -> edit.add("set", element));
+    siteA.receive(siteB.update(edit));
+    ReadContext context = siteA.getContext();
 
-    // The record was empty in site A, so site B cannot tell that it lacks the deletion.
-    ReadContext context = siteA.record.getContext();
-    assertThat(siteB.sequences.covers(context.getFrontier())).isTrue();
-    siteB.write(Mutation.DELETE, context);
-    assertFields(siteB, Map.of("g", "old"));
-
+    assertThat(siteB.isBehind(context)).isTrue();
+    siteC.join(siteB);
+    assertThat(siteC.isBehind(context)).isTrue();
     siteB.receive(deletion);
-    Replica.converge(siteA, siteB, siteC);
-    assertThat(List.of(siteA, siteB, siteC)).allMatch(site -> site.record.isEmpty());
+    assertThat(siteB.isBehind(context)).isFalse();
+    siteB.write(Mutation.DELETE, context);
+    assertThat(siteB.record.isEmpty()).isTrue();
+  }
+
+  @Test
+  void contextIsUsableInSiteThatLacksOnlyChangesToOtherRecords() {
+    siteA.update(builder().set("f", "deleted"));
+    siteA.write(Mutation.DELETE, null);
+    siteA.update(builder().set("f", "read"));
+    converge();
+    siteA.sequences = siteA.sequences.with(siteA.actor, 100);
+    ReadContext context = siteA.getContext();
+    siteB.update(builder().set("f", "concurrent"));
+
+    assertThat(siteB.isBehind(context)).isFalse();
+    siteB.update(builder().set("f", "last"), context);
+    assertThat(listConflictValues(siteB, "f"))
+        .containsExactly(Value.of("last"), Value.of("concurrent"));
   }
 
   @Test
@@ -201,11 +221,11 @@ final class RecordScenarioTest {
     siteA.update(builder().set("a", 1).increment("b", 1).require(Requirement.ABSENT));
     assertFailure(
         ErrorCode.PRECONDITION_FAILED, () -> siteA.update(builder().require(Requirement.ABSENT)));
-    ReadContext beforeUnset = siteA.record.getContext();
+    ReadContext beforeUnset = siteA.getContext();
     siteA.update(builder().unset("a").require(Requirement.EXISTS));
     assertFailure(ErrorCode.PRECONDITION_FAILED, () -> siteA.write(unchanged, beforeUnset));
     siteA.update(builder().unset("b"));
-    ReadContext beforePruning = siteA.record.getContext();
+    ReadContext beforePruning = siteA.getContext();
     siteA.record = siteA.record.pruneFloors((_, _) -> true);
     siteA.write(unchanged, beforePruning);
     assertFields(siteA, Map.of("c", 1));

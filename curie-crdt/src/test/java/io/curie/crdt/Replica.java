@@ -77,6 +77,14 @@ final class Replica {
     return copy;
   }
 
+  ReadContext getContext() {
+    return record.getContext(sequences);
+  }
+
+  boolean isBehind(ReadContext context) {
+    return record.isBehind(context, sequences);
+  }
+
   RecordBody read() {
     return RecordBody.fromBytes(record.render(null, SITE_NAMES));
   }

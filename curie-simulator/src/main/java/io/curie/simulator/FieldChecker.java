@@ -20,27 +20,21 @@ import org.jspecify.annotations.Nullable;
 final class FieldChecker {
   private final RecordBody body;
   private final Set<Write> trace;
-  private final Set<Write> awaitingDelete;
   private final boolean hasDeletes;
 
-  private FieldChecker(
-      RecordBody body, Set<Write> trace, Set<Write> awaitingDelete, boolean hasDeletes) {
+  private FieldChecker(RecordBody body, Set<Write> trace, boolean hasDeletes) {
     this.body = body;
     this.trace = trace;
-    this.awaitingDelete = awaitingDelete;
     this.hasDeletes = hasDeletes;
   }
 
   /**
    * Checks {@code body}.
    *
-   * @param awaitingDelete the updates whose values may have been replaced by updates that are no
-   *     longer in {@code trace}; see {@link Write#mayOutliveSuccessors}
    * @param hasDeletes whether the key was ever deleted or erased
    */
-  static void checkFields(
-      RecordBody body, Set<Write> trace, Set<Write> awaitingDelete, boolean hasDeletes) {
-    var checker = new FieldChecker(body, trace, awaitingDelete, hasDeletes);
+  static void checkFields(RecordBody body, Set<Write> trace, boolean hasDeletes) {
+    var checker = new FieldChecker(body, trace, hasDeletes);
     List.of(Schema.STATUS, Schema.NOTE, Schema.ADDRESS).forEach(checker::checkRegister);
     Schema.LAB_FIELDS.forEach(checker::checkRegister);
     Value symptoms = body.fields().get(Schema.SYMPTOMS);
@@ -110,8 +104,7 @@ final class FieldChecker {
   }
 
   private boolean mayBeRemoved(Write write, FieldPath path, Value value) {
-    return (awaitingDelete.contains(write) && !path.equals(Schema.VISITS))
-        || isRemoved(write, path, value, this::mayObserve);
+    return isRemoved(write, path, value, this::mayObserve);
   }
 
   private boolean isRemoved(

@@ -88,9 +88,6 @@ final class History {
       key.updates.add(write);
     } else {
       key.deletes.add(write);
-      if (write.context != null && (write.context.site() != site || write.wipeCount > 0)) {
-        write.context.maybeDeleted().forEach(update -> update.mayOutliveSuccessors = true);
-      }
     }
     key.settledReads.clear();
     writes.add(write);
@@ -160,7 +157,7 @@ final class History {
       checkTrace(read, key, trace);
       RecordBody body = record == null ? null : record.decodeBody();
       if (body != null) {
-        checkBody(read, getKey(key), trace, body);
+        checkBody(getKey(key), trace, body);
       }
       recordSettledRead(read, getKey(key), body);
     }
@@ -171,13 +168,8 @@ final class History {
     return getKey(key).settledReads.get(site);
   }
 
-  /** Returns the context of a record that {@code site} has just returned. */
-  Write.Context createContext(int site, RecordData record) {
-    KeyHistory key = getKey(record.key());
-    Set<Write> trace = getTrace(record);
-    Set<Write> maybeDeleted = new HashSet<>(key.updates);
-    maybeDeleted.removeIf(write -> trace.contains(write) || !mayBeDeleted(site, key, write));
-    return new Write.Context(site, record.context(), trace, maybeDeleted);
+  Write.Context createContext(RecordData record) {
+    return new Write.Context(record.context(), getTrace(record));
   }
 
   private boolean mayBeDeleted(int site, KeyHistory key, Write write) {
@@ -229,11 +221,8 @@ final class History {
     }
   }
 
-  private static void checkBody(Read read, KeyHistory key, Set<Write> trace, RecordBody body) {
-    Set<Write> awaitingDelete = new HashSet<>(trace);
-    awaitingDelete.removeIf(write -> !mayAwaitDelete(read, key, write));
-    // While an update awaits its delete, the trace alone does not determine the record.
-    RecordBody first = awaitingDelete.isEmpty() ? key.bodies.putIfAbsent(trace, body) : null;
+  private static void checkBody(KeyHistory key, Set<Write> trace, RecordBody body) {
+    RecordBody first = key.bodies.putIfAbsent(trace, body);
     if (first == null) {
       for (Write write : trace) {
         if (write.commonTrace == null) {
@@ -241,25 +230,11 @@ final class History {
         }
         write.commonTrace.retainAll(trace);
       }
-      FieldChecker.checkFields(body, trace, awaitingDelete, !key.deletes.isEmpty());
+      FieldChecker.checkFields(body, trace, !key.deletes.isEmpty());
     } else if (!first.fields().equals(body.fields())
         || !first.conflicts().equals(body.conflicts())) {
       throw new Violation("divergence", "trace=" + trace + " gave " + first + " and " + body);
     }
-  }
-
-  /**
-   * Returns whether {@code update} may have outlived its successors in {@code read}. That ends once
-   * the site has applied every delete that can remove it.
-   */
-  private static boolean mayAwaitDelete(Read read, KeyHistory key, Write update) {
-    return update.mayOutliveSuccessors
-        && key.deletes.stream()
-            .anyMatch(
-                delete ->
-                    !delete.isRejected
-                        && !read.visible().isApplied(delete)
-                        && delete.mayObserve(update));
   }
 
   /** Of a site's updates that require the same unchanged record, at most one succeeds. */

@@ -124,7 +124,7 @@ final class Workload {
         response -> {
           if (response instanceof Response.Found(RecordData record)) {
             history.checkRecord(read, key, record);
-            Write.Context context = history.createContext(read.site(), record);
+            Write.Context context = history.createContext(record);
             addRecent(contexts.computeIfAbsent(key, _ -> new ArrayList<>()), context);
           } else if (response instanceof Response.Failure failure
               && (failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.ERASED)) {

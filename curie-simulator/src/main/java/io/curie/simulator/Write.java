@@ -21,12 +21,8 @@ final class Write {
     ERASE
   }
 
-  /**
-   * A read whose context a later write can use.
-   *
-   * @param maybeDeleted the other updates that the read may have observed, as deleted
-   */
-  record Context(int site, byte[] token, Set<Write> trace, Set<Write> maybeDeleted) {}
+  /** A read whose context a later write can use. */
+  record Context(byte[] token, Set<Write> trace) {}
 
   final int id;
   final int site;
@@ -48,14 +44,6 @@ final class Write {
   @Nullable Set<Write> commonTrace;
 
   boolean isRejected;
-
-  /**
-   * Whether a delete can remove the updates that replaced this one's values, and leave the rest.
-   * That needs a context from another site in which this update was already deleted: an empty
-   * record keeps no dots, so the context does not name it. The earlier delete removes it on
-   * arrival.
-   */
-  boolean mayOutliveSuccessors;
 
   /** What a client chooses about a write. */
   record Content(
@@ -103,7 +91,7 @@ final class Write {
       return true;
     }
     if (context != null) {
-      return context.trace().contains(other) || context.maybeDeleted().contains(other);
+      return context.trace().contains(other);
     }
     return !other.causes.isApplied(this) && (heardNanos == null || other.isKnownTo(heardNanos));
   }

@@ -49,6 +49,9 @@ public interface Partition {
   /** Returns epochs that cover every change in this partition's state. */
   VersionVector getVersion();
 
+  /** Returns the applied sequences, which are the causal context of {@link #getRecord}. */
+  VersionVector getSequences();
+
   /** Returns whether the postings lag behind {@link #getRecord}, because of a catch-up. */
   boolean isIndexing();
 

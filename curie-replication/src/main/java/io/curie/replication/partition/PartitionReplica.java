@@ -226,6 +226,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
+  public VersionVector getSequences() {
+    return state.getDeltas().getAppliedSequences();
+  }
+
+  @Override
   public boolean isIndexing() {
     return state.getRows().getPhase() == StagedRows.Phase.APPLYING;
   }

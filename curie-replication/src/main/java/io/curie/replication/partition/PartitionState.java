@@ -189,14 +189,15 @@ final class PartitionState {
     }
     if (outcome == null) {
       ReadContext context = write.context();
-      if (context != null && !deltas.getAppliedSequences().covers(context.getFrontier())) {
-        purgeIfErased(records.get(partition, write.key()));
+      CrdtRecord before = readForUpdate(write.key());
+      if (context != null && before.isBehind(context, deltas.getAppliedSequences())) {
+        purgeIfErased(before);
         // Not recorded, so that a retry succeeds once the changes have arrived.
         return WriteResult.reject(
             ErrorCode.SITE_BEHIND,
             "context has changes to this record that this site has not received");
       }
-      outcome = new Outcome(write.bodyDigest(), evaluate(write, timestampMillis));
+      outcome = new Outcome(write.bodyDigest(), evaluate(write, before, timestampMillis));
       idempotency.add(write.idempotencyKey(), outcome);
     } else if (outcome.bodyDigest() != write.bodyDigest()) {
       return WriteResult.reject(
@@ -208,10 +209,10 @@ final class PartitionState {
   }
 
   /** Turns {@code write} into a delta and applies it; returns the error if it is rejected. */
-  private @Nullable CurieException evaluate(WriteCommand write, long timestampMillis) {
+  private @Nullable CurieException evaluate(
+      WriteCommand write, CrdtRecord before, long timestampMillis) {
     Epoch current = Objects.requireNonNull(epoch, "a write precedes the partition's first epoch");
     var dot = new Dot(current.actor(), deltas.getAppliedSequences().get(current.actor()) + 1);
-    CrdtRecord before = readForUpdate(write.key());
     Delta delta;
     try {
       delta = before.evaluate(write.mutation(), write.context(), dot, timestampMillis);

@@ -141,6 +141,11 @@ final class FakeGroup {
     }
 
     @Override
+    public VersionVector getSequences() {
+      return VersionVector.EMPTY.with(FakeSite.ACTOR, changes.size());
+    }
+
+    @Override
     public boolean mayHaveStalePostings(RecordKey key) {
       return isIndexing();
     }

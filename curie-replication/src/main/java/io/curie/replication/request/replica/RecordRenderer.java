@@ -21,7 +21,7 @@ public record RecordRenderer(
     return new RecordData(
         key.getKey(),
         record.render(fields == null || fields.isEmpty() ? null : fields, siteNames),
-        contextAuthenticator.sign(key, record.getContext()),
+        contextAuthenticator.sign(key, record.getContext(partition.getSequences())),
         tokens.signVersion(partition.getVersion()));
   }
 

@@ -1,0 +1,36 @@
+# What a context names
+
+## Problem
+
+A write with a context must fail with `site_behind` in a site that lacks a change that the read observed. It should succeed in a site
+that lacks only changes to other records, or a client could not move to another site during a split.
+
+The first context was the record's frontier: each actor's last dot that changed the record. But a delete removes the frontier with the
+record. After a re-creation, or when a concurrent edit arrived later, the context no longer named the delete. A site without the delete
+accepted it, removed the newer values, and displayed the deleted ones until the delete arrived. The simulator found this, and the first
+response was wrong: the behavior was documented and the checker was relaxed. It then failed again, on a counter that was too high.
+
+## Options
+
+Only the last was built.
+
+| Option | Misses a delete | Refuses a usable context | Cost |
+| --- | --- | --- | --- |
+| The partition's whole vector | No | After any write to the partition during a split | None; records need no frontier |
+| That vector, or else an equal digest of the entries that it covers | No | If the second site also changed the record | The same, but multi-get uses the frontier too |
+| A vector of deletes for each hash bucket of keys | No | After a delete of another key in the bucket | Replicated state for each partition |
+| A tombstone with the frontier, until all sites have the delete | No | No | A second write for each delete, and a collector |
+| The frontier, the partition's vector and each actor's oldest dot in the record | No | No | Two more vectors in a context; nothing stored |
+
+## Decision
+
+A partition applies each actor's deltas in order, so a delete that empties a record removes a *prefix* of each actor's dots. A dot that the
+reader's partition had applied, and that is older than its actor's oldest dot in the record, was therefore removed. A site that still holds
+an entry with such a dot is behind. Floors are exempt, because sites prune them at different times.
+
+A site that covers the partition's vector skips the test, so only a write that crosses sites within the replication lag scans the record.
+A large record keeps its oldest dots as a lower bound that an edit does not raise, so reading a context does not scan it either.
+
+A site that has neither the deleted write nor its delete accepts the context. It holds nothing that the write could treat differently.
+
+A property test states the rule: if a site accepts a context, then merging the reader's record into it changes nothing.
