@@ -1,2 +1,5 @@
 /** Java client. */
+@NullMarked
 package io.curie.client;
+
+import org.jspecify.annotations.NullMarked;

@@ -5,4 +5,7 @@
  * membership changes, leadership transfer and ReadIndex, and adds recovery of a replica that lost
  * acknowledged state.
  */
+@NullMarked
 package io.curie.raft;
+
+import org.jspecify.annotations.NullMarked;

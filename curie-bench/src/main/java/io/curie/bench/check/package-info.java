@@ -3,4 +3,7 @@
  * faults are injected, and checkers, which are pure functions of that history, test each {@link
  * io.curie.bench.check.Promise}. Nothing here depends on the server's code.
  */
+@NullMarked
 package io.curie.bench.check;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,2 +1,5 @@
 /** Replay of workload traces. */
+@NullMarked
 package io.curie.bench.trace;
+
+import org.jspecify.annotations.NullMarked;

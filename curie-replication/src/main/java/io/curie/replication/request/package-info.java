@@ -4,4 +4,7 @@
  * shards that hold the partitions, itself included. In the subpackages, a service is the gateway
  * side of an operation, and an executor is its replica side.
  */
+@NullMarked
 package io.curie.replication.request;
+
+import org.jspecify.annotations.NullMarked;

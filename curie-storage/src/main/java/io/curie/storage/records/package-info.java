@@ -1,2 +1,5 @@
 /** Records, and the indexes derived from them, in the tables of a {@code Store}. */
+@NullMarked
 package io.curie.storage.records;
+
+import org.jspecify.annotations.NullMarked;
