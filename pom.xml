@@ -255,6 +255,23 @@
         </plugins>
       </build>
     </profile>
+    <!-- Runs test classes in four processes, whose local clusters get disjoint ports. -->
+    <profile>
+      <id>parallel</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <forkCount>4</forkCount>
+              <environmentVariables>
+                <CURIE_PORT_RANGE>1${surefire.forkNumber}000-1${surefire.forkNumber}999</CURIE_PORT_RANGE>
+              </environmentVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Attaches the sources and Javadoc; bin/release uses it for the client. -->
     <profile>
       <id>release</id>

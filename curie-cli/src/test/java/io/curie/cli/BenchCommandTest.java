@@ -4,23 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.Json;
-import io.curie.cli.dev.DevCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs small benchmarks against two sites of three processes that use TLS. */
 @Timeout(300)
-final class BenchCommandTest {
+final class BenchCommandTest extends TlsClusterFixture {
   private static final String TRACE =
       """
       {"control":"define_index","name":"by_status","fields":["status"]}
@@ -37,22 +32,6 @@ final class BenchCommandTest {
       {"site":0,"client":0,"op":"multi_get","keys":["a b","c"],"fields":["status"]}
       {"site":0,"client":1,"op":"count","index":"by_status","where":{},"group_by":"status"}
       """;
-
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private static Path directory;
-
-  @BeforeAll
-  static void startCluster() {
-    execute(
-            "dev up --sites 2 --tls --round-trip-ms 10 --heap-mib 256 --cache-mib 32"
-                + " --jvm-option=-XX:TieredStopAtLevel=1")
-        .assertSuccess();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    DevCluster.open(directory).close();
-  }
 
   @Test
   void runsTheRegistryThroughASplit() throws IOException {
@@ -100,9 +79,5 @@ final class BenchCommandTest {
       assertThat(phase.get("error_count")).hasToString("0");
     }
     return phases;
-  }
-
-  private static CommandResult execute(String commandLine) {
-    return CommandResult.execute(commandLine + " --directory " + directory);
   }
 }

@@ -5,37 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.Json;
-import io.curie.cli.dev.DevCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands against two sites of three processes that use TLS. */
 @Timeout(300)
-final class CommandsTest {
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private static Path directory;
-
-  @BeforeAll
-  static void startCluster() {
-    execute(
-            "dev up --sites 2 --tls --round-trip-ms 10 --heap-mib 256 --cache-mib 32"
-                + " --jvm-option=-XX:TieredStopAtLevel=1")
-        .assertSuccess();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    DevCluster.open(directory).close();
-  }
-
+final class CommandsTest extends TlsClusterFixture {
   @Test
   void editsAndDeletesARecord() {
     execute("table create edits").assertSuccess();
@@ -161,9 +140,5 @@ final class CommandsTest {
 
   private static ClusterFile.Node readFirstNode() throws IOException {
     return ClusterFile.read(directory).sites().getFirst().nodes().getFirst();
-  }
-
-  private static CommandResult execute(String commandLine) {
-    return CommandResult.execute(commandLine + " --directory " + directory);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.Json;
+import io.curie.cli.support.FreePorts;
 import io.curie.cli.support.Polling;
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ClusterFile;
+import io.curie.cli.support.FreePorts;
 import io.curie.cli.support.Polling;
 import io.curie.client.CurieClient;
 import io.curie.client.Table;
@@ -11,8 +12,6 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.server.ClusterInitializer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,9 +20,9 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -40,8 +39,13 @@ final class NodeCommandsTest {
   private Path directory;
 
   private final Map<Integer, Process> processes = new HashMap<>();
-  private final int basePort = findFreePorts(2 * MAX_NODE_COUNT);
+  private int basePort;
   private volatile boolean isLoadStopped;
+
+  @BeforeEach
+  void findPorts() throws IOException {
+    basePort = FreePorts.findRange(2 * MAX_NODE_COUNT);
+  }
 
   @AfterEach
   void killNodes() {
@@ -175,23 +179,5 @@ final class NodeCommandsTest {
 
   private String describeNode(int id) {
     return "127.0.0.1:%d/zone%d".formatted(basePort + 2 * id, id % 3);
-  }
-
-  /** Returns the first of {@code portCount} free ports below the ephemeral range. */
-  private static int findFreePorts(int portCount) {
-    return ThreadLocalRandom.current()
-        .ints(100, 10_000, 16_000)
-        .filter(port -> IntStream.range(port, port + portCount).allMatch(NodeCommandsTest::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try {
-      new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
   }
 }

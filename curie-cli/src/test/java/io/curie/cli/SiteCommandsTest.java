@@ -7,6 +7,7 @@ import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.NodeId;
 import io.curie.cli.dev.RunOptions;
+import io.curie.cli.support.FreePorts;
 import io.curie.cli.support.Parallel;
 import io.curie.cli.support.Polling;
 import io.curie.server.ClusterInitializer;
@@ -141,7 +142,7 @@ final class SiteCommandsTest {
         Server.start(NodeConfig.read(ClusterInitializer.getConfigFile(directory, site, node))));
   }
 
-  private static String describeFreeNodes() {
+  private static String describeFreeNodes() throws IOException {
     int base = FreePorts.findRange(6);
     return "127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(base, base + 2, base + 4);
   }

@@ -2,14 +2,12 @@ package io.curie.cli.dev;
 
 import io.curie.cli.proxy.LinkId;
 import io.curie.cli.proxy.ProxyConfig.Route;
+import io.curie.cli.support.FreePorts;
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.server.NodeConfig.DialOverride;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -23,12 +21,6 @@ record PortPlan(ClusterShape shape) {
 
   private static final String HOST = "127.0.0.1";
   private static final int MAX_PORT = 65_535;
-  private static final int MIN_CHOSEN_PORT = 10_000;
-
-  /** Below the ephemeral range, where a connection could take the port of a node that is down. */
-  private static final int MAX_CHOSEN_PORT = 16_000;
-
-  private static final int MAX_ATTEMPT_COUNT = 100;
 
   /** Returns {@code shape} with a base port at which the ports of its initial nodes are free. */
   static ClusterShape assignBasePort(ClusterShape shape) throws IOException {
@@ -41,21 +33,14 @@ record PortPlan(ClusterShape shape) {
                 .formatted(shape.basePort(), MAX_PORT - reservedCount));
       }
       int portCount = plan.countPorts(shape.nodeCount());
-      if (!areFree(shape.basePort(), portCount)) {
+      if (!FreePorts.areFree(shape.basePort(), portCount)) {
         throw new IOException(
             "base-port is %d, but a port up to %d is in use"
                 .formatted(shape.basePort(), shape.basePort() + portCount - 1));
       }
       return shape;
     }
-    int maxBasePort = MAX_CHOSEN_PORT - reservedCount;
-    for (int attempt = 0; maxBasePort > MIN_CHOSEN_PORT && attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      int basePort = ThreadLocalRandom.current().nextInt(MIN_CHOSEN_PORT, maxBasePort);
-      if (areFree(basePort, reservedCount)) {
-        return shape.withBasePort(basePort);
-      }
-    }
-    throw new IOException("found no range of " + reservedCount + " free ports; set base-port");
+    return shape.withBasePort(FreePorts.findRange(reservedCount));
   }
 
   /** Returns the exclusive upper bound of node ids. */
@@ -117,16 +102,5 @@ record PortPlan(ClusterShape shape) {
 
   private int countPorts(int nodeCount) {
     return 1 + nodeCount * shape.siteCount() * (shape.siteCount() + 1);
-  }
-
-  private static boolean areFree(int firstPort, int portCount) {
-    for (int port = firstPort; port < firstPort + portCount; port++) {
-      try {
-        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-      } catch (IOException e) {
-        return false;
-      }
-    }
-    return true;
   }
 }
