@@ -13,6 +13,7 @@ import io.curie.protocol.Value;
 import io.curie.replication.runtime.Tuning;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Concurrent edits that users of other replicated stores have reported as lost or unbounded. */
@@ -39,6 +40,24 @@ final class MergeScenarioTest {
     }
     sites.update(0, "k", Update.builder().set("f", 0).context(readRecord(sites).context()));
     assertThat(sites.awaitQuiescence().get("k").conflicts()).isEmpty();
+  }
+
+  @Test
+  void tombstoneRemainsOnlyUntilEachIncrementingSiteHasTheDelete() {
+    var sites = new ScriptedCluster(3, 2, Tuning.DEFAULT);
+    var operator = new SiteOperator(sites, 0);
+    sites.update(1, "with-counter", Update.builder().increment("f", 5));
+    sites.update(1, "without-counter", Update.builder().set("f", 5));
+    sites.awaitQuiescence();
+    sites.isolate(0);
+    sites.delete(0, "with-counter");
+    sites.delete(0, "without-counter");
+    sites.runSeconds(30);
+    assertThat(operator.execute("verify", Map.of())).containsEntry("tombstone_count", Value.of(1));
+
+    sites.heal();
+    sites.runSeconds(30);
+    assertThat(operator.execute("verify", Map.of())).containsEntry("tombstone_count", Value.of(0));
   }
 
   @Test

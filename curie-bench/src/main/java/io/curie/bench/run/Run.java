@@ -14,6 +14,7 @@ import io.curie.protocol.Order;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -282,6 +284,15 @@ public final class Run implements AutoCloseable {
     } catch (ExecutionException e) {
       throw new IOException("the scan of site 0 failed: " + e.getCause(), e);
     }
+  }
+
+  /** Returns the number of deleted records that are still stored, summed over the sites. */
+  public long countTombstones() {
+    var verify = new Request.Admin("verify", Value.from(Map.of()));
+    return IntStream.range(0, getSiteCount())
+        .mapToObj(site -> ((Response.Admin) call(site, verify)).result().asMap())
+        .mapToLong(result -> Objects.requireNonNull(result.get("tombstone_count")).asLong())
+        .sum();
   }
 
   /** Waits for convergence and verifies, without charging the current phase for either. */

@@ -6,7 +6,7 @@ import io.curie.protocol.Request;
 import java.io.IOException;
 import java.time.Duration;
 
-/** Deletes 90% of the cases, and measures the disk space that remains in use. */
+/** Deletes 90% of the cases, and measures the tombstones and the disk space that remain. */
 public final class MassDeleteWorkload implements Workload {
   private static final int DELETE_BYTES = 20;
 
@@ -29,6 +29,7 @@ public final class MassDeleteWorkload implements Workload {
             new Request.DeleteRecord(
                 run.getTable(), Registry.getKey((int) (number + number / 9)), null, null));
     waitForCompaction(run, "idle-after-delete");
+    run.getPhase().addFigure("tombstone_count", run.countTombstones());
     Steps.runVerification(run);
   }
 

@@ -113,6 +113,7 @@ public final class ShardVerifier {
     final List<ReplicaDigest> results;
     @Nullable RecordKey lastKey;
     long digest;
+    long tombstoneCount;
 
     DigestTask(
         StoreSnapshot snapshot, int partition, long changePosition, List<ReplicaDigest> results) {
@@ -126,11 +127,12 @@ public final class ShardVerifier {
     public boolean getAsBoolean() {
       RangeDigest range = RangeDigest.compute(snapshot, partition, lastKey, STEP_BYTES);
       digest += range.digest();
+      tombstoneCount += range.tombstoneCount();
       lastKey = range.lastKey();
       if (lastKey != null) {
         return false;
       }
-      results.add(new ReplicaDigest(partition, changePosition, digest));
+      results.add(new ReplicaDigest(partition, changePosition, digest, tombstoneCount));
       return true;
     }
   }

@@ -47,10 +47,17 @@ public final class SiteVerification {
         });
     List<Integer> diverged = new ArrayList<>();
     List<Integer> unverified = new ArrayList<>();
+    long tombstoneCount = 0;
     for (int partition = 0; partition < partitionCount; partition++) {
       List<ReplicaDigest> digests = digestsByPartition.get(partition);
       long positionCount = digests.stream().map(ReplicaDigest::changePosition).distinct().count();
-      if (digests.stream().distinct().count() > positionCount) {
+      long stateCount =
+          digests.stream()
+              .map(each -> List.of(each.changePosition(), each.digest()))
+              .distinct()
+              .count();
+      tombstoneCount += digests.stream().mapToLong(ReplicaDigest::tombstoneCount).max().orElse(0);
+      if (stateCount > positionCount) {
         diverged.add(partition);
       } else if (positionCount > 1
           || digests.size() < siteClient.selector().countReplicas(partition)) {
@@ -59,10 +66,16 @@ public final class SiteVerification {
     }
     return Value.from(
         Map.of(
-            "consistent", indexMismatches.isEmpty() && diverged.isEmpty(),
-            "index_mismatches", indexMismatches,
-            "diverged_partitions", diverged,
-            "unverified_partitions", unverified));
+            "consistent",
+            indexMismatches.isEmpty() && diverged.isEmpty(),
+            "index_mismatches",
+            indexMismatches,
+            "diverged_partitions",
+            diverged,
+            "unverified_partitions",
+            unverified,
+            "tombstone_count",
+            tombstoneCount));
   }
 
   private static Map<String, Object> describe(Address shard, IndexMismatch mismatch) {

@@ -10,13 +10,19 @@ import java.util.List;
 public record ShardReport(List<ReplicaDigest> digests, List<IndexMismatch> mismatches)
     implements ReplicaReply {
   /** The sum of a replica's record hashes. Replicas at one change position must agree on it. */
-  public record ReplicaDigest(int partition, long changePosition, long digest) {
+  public record ReplicaDigest(
+      int partition, long changePosition, long digest, long tombstoneCount) {
     void encode(ByteWriter writer) {
-      writer.writeVarInt(partition).writeVarLong(changePosition).writeLong(digest);
+      writer
+          .writeVarInt(partition)
+          .writeVarLong(changePosition)
+          .writeLong(digest)
+          .writeVarLong(tombstoneCount);
     }
 
     static ReplicaDigest decode(ByteReader reader) {
-      return new ReplicaDigest(reader.readVarInt(), reader.readVarLong(), reader.readLong());
+      return new ReplicaDigest(
+          reader.readVarInt(), reader.readVarLong(), reader.readLong(), reader.readVarLong());
     }
   }
 
