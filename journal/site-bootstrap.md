@@ -29,3 +29,18 @@ changes with acceptance, so a reply from a proposer that has since been wiped is
 - Writing the test that replaces every node exposed a second gap: an empty node knows only the configured
   endpoints, and these may all be gone. The coordinator now sends its layout to silent shards. An empty
   shard does not adopt that message, which has no nonce, but asks its sender.
+
+## A wiped site must not claim absence
+
+Founding proves that the site's disks are empty, not that the cluster is new. A wiped site answered `not_found` and `unknown_table`
+until its first sync, and only a status field warned of it.
+
+| Option | Verdict |
+| --- | --- |
+| A marker file that `curie init` writes and the first founding consumes | It fails open: deployment tools that copy the directory again, and containers with a fresh volume, recreate or never have it. |
+| Refuse once another site reports a former incarnation | A site that is wiped while cut off hears nothing, and that is the usual disaster. |
+| Open when a majority of sites is new | Two of three sites wiped behind one cut would both open empty. |
+| **Stay closed until there is evidence: a sync, all sites new, a restore, or an operator's command** | The price is that a new cluster needs all its sites once, or one command. |
+
+The flag is in the layout, not in the epoch, because each shard persists the layout: a restarted node still serves reads while the
+control group has no majority. A sync counts only from a site that is open itself; otherwise two wiped sites would open each other.

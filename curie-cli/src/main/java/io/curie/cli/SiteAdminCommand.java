@@ -33,6 +33,7 @@ import picocli.CommandLine.Parameters;
     description = "Add a site, retire a lost one, or rebuild a damaged one.",
     subcommands = {
       SiteAdminCommand.Add.class,
+      SiteAdminCommand.Open.class,
       SiteAdminCommand.Retire.class,
       SiteAdminCommand.Salvage.class,
       SiteAdminCommand.Rejoin.class
@@ -80,6 +81,27 @@ final class SiteAdminCommand {
       cluster.write(directory);
       printRemark(
           "Copy each existing node's curie.yaml to its machine, and restart those nodes one at a time. Then start the new nodes.");
+    }
+  }
+
+  @Command(
+      name = "open",
+      description =
+          "Make a new or wiped site serve clients without waiting for its first sync from another site.")
+  static final class Open extends SiteCommand {
+    @Option(
+        names = "--yes",
+        description = "Confirm that the site may report existing records as absent.")
+    private boolean isConfirmed;
+
+    @Override
+    void run() throws IOException {
+      if (!isConfirmed) {
+        throw new IllegalArgumentException(
+            "until it has synced, the site would report the other sites' records as absent; confirm with --yes");
+      }
+      connect().send(ApiRequest.administer("site.open", Map.of()));
+      printResult("The site serves clients.");
     }
   }
 

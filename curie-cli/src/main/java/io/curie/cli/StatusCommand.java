@@ -45,7 +45,7 @@ final class StatusCommand extends SiteCommand {
     }
     if (status.path("awaiting_first_sync").asBoolean()) {
       sections.add(
-          "This site has not had its first sync, so it may lack the other sites' records.");
+          "This site has not had its first sync, so it refuses clients; see `curie site open --help`.");
     }
     sections.add(tabulateNodes(status).toString());
     if (!status.path("peers").isEmpty()) {

@@ -114,6 +114,8 @@ final class RecoveryTest {
     CommandResult.execute("backup verify " + backups)
         .assertFailure(1, "partition-3.zst is damaged");
     execute("backup restore " + backups).assertFailure(1, "partition-3.zst is damaged");
+    execute("site open").assertFailure(2, "confirm with --yes");
+    execute("site open --yes").assertSuccess();
     assertThat(cluster.connectToSite(0).send(ApiRequest.listTables()).path("tables")).isEmpty();
     assertThatThrownBy(
             () ->

@@ -51,7 +51,8 @@ final class SiteClient {
     boolean isAllowed =
         switch (failure.code()) {
           case NOT_FOUND, ERASED, PRECONDITION_FAILED, CURSOR_EXPIRED, SITE_BEHIND -> true;
-          case UNKNOWN_TABLE, UNKNOWN_INDEX, INDEX_BUILDING ->
+          case UNKNOWN_TABLE -> false;
+          case UNKNOWN_INDEX, INDEX_BUILDING ->
               request instanceof Request.DropIndex || cluster.getWipeCount(site) > 0 || !isHealthy;
           case NO_QUORUM, OUTCOME_UNKNOWN, OVERLOADED, DISK_FULL -> !isHealthy;
           default -> false;

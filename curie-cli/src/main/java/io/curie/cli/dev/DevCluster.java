@@ -1,6 +1,9 @@
 package io.curie.cli.dev;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiException;
+import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.Membership;
 import io.curie.cli.proxy.LinkId;
@@ -169,7 +172,8 @@ public final class DevCluster implements AutoCloseable {
           launcher.startNodes(state, state.nodes());
           return state;
         });
-    waitUntilAll(directory.readState().nodes(), "ready", ApiClient::isReady);
+    waitUntilAll(
+        directory.readState().nodes(), "ready", node -> node.isReady() || isFirstSyncBlocked(node));
   }
 
   /** Stops all processes gracefully and forgets the cuts. The data remains. */
@@ -377,11 +381,30 @@ public final class DevCluster implements AutoCloseable {
         DetachedProcess process = directory.getNodeProcess(peer);
         downCount += process.isRunning() && !process.isPaused() ? 0 : 1;
       }
-      if (downCount <= 1 && getNodeState(id) == NodeState.UNREADY) {
+      if (downCount <= 1
+          && getNodeState(id) == NodeState.UNREADY
+          && !isFirstSyncBlocked(connectToNode(id, Duration.ZERO))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns whether the site of {@code node} awaits a first sync that a cut may prevent. */
+  private boolean isFirstSyncBlocked(ApiClient node) throws IOException {
+    if (directory.readState().cuts().isEmpty()) {
+      return false;
+    }
+    try {
+      JsonNode status = node.send(ApiRequest.getStatus());
+      return status.path("awaiting_first_sync").asBoolean()
+          && status.path("state").asText().equals("healthy");
+    } catch (ApiException e) {
+      if (e.getStatus() != ApiException.UNREACHABLE && !e.isTransient()) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private List<DetachedProcess> getProcesses(DevState state, List<NodeId> nodes) {

@@ -97,9 +97,9 @@ public final class ControlPlane implements EpochService {
     return directory;
   }
 
-  /** Returns whether this shard has its layout and replicas, and has learned an epoch. */
+  /** Returns whether this shard has its replicas and an epoch, and its site is open. */
   public boolean isReady() {
-    return directory.hasLayout() && getLatestEpoch() != null;
+    return directory.hasLayout() && directory.getLayout().isOpen() && getLatestEpoch() != null;
   }
 
   /**

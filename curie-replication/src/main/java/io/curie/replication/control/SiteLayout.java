@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param actor the site's incarnation
  * @param version rises with each change within the incarnation
+ * @param isOpen whether the incarnation has had its first sync, and so serves clients
  * @param siteNodes per site index, its nodes; those of other sites are the last that they reported
  * @param retiredSites the sites for which nothing is retained, until they are heard from again
  * @param drainedNodeIds the nodes that are to hold no replica
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record SiteLayout(
     int actor,
     long version,
+    boolean isOpen,
     List<List<Node>> siteNodes,
     List<Integer> retiredSites,
     List<Integer> drainedNodeIds,
@@ -104,7 +106,8 @@ public record SiteLayout(
   }
 
   public void encode(ByteWriter writer) {
-    writer.writeInt(actor).writeVarLong(version).writeList(siteNodes, ControlCodecs::writeNodes);
+    writer.writeInt(actor).writeVarLong(version).writeBoolean(isOpen);
+    writer.writeList(siteNodes, ControlCodecs::writeNodes);
     ControlCodecs.writeIds(retiredSites, writer);
     ControlCodecs.writeIds(drainedNodeIds, writer);
     ControlCodecs.writeIds(controlMembers, writer);
@@ -116,6 +119,7 @@ public record SiteLayout(
     return new SiteLayout(
         reader.readInt(),
         reader.readVarLong(),
+        reader.readBoolean(),
         reader.readList(ControlCodecs::readNodes),
         ControlCodecs.readIds(reader),
         ControlCodecs.readIds(reader),

@@ -53,6 +53,10 @@ public final class RequestRouter {
       new Failure(ErrorCode.OVERLOADED, "the node has too many requests in flight");
   private static final Failure NO_LAYOUT =
       new Failure(ErrorCode.NO_QUORUM, "the node has not joined its site yet");
+  private static final Failure NOT_OPEN =
+      new Failure(
+          ErrorCode.SITE_BEHIND,
+          "this site started with empty disks and awaits its first sync from another site; to serve without that data, run `curie site open`");
   private static final Failure SITE_BEHIND =
       new Failure(ErrorCode.SITE_BEHIND, "this site does not have everything that the version saw");
 
@@ -160,11 +164,17 @@ public final class RequestRouter {
       callback.accept(NO_LAYOUT);
     } else if (operation instanceof Request.GetTopology) {
       callback.accept(siteClient.selector().getTopology());
+    } else if (!directory.getLayout().isOpen() && !isRestoreStep(operation)) {
+      callback.accept(NOT_OPEN);
     } else if (operation instanceof Request.ReadChanges read && read.waitMillis() > 0) {
       admitLongPoll(request, callback);
     } else {
       admit(request, callback);
     }
+  }
+
+  private static boolean isRestoreStep(Request operation) {
+    return operation instanceof Request.Admin admin && admin.operation().startsWith("backup.");
   }
 
   private void admit(Request request, Consumer<Response> callback) {

@@ -96,6 +96,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
         new SiteLayout(
             ACTOR,
             1,
+            true,
             List.of(nodes, nodes),
             List.of(),
             List.of(),

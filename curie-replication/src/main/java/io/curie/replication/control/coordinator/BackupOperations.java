@@ -93,6 +93,9 @@ final class BackupOperations {
   }
 
   private Map<String, ?> requestPin(long requestId) {
+    if (!state.getLayout().isOpen()) {
+      throw createConflict("this site has not had its first sync, so a backup would lack records");
+    }
     if (requestId != pinRequestId && isPinRequested()) {
       throw createConflict("another backup of this site is running, or failed less than 60 s ago");
     }

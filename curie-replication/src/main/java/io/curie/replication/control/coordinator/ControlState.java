@@ -101,26 +101,6 @@ final class ControlState {
     return floors;
   }
 
-  /**
-   * Returns whether this site holds all that some other site had when this incarnation was created,
-   * or a restored backup. Any remote epoch would not do: a site's oldest ones are empty.
-   */
-  boolean hasSynced() {
-    Epoch current = getEpoch();
-    for (int index = 0; index < current.vector().size(); index++) {
-      int actor = current.vector().getActor(index);
-      List<byte[]> summaries =
-          readSegment(actor, current.vector().getCounter(index), 1).summaries();
-      // The last admitted epoch lacks a summary only if a catch-up brought it.
-      if (actor != current.actor()
-          && (summaries.isEmpty()
-              || EpochSummary.fromBytes(summaries.getFirst()).vector().get(current.actor()) > 0)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns the term id of an admitted epoch, or 0 if its summary is not held. */
   int getTermId(int actor, long epochNumber) {
     List<byte[]> summaries = readSegment(actor, epochNumber, 1).summaries();

@@ -70,6 +70,7 @@ public final class Coordinator {
   private final CatchUpPlanner catchUpPlanner;
   private final BackupOperations backups;
   private final EpochPlanner planner;
+  private final FirstSync firstSync = new FirstSync(links);
   private final LayoutManager layoutManager;
   private final Runnable peerUpdateTrigger;
 
@@ -245,9 +246,24 @@ public final class Coordinator {
                 publishEpoch(epoch);
               } else {
                 isEpochInFlight = false;
+                openSiteIfSynced();
                 announceEpoch(published);
               }
             });
+  }
+
+  private void openSiteIfSynced() {
+    Epoch published = services.registerClient().getLatestEpoch();
+    if (!layoutManager.getProposedLayout().isOpen()
+        && published != null
+        && firstSync.checkCompletion(published)) {
+      layoutManager.commitEdit(LayoutEditor::openSite, onCommit(this::announceOpening));
+    }
+  }
+
+  private void announceOpening() {
+    LOG.info("The site has had its first sync, and serves clients");
+    announceEpoch(services.registerClient().getLatestEpoch());
   }
 
   private void announceEpoch(@Nullable Epoch published) {
@@ -324,6 +340,7 @@ public final class Coordinator {
     if (!update.nodes().isEmpty()) {
       layoutManager.editLayout(editor -> editor.setSiteNodes(link.getSite(), update.nodes()));
     }
+    openSiteIfSynced();
     boolean hasLongSegment = exchange.receiveSegments(update);
     boolean hasConnected = !wasHeard || (previous == null && link.findLiveUpdate() != null);
     if (hasLongSegment || hasConnected || exchange.hasUnservedRequest(previous, update)) {
@@ -353,6 +370,7 @@ public final class Coordinator {
               ++peerUpdateCount,
               link.isHeard(),
               state.isRolledBack(),
+              layout.isOpen(),
               epoch.vector(),
               exchange.createHistory(link, requests.getOrDefault(site, VersionVector.EMPTY)),
               new PeerUpdate.CatchUpState(
@@ -386,7 +404,6 @@ public final class Coordinator {
               progress.listCurrent(),
               links,
               state.isRolledBack(),
-              state.hasSynced(),
               getNowNanos() - catchUpStartNanos);
       Value status =
           new StatusReport(environment, state.getLayout(), state.getEpoch(), view).toValue();
@@ -401,9 +418,13 @@ public final class Coordinator {
       environment.network().send(source, new AdminReply(request.id(), result, null));
     } else {
       layoutManager.commitEdit(
-          request.operation().equals("site.retire")
-              ? planRetirement(new AdminArguments(request.arguments()).getString("name"))
-              : new NodeOperations(layout, request.arguments()).planEdit(request.operation()),
+          switch (request.operation()) {
+            case "site.open" -> LayoutEditor::openSite;
+            case "site.retire" ->
+                planRetirement(new AdminArguments(request.arguments()).getString("name"));
+            default ->
+                new NodeOperations(layout, request.arguments()).planEdit(request.operation());
+          },
           onCommit(
               () -> {
                 Value result = Value.from(Map.of("layout_version", state.getLayout().version()));

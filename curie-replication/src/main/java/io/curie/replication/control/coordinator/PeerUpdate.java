@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence orders the updates that one coordinator sends within one epoch
  * @param hearsRecipient whether the sender has recently received an update from the recipient
+ * @param isOpen whether the sender serves clients
  * @param vector the vector of the sender's last committed epoch
  * @param knownNodesHash the hash of the recipient's node list as the sender knows it
  * @param nodes the sender's nodes, or empty if the recipient knows them
@@ -27,6 +28,7 @@ public record PeerUpdate(
     long sequence,
     boolean hearsRecipient,
     boolean isRolledBack,
+    boolean isOpen,
     VersionVector vector,
     History history,
     CatchUpState catchUp,
@@ -107,7 +109,8 @@ public record PeerUpdate(
   @Override
   public void encode(ByteWriter writer) {
     writer.writeByte(TAG).writeInt(actor).writeVarInt(coordinatorNode).writeVarLong(sequence);
-    vector.encode(writer.writeBoolean(hearsRecipient).writeBoolean(isRolledBack));
+    vector.encode(
+        writer.writeBoolean(hearsRecipient).writeBoolean(isRolledBack).writeBoolean(isOpen));
     history.encode(writer);
     catchUp.encode(writer);
     ControlCodecs.writeNodes(nodes, writer.writeInt(knownNodesHash));
@@ -118,6 +121,7 @@ public record PeerUpdate(
         reader.readInt(),
         reader.readVarInt(),
         reader.readVarLong(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         VersionVector.decode(reader),

@@ -31,7 +31,6 @@ final class StatusReport {
       List<PartitionProgress> progress,
       List<SiteLink> links,
       boolean isRolledBack,
-      boolean hasSynced,
       long catchUpNanos) {}
 
   private final Environment environment;
@@ -54,9 +53,7 @@ final class StatusReport {
     Map<String, @Nullable Object> status = new LinkedHashMap<>();
     status.put("site", getSiteName(environment.address().site()));
     status.put("state", getSiteState());
-    status.put(
-        "awaiting_first_sync",
-        view == null ? null : !view.hasSynced() && environment.cluster().sites().size() > 1);
+    status.put("awaiting_first_sync", layout == null ? null : !layout.isOpen());
     status.put("incarnation", layout == null ? null : Integer.toHexString(layout.actor()));
     status.put("epoch", epoch == null ? null : epoch.number());
     status.put("coordinator", view == null ? null : environment.address().node());

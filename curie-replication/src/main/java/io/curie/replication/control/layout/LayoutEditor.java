@@ -24,6 +24,7 @@ public final class LayoutEditor {
   private final Map<Integer, Move> moves = new TreeMap<>();
   private List<Integer> controlMembers;
   private RegisterConfig register;
+  private boolean isOpen;
 
   public LayoutEditor(SiteLayout base) {
     this.base = base;
@@ -33,6 +34,7 @@ public final class LayoutEditor {
     replicas = new ArrayList<>(base.replicas());
     controlMembers = base.controlMembers();
     register = base.register();
+    isOpen = base.isOpen();
     base.moves().forEach(move -> moves.put(move.group(), move));
   }
 
@@ -59,6 +61,10 @@ public final class LayoutEditor {
     }
     setSiteNodes(Actor.getSite(base.actor()), nodes);
     drainedNodeIds.remove(node.id());
+  }
+
+  public void openSite() {
+    isOpen = true;
   }
 
   public void setRetired(int site, boolean isRetired) {
@@ -150,6 +156,7 @@ public final class LayoutEditor {
     return new SiteLayout(
         base.actor(),
         version,
+        isOpen,
         List.copyOf(siteNodes),
         List.copyOf(retiredSites),
         List.copyOf(drainedNodeIds),

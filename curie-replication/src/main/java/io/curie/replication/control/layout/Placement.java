@@ -41,6 +41,7 @@ public final class Placement {
         new SiteLayout(
             actor,
             0,
+            cluster.sites().size() == 1,
             cluster.sites().stream().map(Site::nodes).toList(),
             List.of(),
             List.of(),
