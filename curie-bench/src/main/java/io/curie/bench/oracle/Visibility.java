@@ -70,6 +70,18 @@ public final class Visibility {
     return minimum;
   }
 
+  /** Returns whether each site holds the writes before {@code nanos} of all that reach it. */
+  public boolean hasDeliveredReachable(long nanos) {
+    for (int target = 0; target < siteCount; target++) {
+      for (int source = 0; source < siteCount; source++) {
+        if (isReachable(source, target) && horizons.get(target)[source] <= nanos) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   /** To be called after the link has been cut. */
   public synchronized void recordCut(int source, int target) {
     cutLinks[source][target] = true;

@@ -268,6 +268,23 @@ public final class Run implements AutoCloseable {
     return Clock.getSecondsSince(startNanos);
   }
 
+  /** Waits until each side of a split holds every write that it has acknowledged so far. */
+  public void awaitConvergenceOfSides() throws IOException, InterruptedException {
+    long startNanos = Clock.getNanos();
+    waitUntil(
+        () -> visibility.hasDeliveredReachable(startNanos),
+        startNanos + settings.timeout().toNanos(),
+        "the sides did not converge within " + settings.timeout().toSeconds() + " s");
+  }
+
+  /** Waits until the sites that were cut off from each other lag by less than a second again. */
+  public void awaitLagRecovery() throws IOException, InterruptedException {
+    waitUntil(
+        probe::hasRecovered,
+        Clock.getNanos() + settings.timeout().toNanos(),
+        "the replication lag did not recover within " + settings.timeout().toSeconds() + " s");
+  }
+
   /**
    * Compares converged sites with each other and with the writes, and each index with a full scan.
    */

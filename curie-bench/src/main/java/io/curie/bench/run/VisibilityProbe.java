@@ -30,6 +30,7 @@ final class VisibilityProbe {
   private static final long WRITE_INTERVAL_MILLIS = 97;
   private static final long POLL_INTERVAL_MILLIS = 20;
   private static final int MAX_PENDING_MARKERS = 10_000;
+  private static final long RECOVERED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final String TIME_FIELD = "written_nanos";
 
   private record Marker(long writtenNanos, long acknowledgedNanos) {}
@@ -39,7 +40,10 @@ final class VisibilityProbe {
     final Deque<Marker> pendingMarkers = new ArrayDeque<>();
     long shownNanos;
 
-    /** False from a cut until the target has caught up: that time is the heal's, not a delay. */
+    /**
+     * False from a cut until the target has also replayed the writes made during the heal, or until
+     * the heal's phase ends. That time is the heal's, not a delay between connected sites.
+     */
     boolean isMeasured = true;
 
     long lastUnreachableNanos;
@@ -84,8 +88,14 @@ final class VisibilityProbe {
     for (Route[] routesOfSource : routes) {
       for (Route route : routesOfSource) {
         route.pendingMarkers.forEach(marker -> recordDelay(route, marker));
+        route.isMeasured |= route.shownNanos > route.lastUnreachableNanos;
       }
     }
+  }
+
+  /** Returns whether each site has lagged each other one by less than a second since any cut. */
+  synchronized boolean hasRecovered() {
+    return Arrays.stream(routes).flatMap(Arrays::stream).allMatch(route -> route.isMeasured);
   }
 
   private static void repeat(
@@ -160,7 +170,9 @@ final class VisibilityProbe {
         && route.pendingMarkers.getFirst().writtenNanos() <= shownNanos) {
       recordDelay(route, route.pendingMarkers.removeFirst());
     }
-    route.isMeasured |= shownNanos > route.lastUnreachableNanos;
+    route.isMeasured |=
+        shownNanos > route.lastUnreachableNanos
+            && Clock.getNanos() - shownNanos < RECOVERED_LAG_NANOS;
   }
 
   private void recordDelay(Route route, Marker marker) {

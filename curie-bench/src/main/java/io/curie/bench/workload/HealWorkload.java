@@ -1,5 +1,6 @@
 package io.curie.bench.workload;
 
+import io.curie.bench.measure.Clock;
 import io.curie.bench.measure.Phase;
 import io.curie.bench.run.Load;
 import io.curie.bench.run.Pacing;
@@ -14,7 +15,7 @@ import java.util.stream.IntStream;
 
 /**
  * Changes the same cases on both sides of a split, and measures the heal. With {@code --rate}, the
- * registry's traffic runs throughout.
+ * registry's traffic runs through the rest of the split and through the heal.
  */
 public final class HealWorkload implements Workload {
   /** With the key and the status, a change has about 300 bytes. */
@@ -47,20 +48,27 @@ public final class HealWorkload implements Workload {
     }
 
     run.cutLinks(Steps.listSplitLinks(run));
-    run.beginPhase("split", false);
+    run.beginPhase("changes", false);
     List<Load.Source> changesBySite =
         IntStream.range(0, run.getSiteCount())
             .mapToObj(site -> createChangeSource(run, registry, site))
             .toList();
-    try (Load _ = run.startLoad(liveSource, pacing)) {
-      Steps.sendBulks(run, (site, random) -> changesBySite.get(site).createRequest(site, random));
-    }
+    Steps.sendBulks(run, (site, random) -> changesBySite.get(site).createRequest(site, random));
     Steps.recordDiskBytes(run);
-
+    if (options.splitSeconds > 0) {
+      run.awaitConvergenceOfSides();
+      if (pacing.isOpenLoop()) {
+        run.beginPhase("split", true);
+        Steps.applyLoad(run, liveSource, pacing, options.splitSeconds);
+      }
+    }
     Phase heal = run.beginPhase("heal", true);
     try (Load _ = run.startLoad(liveSource, pacing)) {
       long wireBytes = Steps.healSplit(run);
-      if (!pacing.isOpenLoop()) {
+      if (pacing.isOpenLoop()) {
+        run.awaitLagRecovery();
+        heal.addFigure("lag_recovery_seconds", Clock.getSecondsSince(heal.getStartNanos()));
+      } else {
         long changeBytes = countDeliveredChangeBytes(run);
         heal.addFigure("compressed_change_bytes", changeBytes);
         heal.addFigure("wire_bytes_ratio", (double) wireBytes / changeBytes);
