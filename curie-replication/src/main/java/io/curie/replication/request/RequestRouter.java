@@ -111,7 +111,7 @@ public final class RequestRouter {
     executor =
         new ReplicaExecutor(
             new RecordExecutor(partitions, monitor, readBatcher, renderer),
-            new QueryExecutor(scheduler, readBatcher, renderer, records, catalogs),
+            new QueryExecutor(environment, readBatcher, renderer, records, catalogs),
             new ChangeExecutor(readBatcher, renderer, environment.random()),
             new CatalogExecutor(readBatcher, siteNames, catalogs, indexBuilder),
             new ShardVerifier(scheduler, readBatcher, store, records.getIndexes()),

@@ -197,6 +197,30 @@ final class QueryTest {
   }
 
   @Test
+  void pagesBeyondTheCheckBudgetOmitPendingHitsButNeverReturnStaleOnes() {
+    FakeSite site = createSite(3, 1, 8);
+    List<String> keys = listKeysInIndexOrder(IS_OPEN);
+    List<String> matching = keys.subList(200, keys.size());
+    for (String key : keys.subList(0, 200)) {
+      site.groups
+          .get(site.getPartition(key))
+          .unappliedRecords
+          .put(RecordKey.of(TABLE, key), CrdtRecord.EMPTY);
+    }
+    List<Integer> keyCounts = new ArrayList<>();
+
+    for (int index = 0; index < 100; index++) {
+      var page = site.execute(createQuery(OPEN, Order.ANY, 1000, null), Response.QueryPage.class);
+      assertThat(page.indexing()).isTrue();
+      assertThat(page.keys()).isSubsetOf(matching).doesNotHaveDuplicates();
+      keyCounts.add(page.keys().size());
+    }
+
+    assertThat(keyCounts.getFirst()).isEqualTo(matching.size());
+    assertThat(keyCounts).anyMatch(keyCount -> keyCount < matching.size());
+  }
+
+  @Test
   void cursorIsBoundToItsQuery() {
     FakeSite site = createSite(3, 1, 8);
     byte[] cursor =

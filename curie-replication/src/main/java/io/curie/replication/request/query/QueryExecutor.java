@@ -17,6 +17,7 @@ import io.curie.replication.request.catalog.CatalogCache;
 import io.curie.replication.request.replica.ReadBatcher;
 import io.curie.replication.request.replica.ReadBatcher.Replicas;
 import io.curie.replication.request.replica.RecordRenderer;
+import io.curie.replication.runtime.Environment;
 import io.curie.replication.runtime.Scheduler;
 import io.curie.storage.records.IndexCount;
 import io.curie.storage.records.IndexDefinition;
@@ -43,6 +44,11 @@ public final class QueryExecutor {
   /** Bounds the memory of a scan step, since a record may have several megabytes. */
   private static final int SCAN_STEP_RECORD_COUNT = 32;
 
+  /** So few hits, as of a lookup by a unique field, are checked regardless of the budget. */
+  private static final int MAX_SELECTIVE_HIT_COUNT = 16;
+
+  private static final int SCAN_GROWTH_FACTOR = 4;
+
   private static final byte[] NO_TERM = {};
 
   /** Lists up to {@code limit} keys of one partition; fewer only at its end. */
@@ -56,14 +62,16 @@ public final class QueryExecutor {
   private final RecordStore records;
   private final IndexStore indexes;
   private final CatalogCache catalogs;
+  private final CheckBudget checkBudget;
 
   public QueryExecutor(
-      Scheduler scheduler,
+      Environment environment,
       ReadBatcher readBatcher,
       RecordRenderer renderer,
       RecordStore records,
       CatalogCache catalogs) {
-    this.scheduler = scheduler;
+    scheduler = environment.scheduler();
+    checkBudget = new CheckBudget(environment.clock());
     this.readBatcher = readBatcher;
     this.renderer = renderer;
     this.records = records;
@@ -79,7 +87,7 @@ public final class QueryExecutor {
               source.index(),
               partitions,
               callback,
-              replicas -> readMatches(request, source, replicas, callback));
+              replicas -> new MatchSlice(request, source, replicas, callback).start());
       case PageSource.AllRecords(String table) ->
           readBatcher.read(
               partitions, callback, replicas -> readAllRecords(request, table, replicas));
@@ -167,40 +175,6 @@ public final class QueryExecutor {
     return index.equals(catalogs.get().findIndex(index.table(), index.name()));
   }
 
-  private void readMatches(
-      ReadPage request,
-      PageSource.Matches source,
-      Replicas replicas,
-      Consumer<ReplicaReply> callback) {
-    BitSet partitions = request.partitions();
-    IndexQuery query = indexes.createQuery(source.index(), source.where(), partitions);
-    var slice = new Slice(request, replicas.isIndexing(partitions));
-    boolean needsRecords = request.includesRecords() || slice.isIndexing;
-    int limit =
-        Math.min(request.limit(), needsRecords ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT);
-    IndexPage page = query.startPage(source.order(), request.after(), limit);
-    runSteps(
-        page,
-        callback,
-        isDelayed -> {
-          List<IndexHit> hits = page.getHits();
-          IndexHit end = hits.size() < limit ? null : hits.getLast();
-          Predicate<CrdtRecord> filter = query.getTermQuery()::matches;
-          if (!needsRecords) {
-            hits.forEach(hit -> slice.rows.add(new Row(hit, null)));
-            callback.accept(slice.finish(end));
-          } else if (isDelayed) {
-            // The records may have changed, and the replicas may be gone.
-            readBatcher.read(
-                partitions,
-                callback,
-                current -> slice.addRecords(hits, end, current, filter, isDelayed));
-          } else {
-            callback.accept(slice.addRecords(hits, end, replicas, filter, isDelayed));
-          }
-        });
-  }
-
   private ReplicaReply readAllRecords(ReadPage request, String table, Replicas replicas) {
     KeyLister lister = (id, after, limit) -> replicas.get(id).scanRecords(table, after, limit);
     return readPartitions(request, replicas, lister, CrdtRecord::isPresent);
@@ -245,7 +219,7 @@ public final class QueryExecutor {
   }
 
   /** The rows of one reply. */
-  private final class Slice {
+  private class Slice {
     final ReadPage request;
     final boolean isIndexing;
     final List<Row> rows = new ArrayList<>();
@@ -254,34 +228,6 @@ public final class QueryExecutor {
     Slice(ReadPage request, boolean isIndexing) {
       this.request = request;
       this.isIndexing = isIndexing;
-    }
-
-    /**
-     * Adds the hits, except outdated ones whose records fail {@code filter}, and finishes at {@code
-     * end} or when full.
-     */
-    ReplicaReply addRecords(
-        List<IndexHit> hits,
-        @Nullable IndexHit end,
-        Replicas replicas,
-        Predicate<CrdtRecord> filter,
-        boolean isDelayed) {
-      for (IndexHit hit : hits) {
-        Partition replica = replicas.get(hit.partition());
-        boolean mayBeOutdated = isDelayed || replica.mayHaveStalePostings(hit.key());
-        if (mayBeOutdated || request.includesRecords()) {
-          CrdtRecord record = replica.getRecord(hit.key());
-          if (!mayBeOutdated || filter.test(record)) {
-            add(hit, record, replicas);
-          }
-        } else {
-          rows.add(new Row(hit, null));
-        }
-        if (isFull()) {
-          return finish(hit);
-        }
-      }
-      return finish(end);
     }
 
     void add(IndexHit hit, CrdtRecord record, Replicas replicas) {
@@ -299,6 +245,100 @@ public final class QueryExecutor {
 
     ReplicaReply finish(@Nullable IndexHit end) {
       return new ReplicaReply.Page(rows, end, isIndexing);
+    }
+  }
+
+  /**
+   * The rows of an index page. A hit with a pending catch-up row may no longer match, so it is
+   * checked against its record or, beyond the {@link CheckBudget}, omitted; the reply then reports
+   * {@code indexing}, which allows missing keys.
+   */
+  private final class MatchSlice extends Slice {
+    final PageSource.Matches source;
+    final Replicas replicas;
+    final Consumer<ReplicaReply> callback;
+    final boolean needsRecords;
+
+    MatchSlice(
+        ReadPage request,
+        PageSource.Matches source,
+        Replicas replicas,
+        Consumer<ReplicaReply> callback) {
+      super(request, replicas.isIndexing(request.partitions()));
+      this.source = source;
+      this.replicas = replicas;
+      this.callback = callback;
+      needsRecords = request.includesRecords() || isIndexing;
+    }
+
+    void start() {
+      int maxLimit = needsRecords ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT;
+      readHits(request.after(), Math.min(request.limit(), maxLimit));
+    }
+
+    private void readHits(@Nullable IndexHit after, int limit) {
+      IndexQuery query = indexes.createQuery(source.index(), source.where(), request.partitions());
+      IndexPage page = query.startPage(source.order(), after, limit);
+      runSteps(
+          page,
+          callback,
+          isDelayed -> {
+            List<IndexHit> hits = page.getHits();
+            IndexHit end = hits.size() < limit ? null : hits.getLast();
+            Predicate<CrdtRecord> filter = query.getTermQuery()::matches;
+            if (!needsRecords) {
+              hits.forEach(hit -> rows.add(new Row(hit, null)));
+              callback.accept(finish(end));
+            } else if (isDelayed) {
+              // The records may have changed, and the replicas may be gone.
+              readBatcher.read(
+                  request.partitions(),
+                  callback,
+                  current -> {
+                    addHits(hits, end == null, current, filter, true);
+                    return finishAfterHits(end);
+                  });
+            } else if (addHits(hits, end == null, replicas, filter, false)
+                && end != null
+                && !isFull()
+                && SCAN_GROWTH_FACTOR * limit <= MAX_SLICE_KEY_COUNT) {
+              readHits(end, SCAN_GROWTH_FACTOR * limit);
+            } else {
+              callback.accept(finishAfterHits(end));
+            }
+          });
+    }
+
+    /** Adds the hits that match until this slice is full; returns whether it omitted any. */
+    private boolean addHits(
+        List<IndexHit> hits,
+        boolean isLast,
+        Replicas current,
+        Predicate<CrdtRecord> filter,
+        boolean isDelayed) {
+      boolean isSelective = isLast && hits.size() <= MAX_SELECTIVE_HIT_COUNT;
+      boolean mayOmit = isIndexing && !isSelective && !request.includesRecords();
+      boolean hasOmitted = false;
+      for (int index = 0; index < hits.size() && !isFull(); index++) {
+        IndexHit hit = hits.get(index);
+        Partition replica = current.get(hit.partition());
+        boolean isPending = replica.mayHaveStalePostings(hit.key());
+        if (isPending && mayOmit && !checkBudget.tryAcquire()) {
+          hasOmitted = true;
+        } else if (isPending || isDelayed || request.includesRecords()) {
+          CrdtRecord record = replica.getRecord(hit.key());
+          if (!(isPending || isDelayed) || filter.test(record)) {
+            add(hit, record, current);
+          }
+        } else {
+          rows.add(new Row(hit, null));
+        }
+      }
+      return hasOmitted;
+    }
+
+    private ReplicaReply finishAfterHits(@Nullable IndexHit end) {
+      return finish(isFull() ? rows.getLast().hit() : end);
     }
   }
 }
