@@ -7,14 +7,14 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.replication.catchup.CatchUpMessage;
+import io.curie.replication.control.coordinator.PeerUpdate;
 import io.curie.replication.runtime.Tuning;
 import io.curie.replication.stream.StreamMessage;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Splits that heal by stream, relay, delta interval and full sync. */
@@ -105,16 +105,7 @@ final class HealingTest {
       sites.update(0, "large-" + index, Update.builder().set("note", "x".repeat(25_000)));
     }
     sites.runSeconds(4);
-    Set<Long> catchUpIds = new HashSet<>();
-    sites
-        .cluster
-        .getNetwork()
-        .addObserver(
-            (_, _, message) -> {
-              if (message instanceof CatchUpMessage.RowChunk chunk) {
-                catchUpIds.add(chunk.catchUpId());
-              }
-            });
+    Map<Long, Integer> receiversByCatchUpId = observeCatchUps(sites);
     var clients =
         new ConcurrentClients(
             sites.cluster,
@@ -130,7 +121,7 @@ final class HealingTest {
     sites.runSeconds(10);
     int writeCount = clients.stopClients();
     assertThat(sites.awaitQuiescence()).hasSize(KEY_COUNT + writeCount);
-    assertThat(catchUpIds).hasSize(1);
+    assertThat(receiversByCatchUpId).hasSize(1);
   }
 
   /** The link stays up, so the sender's subscription remains ahead of what has arrived. */
@@ -150,6 +141,96 @@ final class HealingTest {
     sites.runSeconds(1);
     sites.heal();
     assertThat(sites.awaitQuiescence()).hasSize(KEY_COUNT);
+  }
+
+  /** Site 1 gets its rows 30 s later than site 0, to which it stayed connected. */
+  @Test
+  void connectedSitesSeeEachOtherWhileOneOfThemStillTransfers() {
+    var sites = new ScriptedCluster(8, 3, ScriptedCluster.SMALL_BOUNDS);
+    editOnBothSides(sites, 0, 2, 0, 1);
+    sites.heal();
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new LinkFault((_, to) -> to.site() == 1, CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
+
+    for (int second = 0; second < 30; second++) {
+      sites.update(0, "marker", Update.builder().set("second", second));
+      sites.runSeconds(1);
+      assertThat(sites.get(1, "marker").fields().get("second")).isEqualTo(Value.from(second));
+    }
+
+    sites.delete(0, "marker");
+    sites.heal();
+    verifyMergedRecords(sites);
+  }
+
+  /** Sites 1 and 2 have staged each other's deltas, but cannot admit them without the summaries. */
+  @Test
+  void oneCatchUpSufficesIfTheOtherSideHasNotConverged() {
+    var tuning =
+        new Tuning(32 << 20, 32 << 20, 512, 1 << 20, 64 << 10, 256, 2000, Duration.ofDays(1));
+    var sites = new ScriptedCluster(9, 3, tuning);
+    SimulatedNetwork network = sites.cluster.getNetwork();
+    Runnable reconnect = network.cut((from, to) -> (from.site() == 0) != (to.site() == 0));
+    sites.runSeconds(5);
+    for (int index = 0; index < 2 * KEY_COUNT; index++) {
+      if (index == KEY_COUNT) {
+        sites.runSeconds(2);
+        network.addFault(
+            new LinkFault(
+                (from, to) -> from.site() * to.site() == 2, PeerUpdate.class, 1, 0, 0, 0));
+      }
+      sites.update(1 + index % 2, "case-" + index, Update.builder().set("status", "open"));
+    }
+    sites.runSeconds(2);
+    Map<Long, Integer> receiversByCatchUpId = observeCatchUps(sites);
+
+    reconnect.run();
+    sites.runSeconds(15);
+    sites.heal();
+
+    assertThat(sites.awaitQuiescence()).hasSize(2 * KEY_COUNT);
+    assertThat(receiversByCatchUpId.values()).containsOnlyOnce(0);
+  }
+
+  @Test
+  void oneWayCutHeals() {
+    var sites = new ScriptedCluster(10, 3, ScriptedCluster.SMALL_BOUNDS);
+    editOnBothSides(sites, 0, 2, 0);
+    sites.heal();
+    sites.cluster.getNetwork().cut((from, to) -> from.site() == 0 && to.site() == 2);
+    verifyMergedRecords(sites);
+  }
+
+  @Test
+  void fiveWaySplitHeals() {
+    var sites = new ScriptedCluster(11, 5, ScriptedCluster.SMALL_BOUNDS);
+    sites.cluster.getNetwork().cut((from, to) -> from.site() != to.site());
+    sites.runSeconds(4);
+    for (int index = 0; index < 5 * KEY_COUNT; index++) {
+      sites.update(index % 5, "case-" + index / 5, Update.builder().increment("visits", 1));
+    }
+    sites.heal();
+
+    assertThat(sites.awaitQuiescence().values())
+        .hasSize(KEY_COUNT)
+        .allMatch(record -> record.fields().get("visits").equals(Value.from(5)));
+  }
+
+  private static Map<Long, Integer> observeCatchUps(ScriptedCluster sites) {
+    Map<Long, Integer> receiversByCatchUpId = new HashMap<>();
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (_, destination, message) -> {
+              if (message instanceof CatchUpMessage.RowChunk chunk) {
+                receiversByCatchUpId.put(chunk.catchUpId(), destination.site());
+              }
+            });
+    return receiversByCatchUpId;
   }
 
   /** Deletes every tenth record on the left side, and edits each other one on both sides. */

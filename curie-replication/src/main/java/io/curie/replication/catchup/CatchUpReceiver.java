@@ -81,13 +81,18 @@ public final class CatchUpReceiver {
     return hasFailed;
   }
 
-  /** Returns the part of the rows that is staged, or 0 until the source has counted them. */
-  public double getStagedFraction() {
+  /**
+   * Returns the part of the rows that is staged, which is 0 until the source has counted them.
+   * After the admission it is the part that is applied.
+   */
+  public double getCompletedFraction() {
     long rowCount = proposedPosition.rowCount();
-    if (rows.getPhase() != StagedRows.Phase.TRANSFERRING) {
-      return 1;
-    }
-    return remainingRowCount < 0 ? 0 : rowCount / (rowCount + remainingRowCount + 1.0);
+    return switch (rows.getPhase()) {
+      case TRANSFERRING ->
+          remainingRowCount < 0 ? 0 : rowCount / (rowCount + remainingRowCount + 1.0);
+      case APPLYING -> rows.getAppliedFraction();
+      case STAGED, IDLE -> 1;
+    };
   }
 
   /** Repeats the request, and restarts a transfer that has stalled. */

@@ -70,6 +70,7 @@ public final class StagedRows {
   private VersionVector localSequences = VersionVector.EMPTY;
 
   private @Nullable RecordKey lastAppliedKey;
+  private long appliedKeyCount;
 
   /**
    * The hashes of the keys with a row; null in a full sync, or if reopened after the first chunk.
@@ -100,6 +101,7 @@ public final class StagedRows {
       sourceSequences = VersionVector.decode(saved);
       localSequences = VersionVector.decode(saved);
       lastAppliedKey = saved.readNullable(RecordKey::decode);
+      appliedKeyCount = lastAppliedKey == null ? 0 : saved.readVarLong();
     }
   }
 
@@ -109,6 +111,9 @@ public final class StagedRows {
     sourceSequences.encode(writer.writeVarLong(byteCount));
     localSequences.encode(writer);
     writer.writeNullable(lastAppliedKey, RecordKey::encode);
+    if (lastAppliedKey != null) {
+      writer.writeVarLong(appliedKeyCount);
+    }
   }
 
   public Phase getPhase() {
@@ -126,6 +131,11 @@ public final class StagedRows {
 
   public long getByteCount() {
     return byteCount;
+  }
+
+  /** Overestimates in a full sync, which also visits the keys that have no row. */
+  double getAppliedFraction() {
+    return Math.min(1, appliedKeyCount / (position.rowCount() + 1.0));
   }
 
   Position getPosition() {
@@ -232,6 +242,7 @@ public final class StagedRows {
     }
     if (!pending.isEmpty()) {
       lastAppliedKey = pending.lastKey();
+      appliedKeyCount += pending.size();
       boolean isLastStep = pending.size() < keyCount;
       removeMarkedKeys(pending);
       pending.forEach(this::join);
@@ -321,6 +332,7 @@ public final class StagedRows {
     position = Position.START;
     byteCount = 0;
     lastAppliedKey = null;
+    appliedKeyCount = 0;
     keyFilter = null;
   }
 

@@ -17,7 +17,8 @@ import io.curie.protocol.ByteWriter;
  * @param failedCatchUpId a catch-up that cannot complete, or 0
  * @param backlogBytes bytes of deltas that some other site has not acknowledged
  * @param catchUpBytes bytes received for the current catch-up
- * @param catchUpFraction estimated part of the current catch-up that is received, in [0, 1]
+ * @param catchUpFraction estimated part of the current catch-up that is staged or, once it is
+ *     admitted, applied; in [0, 1]
  * @param requestRate writes and reads of single keys per second that the leader served lately
  */
 public record PartitionProgress(

@@ -314,7 +314,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
         catchUp != null && catchUp.hasFailed() ? catchUp.getCatchUpId() : 0,
         state.getDeltas().getByteCount(),
         rows.getByteCount(),
-        catchUp == null ? 0 : catchUp.getStagedFraction(),
+        catchUp == null ? 0 : catchUp.getCompletedFraction(),
         requestMeter.getRate());
   }
 }

@@ -159,17 +159,27 @@ public final class StreamExchange {
     return sequences;
   }
 
-  /** Returns the sequences that every site which is not cut off has received. */
+  /**
+   * Returns the sequences that no connected site needs from the backlog. While a site is cut off,
+   * only those count that the connected sites have applied: it may return to a pin of any of them,
+   * and then needs the streams from that pin onward.
+   */
   public VersionVector getDeliveredSequences() {
-    VersionVector sequences = deltas.getAppliedSequences();
+    VersionVector received = deltas.getAppliedSequences();
+    VersionVector applied = received;
+    boolean isAnySiteCutOff = false;
     for (PeerLink link : links) {
       Status status = link.getStatus();
-      if (!link.isDisconnected()) {
-        sequences =
-            sequences.min(status == null ? VersionVector.EMPTY : status.receivedSequences());
+      if (link.isDisconnected()) {
+        isAnySiteCutOff |= !link.isRetired();
+      } else if (status == null) {
+        return VersionVector.EMPTY;
+      } else {
+        received = received.min(status.receivedSequences());
+        applied = applied.min(status.appliedSequences());
       }
     }
-    return sequences;
+    return isAnySiteCutOff ? applied : received;
   }
 
   private void receiveStatus(Status status) {

@@ -21,7 +21,7 @@ final class CatchUpPlanner {
   /** Lets the other links come up after a heal, and outdated reports be replaced. */
   private static final long NEED_DELAY_NANOS = Duration.ofMillis(600).toNanos();
 
-  private static final long MAX_ADMISSION_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long MAX_ADMISSION_WAIT_NANOS = Duration.ofSeconds(60).toNanos();
   private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(30);
 
   /** Replaces {@link #SOURCE_TIMEOUT} while another site could be the source. */
@@ -40,6 +40,7 @@ final class CatchUpPlanner {
   private final HistoryExchange exchange;
   private final BackupOperations backups;
   private final List<SiteLink> links;
+  private final Neighbors neighbors;
   private final Map<Integer, Need> needsBySite = new TreeMap<>();
 
   private @Nullable PinRequest request;
@@ -53,13 +54,15 @@ final class CatchUpPlanner {
       ProgressTable progress,
       HistoryExchange exchange,
       BackupOperations backups,
-      List<SiteLink> links) {
+      List<SiteLink> links,
+      Neighbors neighbors) {
     this.backups = backups;
     this.environment = environment;
     this.state = state;
     this.progress = progress;
     this.exchange = exchange;
     this.links = links;
+    this.neighbors = neighbors;
   }
 
   /** Starts or withdraws the request for a pin; returns whether it did. */
@@ -105,7 +108,7 @@ final class CatchUpPlanner {
     if (!isStaged(catchUp)) {
       return hasFailed(catchUp) ? null : catchUp;
     }
-    if (isWaitingForPeers(catchUp)) {
+    if (isWaitingForNeighbors(catchUp)) {
       return catchUp;
     }
     long number = epoch.number() + 1;
@@ -235,17 +238,13 @@ final class CatchUpPlanner {
     return pin == null || pin.catchUpId() != catchUp.id();
   }
 
-  /** Writes made after the admission are invisible to a site that is still transferring. */
-  private boolean isWaitingForPeers(CatchUp catchUp) {
+  /** Writes made after the admission are invisible to a neighbor that is still transferring. */
+  private boolean isWaitingForNeighbors(CatchUp catchUp) {
     if (stagedId != catchUp.id()) {
       stagedId = catchUp.id();
       stagedNanos = getNowNanos();
     }
-    return getNowNanos() - stagedNanos < MAX_ADMISSION_WAIT_NANOS
-        && links.stream()
-            .filter(link -> link.getSite() != catchUp.sourceSite())
-            .map(SiteLink::findLiveUpdate)
-            .anyMatch(update -> update != null && update.catchUp().isTransferring());
+    return getNowNanos() - stagedNanos < MAX_ADMISSION_WAIT_NANOS && neighbors.isAnyTransferring();
   }
 
   private long getNowNanos() {

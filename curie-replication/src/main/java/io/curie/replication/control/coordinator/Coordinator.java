@@ -63,6 +63,7 @@ public final class Coordinator {
   private final Group<Boolean> group;
   private final ControlState state;
   private final List<SiteLink> links = new ArrayList<>();
+  private final Neighbors neighbors;
   private final ProgressTable progress;
   private final LoadHistory loadHistory;
   private final NodeTracker nodes;
@@ -97,16 +98,26 @@ public final class Coordinator {
         links.add(new SiteLink(environment, site));
       }
     }
+    neighbors = new Neighbors(environment.clock(), links);
     var received = new ReceivedHistory();
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
     loadHistory = new LoadHistory(environment.clock(), environment.cluster().partitionCount());
     nodes = new NodeTracker(environment, services.directory());
     exchange = new HistoryExchange(environment, state, received, links);
     backups = new BackupOperations(environment, state);
-    catchUpPlanner = new CatchUpPlanner(environment, state, progress, exchange, backups, links);
+    catchUpPlanner =
+        new CatchUpPlanner(environment, state, progress, exchange, backups, links, neighbors);
     planner =
         new EpochPlanner(
-            environment, state, progress, received, exchange, catchUpPlanner, backups, links);
+            environment,
+            state,
+            progress,
+            received,
+            exchange,
+            catchUpPlanner,
+            backups,
+            links,
+            neighbors);
     SiteLayout layout =
         Objects.requireNonNullElse(state.findLayout(), services.directory().getLayout());
     layoutManager = new LayoutManager(group, state, nodes, services.registerClient(), layout);
@@ -161,6 +172,7 @@ public final class Coordinator {
       return;
     }
     tickCount++;
+    neighbors.updateLags(state.getEpoch());
     if ((tickCount % TICKS_PER_CATCH_UP_CHECK == 0 && catchUpPlanner.updateRequest())
         || getNowNanos() - peerUpdateNanos >= PEER_UPDATE_INTERVAL_NANOS) {
       peerUpdateTrigger.run();
@@ -286,6 +298,9 @@ public final class Coordinator {
     if (before == null && after != null) {
       catchUpStartNanos = getNowNanos();
       LOG.info("Catch-up {} from site {} started", after.id(), after.sourceSite());
+    } else if (before != null && after != null && before.isAdmitted() != after.isAdmitted()) {
+      catchUpStartNanos = getNowNanos();
+      LOG.info("Catch-up {} was admitted", after.id());
     } else if (before != null && after == null) {
       LOG.info("Catch-up {} was {}", before.id(), before.isAdmitted() ? "applied" : "aborted");
     }

@@ -22,6 +22,7 @@ final class EpochPlanner {
   private final CatchUpPlanner catchUpPlanner;
   private final BackupOperations backups;
   private final List<SiteLink> links;
+  private final Neighbors neighbors;
   private final int termId;
 
   EpochPlanner(
@@ -32,7 +33,8 @@ final class EpochPlanner {
       HistoryExchange exchange,
       CatchUpPlanner catchUpPlanner,
       BackupOperations backups,
-      List<SiteLink> links) {
+      List<SiteLink> links,
+      Neighbors neighbors) {
     this.backups = backups;
     this.environment = environment;
     this.state = state;
@@ -41,6 +43,7 @@ final class EpochPlanner {
     this.exchange = exchange;
     this.catchUpPlanner = catchUpPlanner;
     this.links = links;
+    this.neighbors = neighbors;
     termId = environment.random().nextInt(1, Integer.MAX_VALUE);
   }
 
@@ -80,7 +83,8 @@ final class EpochPlanner {
   private VersionVector getAdmissibleVector() {
     Epoch current = state.getEpoch();
     VersionVector staged = state.isRolledBack() ? VersionVector.EMPTY : progress.getStagedVector();
-    return received.getClosedVector(current.vector(), staged, current.actor());
+    return received.getClosedVector(
+        current.vector(), neighbors.limitReplay(current.vector(), staged), current.actor());
   }
 
   /** A partition cannot pin a state that includes a catch-up which it has not applied. */

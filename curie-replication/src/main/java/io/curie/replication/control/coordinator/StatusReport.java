@@ -24,7 +24,7 @@ final class StatusReport {
   /**
    * The coordinator's knowledge.
    *
-   * @param catchUpNanos how long this coordinator has seen the current catch-up
+   * @param catchUpNanos how long this coordinator has seen the catch-up in its current state
    */
   record CoordinatorView(
       NodeTracker nodes,
@@ -193,10 +193,8 @@ final class StatusReport {
     description.put("state", catchUp.isAdmitted() ? "applying" : "transferring");
     if (view != null) {
       double fraction =
-          catchUp.isAdmitted()
-              ? 1
-              : view.progress().stream().mapToDouble(PartitionProgress::catchUpFraction).sum()
-                  / environment.cluster().partitionCount();
+          view.progress().stream().mapToDouble(report -> getFraction(catchUp, report)).sum()
+              / environment.cluster().partitionCount();
       description.put(
           "bytes", view.progress().stream().mapToLong(PartitionProgress::catchUpBytes).sum());
       description.put("percent", (int) (100 * fraction));
@@ -207,6 +205,15 @@ final class StatusReport {
               : (long) Math.ceil(view.catchUpNanos() / 1e9 * (1 - fraction) / fraction));
     }
     return description;
+  }
+
+  /** Returns the part of {@code catchUp}'s current state that one partition has completed. */
+  private static double getFraction(CatchUp catchUp, PartitionProgress report) {
+    if (report.appliedCatchUpId() == catchUp.id()) {
+      return 1;
+    }
+    boolean awaitsAdmission = report.stagedCatchUpId() == catchUp.id();
+    return catchUp.isAdmitted() && awaitsAdmission ? 0 : report.catchUpFraction();
   }
 
   private String getSiteName(int site) {

@@ -1,0 +1,113 @@
+package io.curie.replication.control.coordinator;
+
+import io.curie.crdt.VersionVector;
+import io.curie.replication.control.Epoch;
+import io.curie.replication.runtime.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sites that admit this site's epochs promptly, as those on its side of a split do. A local
+ * write depends on all that this site has admitted, so it is invisible to a neighbor that has
+ * admitted less. Hence a site that heals must not run ahead of its neighbors.
+ */
+final class Neighbors {
+  /** A site becomes a neighbor below this lag. A neighbor above it pauses the local replay. */
+  private static final long PROMPT_LAG_NANOS = Duration.ofMillis(2500).toNanos();
+
+  /** Beyond this lag a site ceases to be a neighbor, so a stalled one delays nobody for longer. */
+  private static final long MAX_LAG_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** An actor with more epochs than this left to admit is being replayed; about 5 s of writes. */
+  private static final int REPLAY_EPOCH_COUNT = 250;
+
+  /** Measures how long one site takes to admit a local epoch, for one epoch at a time. */
+  private final class LagMeter {
+    final SiteLink link;
+    long awaitedEpoch;
+    long awaitedSinceNanos;
+    long lastLagNanos = MAX_LAG_NANOS;
+    boolean isNeighbor;
+
+    LagMeter(SiteLink link) {
+      this.link = link;
+    }
+
+    void update(Epoch epoch) {
+      PeerUpdate update = link.findLiveUpdate();
+      boolean isAdmitted = update != null && update.vector().get(epoch.actor()) >= awaitedEpoch;
+      if (isAdmitted || awaitedEpoch == 0) {
+        lastLagNanos = awaitedEpoch == 0 ? MAX_LAG_NANOS : getWaitNanos();
+        awaitedEpoch = epoch.number();
+        awaitedSinceNanos = clock.getMonotonicNanos();
+      }
+      isNeighbor = getLagNanos() < (isNeighbor ? MAX_LAG_NANOS : PROMPT_LAG_NANOS);
+    }
+
+    long getLagNanos() {
+      return Math.max(lastLagNanos, getWaitNanos());
+    }
+
+    long getWaitNanos() {
+      return clock.getMonotonicNanos() - awaitedSinceNanos;
+    }
+
+    @Nullable PeerUpdate findNeighborUpdate() {
+      return isNeighbor ? link.findLiveUpdate() : null;
+    }
+  }
+
+  private final Clock clock;
+  private final List<LagMeter> meters;
+
+  Neighbors(Clock clock, List<SiteLink> links) {
+    this.clock = clock;
+    meters = links.stream().map(LagMeter::new).toList();
+  }
+
+  /** Samples the lags. To be called several times a second with the last committed epoch. */
+  void updateLags(Epoch epoch) {
+    meters.forEach(meter -> meter.update(epoch));
+  }
+
+  /** Returns whether a neighbor has yet to stage a catch-up of its own. */
+  boolean isAnyTransferring() {
+    return meters.stream()
+        .map(LagMeter::findNeighborUpdate)
+        .filter(Objects::nonNull)
+        .anyMatch(update -> update.catchUp().isTransferring());
+  }
+
+  /**
+   * Lowers {@code staged}, for the actors that are being replayed, to what each lagging neighbor
+   * has admitted. The streams of all other actors are not delayed.
+   */
+  VersionVector limitReplay(VersionVector admitted, VersionVector staged) {
+    VersionVector limit = staged;
+    for (LagMeter meter : meters) {
+      PeerUpdate neighbor = meter.findNeighborUpdate();
+      if (neighbor != null && meter.getLagNanos() >= PROMPT_LAG_NANOS) {
+        for (int index = 0; index < staged.size(); index++) {
+          int actor = staged.getActor(index);
+          if (getNewestEpoch(actor) - admitted.get(actor) > REPLAY_EPOCH_COUNT) {
+            limit = limit.with(actor, Math.min(limit.get(actor), neighbor.vector().get(actor)));
+          }
+        }
+      }
+    }
+    return limit;
+  }
+
+  private long getNewestEpoch(int actor) {
+    long newestEpoch = 0;
+    for (LagMeter meter : meters) {
+      PeerUpdate update = meter.link.findLiveUpdate();
+      if (update != null) {
+        newestEpoch = Math.max(newestEpoch, update.vector().get(actor));
+      }
+    }
+    return newestEpoch;
+  }
+}

@@ -1,0 +1,83 @@
+package io.curie.replication.control.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.VersionVector;
+import io.curie.replication.control.Epoch;
+import io.curie.replication.runtime.Clock;
+import io.curie.replication.runtime.Environment;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** The local site replays {@link #REPLAYED}, of which its peer has admitted 100 epochs. */
+final class NeighborsTest implements Clock {
+  private static final int LOCAL = 1;
+  private static final int REPLAYED = 2;
+  private static final int CURRENT = 3;
+  private static final VersionVector ADMITTED = createVector(0, 200, 500);
+  private static final VersionVector STAGED = createVector(0, 204, 504);
+
+  private long nowNanos;
+  private long epochNumber;
+  private final Environment environment =
+      new Environment(null, null, null, this, null, new SplittableRandom(1), null);
+  private final SiteLink peer = new SiteLink(environment, 1);
+  private final SiteLink origin = new SiteLink(environment, 2);
+  private final Neighbors neighbors = new Neighbors(this, List.of(peer, origin));
+
+  @Test
+  void promptNeighborDoesNotLimitTheReplay() {
+    runSeconds(10, true);
+
+    assertThat(neighbors.limitReplay(ADMITTED, STAGED)).isEqualTo(STAGED);
+    assertThat(neighbors.isAnyTransferring()).isTrue();
+  }
+
+  @Test
+  void laggingNeighborLimitsOnlyTheReplayedActor() {
+    runSeconds(3, true);
+    runSeconds(4, false);
+
+    assertThat(neighbors.limitReplay(ADMITTED, STAGED)).isEqualTo(createVector(0, 100, 504));
+  }
+
+  @Test
+  void stalledSiteCeasesToBeANeighbor() {
+    runSeconds(3, true);
+    runSeconds(16, false);
+
+    assertThat(neighbors.limitReplay(ADMITTED, STAGED)).isEqualTo(STAGED);
+    assertThat(neighbors.isAnyTransferring()).isFalse();
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return 0;
+  }
+
+  private void runSeconds(int seconds, boolean peerAdmits) {
+    for (int second = 0; second < seconds; second++) {
+      nowNanos += 1_000_000_000;
+      peer.recordUpdate(createUpdate(createVector(peerAdmits ? epochNumber : 0, 100, 500)));
+      origin.recordUpdate(createUpdate(createVector(0, 5000, 504)));
+      epochNumber++;
+      neighbors.updateLags(new Epoch(epochNumber, LOCAL, ADMITTED, List.of(), null, List.of()));
+    }
+  }
+
+  private PeerUpdate createUpdate(VersionVector vector) {
+    var catchUp = new PeerUpdate.CatchUpState(0, 0, true, null);
+    return new PeerUpdate(
+        CURRENT, 0, nowNanos, true, false, false, vector, null, catchUp, 0, List.of());
+  }
+
+  private static VersionVector createVector(long local, long replayed, long current) {
+    return VersionVector.EMPTY.with(LOCAL, local).with(REPLAYED, replayed).with(CURRENT, current);
+  }
+}
