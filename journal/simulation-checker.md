@@ -28,18 +28,12 @@ The first 1,000 seeds had 8 failures. A run of 100,800 seeds at `7f12b16` had 9,
 | Catch-up rows that were applied after the last pruning stayed in the change index until the next write. | `liveness`, in a scenario with 10,000 keys; random runs have too few rows | Rows below the horizon are not indexed | `deletesSurviveANodeAdditionDuringTheHeal` |
 | A partition with one wiped and one lagging replica was unavailable for 10 s or more. A group sends one snapshot at a time, and the transfer to the wiped replica ended only when that had recovered, which needs a commit with the lagging one. | `availability`, 1 of about 3,000 seeds, then 3 of 100,800 | An installed transfer yields to a waiting member | `laggingAndWipedNodesGetTheirSnapshotsWithoutDelay` |
 | A site stopped receiving another's writes for good, with the link up. The last batches of a stream were lost, and the sender then pruned their successors. It reported the delta after those batches as unavailable, but the receiver asked for a catch-up only if that was its next one, and no further batch revealed the gap. | `liveness`, 3 of 100,800 seeds | Any unavailable delta that the receiver lacks starts a catch-up | `lostBatchesWhoseSuccessorsArePrunedHealByCatchUp` |
+| An added node kept the layout of an abandoned founding. The proposer sent it the layout and lost its disk 2 ms later, before any other configured node had it, so the site was founded again. | `liveness`, seed 7700345 at `081981d` | Unconfigured nodes get a layout only once an epoch is published. Discarding an incarnation was the alternative, but nothing proves which one is older. | `addedNodeDoesNotKeepTheLayoutOfAnAbandonedFounding` |
+| An added node had no layout for 8 s. All configured nodes had been removed, so it had to be told, and `node.add` was twice sent to that very node, which took 4 s each time to give up. | `availability`, seed 7573562 at `081981d` | A node without a layout refuses at once | `nodeWithoutALayoutRefusesAnOperationWithoutDelay` |
+| A partition with two intact replicas elected no leader. One had been filled by a snapshot at index 0, which its empty log "matched", so it kept its empty membership: for 34 s it replicated normally, but could neither vote nor campaign. | `availability`, seed 10013430 at `c89dafc` | A snapshot always sets the membership | `emptyReplicaLearnsMembershipFromSnapshotAtIndexZero` |
+| While the control group shrank from 5 to 3, one crash stopped all writes until that node returned. The leaving nodes were out of the Raft group before they were out of the register, so they never learned its next configuration. | A suspicion, then a scripted test: 8 of 12 crash times. Random runs missed it, because every crash ended. | A node leaves the register first | `siteAcceptsWritesAfterACrashWhileItsControlGroupShrinks` |
 
 Not fixed: a vanished site's staged deltas themselves stay. Dropping them needs all sites to agree on the dead incarnation's last epoch.
-
-Not fixed: an added node can keep the layout of an abandoned founding (`liveness: state=no_coordinator`, seed 7700345 at
-`081981d`). After a site wipe, node 0 founded an incarnation and sent the layout to node 4, which was waiting to be added.
-Node 0 lost its disk 2 ms later, before nodes 1 and 2 had the layout, so the three founded a second incarnation. `node.add`
-succeeded there, but `ControlPlane` ignores announcements and layouts of another actor, so node 4 never learns the
-coordinator and never reports. The site has a coordinator and stays `degraded`. With node 4 wiped and restarted at 60 s,
-the seed passes. A fix must either withhold the first layout from unconfigured nodes until the control group has committed
-it, or let a node discard an incarnation, which is unsafe without proof that it is the older one.
-The first guess, that the epoch register lost its majority while the control group shrank, was wrong for this seed: the
-register stayed at its first configuration. That suspicion is neither confirmed nor excluded.
 
 ## Large runs
 
@@ -48,17 +42,8 @@ A seed replays only at its own commit.
 | Commit | Seeds | Failures |
 | --- | --- | --- |
 | `7f12b16` | 100,800 | 9: the stale read (2), a stalled stream (3), a waiting snapshot (3), and a write in flight during the final check (1). All are fixed. |
-| `081981d` | 96,600 | 64: unverified replicas (62; fixed, and the 14 that were replayed pass), and the first two below |
-| `c89dafc` | 61,200 | 2: the last two below. Another 39,600 were stopped before their end, and had reported none. |
-
-| Seed, not fixed | Commit | Failure | What is known |
-| --- | --- | --- | --- |
-| 7700345 | `081981d` | `liveness` | An added node keeps the layout of an abandoned founding; see above. |
-| 7573562 | `081981d` | `availability` | A node that was being added had no layout 8 s after the faults ended. Not analyzed further. |
-| 10013430 | `c89dafc` | `availability` | `no_quorum` in a site that counted as healthy. Not analyzed. |
-| 12652033 | `c89dafc` | `counter` | A site applied a delete whose context came from a site that had seen two earlier deletes, which this one lacked. It then showed a counter that is higher than the surviving update's increment. The trace matches the context that names less than it observed, described below; that the sites then converge was not confirmed. |
-
-That context was a real fault, and is [fixed](contexts.md).
+| `081981d` | 96,600 | 64: unverified replicas (62; fixed, and the 14 that were replayed pass), and seeds 7700345 and 7573562 above |
+| `c89dafc` | 61,200 | 2: seed 10013430 above, and 12652033, whose trace matches the [context that named less than it observed](contexts.md). Another 39,600 were stopped before their end, and had reported none. |
 
 ## Bugs in the checker
 

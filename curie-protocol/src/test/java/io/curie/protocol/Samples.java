@@ -92,7 +92,8 @@ final class Samples {
         new Response.Tables(List.of(table)),
         index,
         new Response.Indexes(List.of(index)),
-        new Topology("site0", 2, List.of(new Topology.Node(4, "host.example:7100")), new int[] {4, -1}),
+        new Topology(
+            "site0", 2, List.of(new Topology.Node(4, "host.example:7100")), new int[] {4, -1}),
         new Response.Admin(NESTED));
   }
 

@@ -138,6 +138,8 @@ public final class RaftLog {
   void restore(LogPrefix prefix) {
     if (matches(prefix.index(), prefix.term())) {
       compact(prefix.index());
+      // The log of an empty replica matches a snapshot at index 0, but has no membership.
+      memberships.set(0, prefix.membership());
     } else {
       reset(prefix);
     }

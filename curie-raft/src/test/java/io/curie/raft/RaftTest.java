@@ -180,6 +180,17 @@ final class RaftTest implements RaftHost {
   }
 
   @Test
+  void emptyReplicaLearnsMembershipFromSnapshotAtIndexZero() {
+    var emptyReplica = new Raft(0, ReplicaState.createEmpty(0), this, new Random(1));
+    LogPrefix prefix = state.log.getPrefix(0);
+    emptyReplica.receive(1, createAppend(1, 0, 0));
+    assertThat(emptyReplica.acceptSnapshot(1, 1, prefix, prefix)).isTrue();
+    emptyReplica.restoreSnapshot(prefix);
+    assertThat(emptyReplica.getLog().getLatestMembership().voters())
+        .containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  @Test
   void encodesMessagesAndRejectsTruncatedOnes() {
     List<RaftMessage> messages =
         List.of(

@@ -181,7 +181,9 @@ public final class ControlPlane implements EpochService {
 
   private void receiveLayoutMessage(Address source, LayoutMessage message) {
     if (message instanceof LayoutRequest request) {
-      environment.network().send(source, new LayoutReply(request.nonce(), directory.getLayout()));
+      if (mayShareLayout(source.node())) {
+        environment.network().send(source, new LayoutReply(request.nonce(), directory.getLayout()));
+      }
     } else if (message instanceof LayoutReply reply) {
       updateLayout(reply.layout());
     } else if (message instanceof LeadershipRequest request && !hasPins()) {
@@ -189,6 +191,14 @@ public final class ControlPlane implements EpochService {
           .leaderBalancer()
           .grantLeadership(directory.getLayout(), request.partition(), source.node());
     }
+  }
+
+  /**
+   * A founding can be abandoned until it has published an epoch. The next founding proves that the
+   * configured nodes have lost the layout, but any other node would keep it.
+   */
+  private boolean mayShareLayout(int nodeId) {
+    return getLatestEpoch() != null || directory.getLayout().findNode(nodeId) != null;
   }
 
   private void receiveForCoordinator(Address source, ControlMessage message) {
@@ -219,6 +229,7 @@ public final class ControlPlane implements EpochService {
 
   private void exposeLayout(SiteLayout layout) {
     directory.setLayout(layout);
+    registerClient.setActor(layout.actor());
     registerClient.setConfig(layout.register());
     coordinatorClient.onLayoutChanged();
   }

@@ -66,6 +66,18 @@ final class GroupHostTest {
   }
 
   @Test
+  void announcedCommitIndexReachesFollowersBeforeTheNextTick() {
+    for (int round = 0; round < 20; round++) {
+      assertThat(cluster.awaitSuccess(cluster.propose(first, GROUP))).isTrue();
+      Group<Integer> leader = first.getGroup(GROUP);
+      first.runNow(leader::announceCommitIndex);
+      cluster.runFor(10);
+      assertThat(List.of(second, third))
+          .allMatch(node -> node.getGroup(GROUP).getAppliedIndex() == leader.getAppliedIndex());
+    }
+  }
+
+  @Test
   void commitsOnlyAfterTwoSyncs() {
     setSyncMicros(400_000);
     first.minSyncMicros = 100;

@@ -47,6 +47,11 @@ public final class AdminClient {
               ErrorCode.OVERLOADED, "too many administrative requests are pending"));
       return;
     }
+    if (!directory.hasLayout() && !operation.equals(STATUS_OPERATION)) {
+      callback.accept(
+          new Response.Failure(ErrorCode.NO_QUORUM, "the node has not joined its site yet"));
+      return;
+    }
     var request = new AdminRequest(environment.random().nextLong(), operation, arguments);
     callbacks.put(request.id(), callback);
     sendRequest(

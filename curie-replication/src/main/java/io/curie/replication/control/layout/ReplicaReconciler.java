@@ -88,9 +88,7 @@ public final class ReplicaReconciler {
     List<Integer> completedGroups = new ArrayList<>();
     for (Move move : layout.moves()) {
       Group<?> group = host.getGroup(move.group());
-      if (group != null
-          && group.isLeader()
-          && advanceMove(group, layout.getReplicas(move.group()))) {
+      if (group != null && group.isLeader() && advanceMove(group, layout)) {
         completedGroups.add(move.group());
       }
     }
@@ -118,7 +116,8 @@ public final class ReplicaReconciler {
   }
 
   /** Adds before it removes, so that a move never lowers the number of copies. */
-  private boolean advanceMove(Group<?> group, List<Integer> targets) {
+  private boolean advanceMove(Group<?> group, SiteLayout layout) {
+    List<Integer> targets = layout.getReplicas(group.getId());
     Membership membership = group.getMembership();
     if (!membership.equals(group.getLatestMembership())) {
       return false;
@@ -140,7 +139,10 @@ public final class ReplicaReconciler {
       return false;
     }
     for (int nodeId : membership.voters()) {
-      if (!targets.contains(nodeId)) {
+      // A register member learns each configuration from the control group's log.
+      boolean isRegisterMember =
+          group.getId() == GroupHost.CONTROL_GROUP && layout.register().members().contains(nodeId);
+      if (!targets.contains(nodeId) && !isRegisterMember) {
         if (nodeId == localNode) {
           LeaderBalancer.transferToAny(group, targets);
         } else {
@@ -149,7 +151,7 @@ public final class ReplicaReconciler {
         return false;
       }
     }
-    return true;
+    return targets.containsAll(membership.voters());
   }
 
   private void reconcileReplicas(SiteLayout layout) {

@@ -82,6 +82,7 @@ public final class RegisterClient {
   private @Nullable Epoch lastCommitted;
   private @Nullable Batch waitingBatch;
   private @Nullable Round round;
+  private int actor;
   private int preferredMembers;
   private int lastRoundId;
   private boolean isTimerSet;
@@ -129,6 +130,11 @@ public final class RegisterClient {
         listeners.get(index).accept(published);
       }
     }
+  }
+
+  /** Names the incarnation whose members may answer. It precedes the first configuration. */
+  public void setActor(int newActor) {
+    actor = newActor;
   }
 
   /** Adopts {@code committed} if it is newer, and restarts the round in flight with it. */
@@ -185,7 +191,8 @@ public final class RegisterClient {
   private void sendRequests(Round current, int memberBits) {
     long knownNumber = Math.max(getNumber(latest), getNumber(current.newest));
     var request =
-        new RegisterRequest(current.id, current.config.version(), knownNumber, current.newest);
+        new RegisterRequest(
+            current.id, actor, current.config.version(), knownNumber, current.newest);
     Address address = environment.address();
     for (int index = 0; index < current.numbers.length; index++) {
       int node = current.config.members().get(index);

@@ -19,8 +19,7 @@ public final class RegisterMember {
 
   /** Raises the register to {@code committed}. */
   public void writeEpoch(Epoch committed) {
-    if (epoch == null
-        || (committed.actor() == epoch.actor() && committed.number() > epoch.number())) {
+    if (epoch == null || committed.number() > epoch.number()) {
       epoch = committed;
     }
   }
@@ -37,11 +36,12 @@ public final class RegisterMember {
     this.isServing = isServing;
   }
 
-  /** Returns the response to {@code request}, or null if this member cannot answer yet. */
+  /** Returns the response to {@code request}, or null if this member cannot answer it. */
   public @Nullable RegisterResponse handleRequest(RegisterRequest request) {
     if (!isServing
         || epoch == null
         || config == null
+        || request.actor() != epoch.actor()
         || request.configVersion() > config.version()) {
       return null;
     }

@@ -15,20 +15,24 @@ public sealed interface RegisterMessage extends ControlMessage {
   /**
    * Raises the member's epoch to {@code epoch}, if one is given, and reads it.
    *
+   * @param actor the client's incarnation
    * @param knownNumber the client needs the body of an epoch only if its number is higher
    */
-  record RegisterRequest(int round, int configVersion, long knownNumber, @Nullable Epoch epoch)
+  record RegisterRequest(
+      int round, int actor, int configVersion, long knownNumber, @Nullable Epoch epoch)
       implements RegisterMessage {
     public static final int TAG = 0;
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(TAG).writeInt(round).writeVarInt(configVersion).writeVarLong(knownNumber);
+      writer.writeByte(TAG).writeInt(round).writeInt(actor);
+      writer.writeVarInt(configVersion).writeVarLong(knownNumber);
       writer.writeNullable(epoch, Epoch::encode);
     }
 
     public static RegisterRequest decode(ByteReader reader) {
       return new RegisterRequest(
+          reader.readInt(),
           reader.readInt(),
           reader.readVarInt(),
           reader.readVarLong(),

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 final class RegisterTest {
   private static final int NODE_COUNT = 6;
+  private static final int ACTOR = 7;
   private static final RegisterConfig FIRST_CONFIG = new RegisterConfig(1, List.of(0, 1, 2));
 
   /** Stands for the control group's log: epochs and configurations, in commit order. */
@@ -42,6 +43,7 @@ final class RegisterTest {
     TestNode(int id) {
       environment = network.startProcess(new Address(0, id, 0), this::receive);
       client = new RegisterClient(environment, member);
+      client.setActor(ACTOR);
       client.setConfig(FIRST_CONFIG);
       applyLog(log.size());
       member.setServing(true);
@@ -149,6 +151,17 @@ final class RegisterTest {
     assertThat(results).singleElement().isNull();
   }
 
+  @Test
+  void membersIgnoreAClientOfAnotherIncarnation() {
+    startNodes(new SplittableRandom(1));
+    RegisterClient client = nodes[5].client;
+    client.setActor(ACTOR + 1);
+    List<Epoch> results = new ArrayList<>();
+    client.readCurrentEpoch(results::add);
+    network.runMillis(1100);
+    assertThat(results).singleElement().isNull();
+  }
+
   private void startNodes(SplittableRandom random) {
     network = new TestNetwork(TestNetwork.createCluster(NODE_COUNT, 1, 1, 1), random.split());
     for (int id = 0; id < NODE_COUNT; id++) {
@@ -190,6 +203,7 @@ final class RegisterTest {
   }
 
   private static Epoch createEpoch(long number) {
-    return new Epoch(number, 7, VersionVector.EMPTY.with(7, number), List.of(), null, List.of(0L));
+    return new Epoch(
+        number, ACTOR, VersionVector.EMPTY.with(ACTOR, number), List.of(), null, List.of(0L));
   }
 }
