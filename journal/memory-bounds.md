@@ -29,6 +29,30 @@ Refusing all reads above a shard-wide budget would let slow clients harm the oth
 responses always pass, stalled connections are closed, and one connection is charged half of the budget
 at most, so that a slow link can still carry a response of any size.
 
+## Replies that a read collects
+
+Admission control guessed 2 KB per record. With records of 1 MiB, each admitted multi-get or page could collect 64 MiB, one
+step of a scan could load 32 records of 4 MiB, and a replica rendered any number of replies in one iteration.
+`LargeRequestsTest` sends 48 such reads at once to a node with 256 MiB of heap.
+
+| Option | Verdict |
+| --- | --- |
+| Reserve the worst case at admission | Rejected: a page of 100 records may have 400 MiB, so a shard would run one page at a time |
+| Charge replies as they arrive, and refuse whatever does not fit | Rejected: a change feed gets at least one record from each shard, so in a large site it could fail forever |
+| The same, with one read at a time exempt | Chosen |
+
+The exempt read holds one response and one round: half a response, plus one record or one set of groups per shard. So the
+bound still grows with the site, by 4 MiB per shard if all records have the largest size.
+
+The limit of a response now follows the heap, because encoding 64 MiB takes three times that. Scans load 1 MiB per step, a
+replica sends 16 MiB of large replies per iteration, and the queue between two shards of a node is bounded by bytes.
+
+## Unapplied writes
+
+Each partition could hold 32 MiB of unapplied entries, and a shard has dozens of partitions. The check also ran before the
+write's round trip for the epoch, so concurrent writes all passed it. It now runs at the proposal, against the shard's sum.
+Each partition may always hold 64 KiB, so that one without a majority does not stop small writes to the others.
+
 ## Values of a binary request
 
 JSON bodies were limited to 2 million tokens, but a binary frame could decode to 8 million objects.

@@ -42,6 +42,10 @@ public final class RecordKey implements Comparable<RecordKey> {
     return bytes;
   }
 
+  public int getSizeBytes() {
+    return bytes.length;
+  }
+
   public String getTable() {
     return new String(bytes, 0, tableLength, UTF_8);
   }

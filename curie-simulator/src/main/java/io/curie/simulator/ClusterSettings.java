@@ -43,6 +43,7 @@ record ClusterSettings(
             random.nextLogUniform(64, 64 << 10),
             (int) random.nextLogUniform(64, 4 << 10),
             (int) random.nextLogUniform(24, 2000),
+            128 << 20,
             random.nextBoolean(0.3) ? Duration.ofSeconds(2) : Duration.ofDays(1));
     return new ClusterSettings(
         random.chooseElement(List.of(2, 2, 2, 3, 3, 3, 3, 3, 4, 5)),

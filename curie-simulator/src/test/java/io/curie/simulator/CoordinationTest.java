@@ -18,7 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class CoordinationTest {
   /** Keeps every delta, but the epoch summaries of only a short split. */
   private static final Tuning SHORT_HISTORY =
-      new Tuning(32 << 10, 16 << 10, 1 << 20, 1 << 20, 64 << 10, 256, 50, Duration.ofDays(1));
+      new Tuning(
+          32 << 10, 16 << 10, 1 << 20, 1 << 20, 64 << 10, 256, 50, 128 << 20, Duration.ofDays(1));
 
   private ScriptedCluster sites;
   private List<SiteOperator> operators;

@@ -41,7 +41,10 @@ final class HealingTest {
   void sitePastTheHorizonHealsByFullSync() {
     var sites =
         new ScriptedCluster(
-            3, 3, new Tuning(32 << 10, 16 << 10, 512, 10, 64 << 10, 256, 2000, Duration.ofDays(1)));
+            3,
+            3,
+            new Tuning(
+                32 << 10, 16 << 10, 512, 10, 64 << 10, 256, 2000, 128 << 20, Duration.ofDays(1)));
     editOnBothSides(sites, 0, 2, 0);
     sites.heal();
     verifyMergedRecords(sites);
@@ -98,7 +101,8 @@ final class HealingTest {
   @Test
   void oneCatchUpSufficesWhileWritesContinue() {
     var tuning =
-        new Tuning(32 << 20, 32 << 20, 64, 1 << 20, 64 << 10, 256, 2000, Duration.ofDays(1));
+        new Tuning(
+            32 << 20, 32 << 20, 64, 1 << 20, 64 << 10, 256, 2000, 128 << 20, Duration.ofDays(1));
     var sites = new ScriptedCluster(6, 2, tuning);
     sites.isolate(0);
     for (int index = 0; index < KEY_COUNT; index++) {
@@ -128,7 +132,8 @@ final class HealingTest {
   @Test
   void lostBatchesWhoseSuccessorsArePrunedHealByCatchUp() {
     var tuning =
-        new Tuning(32 << 20, 32 << 20, 16, 1 << 20, 64 << 10, 256, 2000, Duration.ofDays(1));
+        new Tuning(
+            32 << 20, 32 << 20, 16, 1 << 20, 64 << 10, 256, 2000, 128 << 20, Duration.ofDays(1));
     var sites = new ScriptedCluster(7, 2, tuning);
     sites
         .cluster
@@ -170,7 +175,7 @@ final class HealingTest {
   @Test
   void oneCatchUpSufficesIfTheOtherSideHasNotConverged() {
     var tuning =
-        new Tuning(32 << 20, 32 << 20, 512, 1 << 20, 64 << 10, 256, 2000, Duration.ofDays(1));
+        new Tuning(32 << 20, 32 << 20, 512, 1 << 20, 64 << 10, 256, 2000, 128 << 20, Duration.ofDays(1));
     var sites = new ScriptedCluster(9, 3, tuning);
     SimulatedNetwork network = sites.cluster.getNetwork();
     Runnable reconnect = network.cut((from, to) -> (from.site() == 0) != (to.site() == 0));

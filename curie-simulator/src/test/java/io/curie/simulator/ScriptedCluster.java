@@ -26,7 +26,8 @@ final class ScriptedCluster {
 
   /** Bounds so low that a few dozen writes overflow the backlog and span several chunks. */
   static final Tuning SMALL_BOUNDS =
-      new Tuning(32 << 10, 16 << 10, 512, 1 << 20, 64 << 10, 256, 2000, Duration.ofDays(1));
+      new Tuning(
+          32 << 10, 16 << 10, 512, 1 << 20, 64 << 10, 256, 2000, 128 << 20, Duration.ofDays(1));
 
   final SimulatedCluster cluster;
 

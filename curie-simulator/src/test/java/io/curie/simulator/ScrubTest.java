@@ -37,6 +37,7 @@ final class ScrubTest {
               64 << 10,
               256,
               2000,
+              128 << 20,
               Duration.ofSeconds(PERIOD_SECONDS)));
   private final SiteOperator operator = new SiteOperator(sites, 0);
   private Map<String, RecordBody> expectedRecords;

@@ -1,4 +1,5 @@
 package io.curie.storage;
+import io.curie.storage.records.RecordBatch;
 
 import static io.curie.storage.StoreTable.RECORDS;
 import static io.curie.storage.records.RecordWriter.TABLE;
@@ -82,7 +83,9 @@ final class RocksStorageTest {
 
     int partition = writer.getPartition(key);
     assertThat(records.get(partition, key).isEmpty()).isTrue();
-    assertThat(records.scan(partition, TABLE, null, 10_000))
+    RecordBatch scanned = records.scan(partition, TABLE, null, 10_000);
+assertThat(scanned.isLast()).isTrue();
+assertThat(scanned.records())
         .extracting(KeyedRecord::key)
         .isNotEmpty()
         .doesNotContain(key);

@@ -38,8 +38,11 @@ public interface Group<R> {
   /** Returns the index of the last applied entry; during {@code apply}, of the current one. */
   long getAppliedIndex();
 
-  /** Returns the size of the entries not yet applied here, which proposers must keep bounded. */
-  long getUncommittedBytes();
+  /**
+   * Returns whether a client's entry of {@code entryBytes} fits the bounds on unapplied entries, of
+   * this replica and of its shard.
+   */
+  boolean hasLogCapacity(int entryBytes);
 
   /** Returns false until the first snapshot of an empty replica, and during each installation. */
   boolean hasState();

@@ -210,7 +210,12 @@ public final class GroupHost {
   }
 
   private GroupReplica<?> newReplica(int groupId, StoredReplica stored) {
-    return new GroupReplica<>(groupId, stored, environment, log, peers, driver::schedule);
+    return new GroupReplica<>(
+        groupId, stored, environment, log, peers, this::sumUnappliedBytes, driver::schedule);
+  }
+
+  private long sumUnappliedBytes() {
+    return replicas.stream().mapToLong(GroupReplica::getUnappliedBytes).sum();
   }
 
   private void sortReplicas() {

@@ -16,11 +16,17 @@ import io.curie.replication.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Connects one {@link Raft} replica to its state machine, proposers and readers. */
 final class GroupReplica<R> implements Group<R>, RaftHost {
+  /** Each replica may hold this much, so that a stalled group does not stop the others. */
+  private static final long GUARANTEED_UNAPPLIED_BYTES = 64 << 10;
+
+  private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
+
   private record Proposal<R>(long index, long term, ProposalListener<R> listener) {}
 
   final Raft raft;
@@ -37,6 +43,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   private final Environment environment;
   private final ShardLog log;
   private final Peers peers;
+  private final LongSupplier shardUnappliedBytes;
   private final Consumer<GroupReplica<?>> changeListener;
   private final Deque<Proposal<R>> proposals = new ArrayDeque<>();
   private final ReadBarriers barriers = new ReadBarriers();
@@ -54,12 +61,14 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
       Environment environment,
       ShardLog log,
       Peers peers,
+      LongSupplier shardUnappliedBytes,
       Consumer<GroupReplica<?>> changeListener) {
     this.id = id;
     this.stored = stored;
     this.environment = environment;
     this.log = log;
     this.peers = peers;
+    this.shardUnappliedBytes = shardUnappliedBytes;
     this.changeListener = changeListener;
     raft = new Raft(environment.address().node(), stored.raftState, this, environment.random());
   }
@@ -180,7 +189,14 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   @Override
-  public long getUncommittedBytes() {
+  public boolean hasLogCapacity(int entryBytes) {
+    long unappliedBytes = getUnappliedBytes();
+    return unappliedBytes + entryBytes <= GUARANTEED_UNAPPLIED_BYTES
+        || (unappliedBytes <= MAX_UNAPPLIED_BYTES
+            && shardUnappliedBytes.getAsLong() <= environment.tuning().requestBytes());
+  }
+
+  long getUnappliedBytes() {
     RaftLog raftLog = raft.getLog();
     return raftLog.getSizeBytes(getAppliedIndex(), raftLog.getLastIndex());
   }

@@ -2,7 +2,6 @@ package io.curie.replication.partition;
 
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteWriter;
-import io.curie.replication.partition.Partition.ChangePage;
 import io.curie.replication.runtime.Tuning;
 import io.curie.storage.SequenceLog;
 import io.curie.storage.Store;
@@ -38,7 +37,7 @@ final class ChangeFeed {
     log.append(getPosition() + 1, key.toBytes());
   }
 
-  @Nullable ChangePage read(long position, int limit) {
+  @Nullable List<RecordKey> read(long position, int limit) {
     if (log.getContiguousEnd(position) != getPosition()) {
       return null;
     }
@@ -47,6 +46,6 @@ final class ChangeFeed {
     for (long next = position + 1; next <= lastPosition; next++) {
       keys.add(RecordKey.fromBytes(log.get(next)));
     }
-    return new ChangePage(keys, lastPosition);
+    return keys;
   }
 }

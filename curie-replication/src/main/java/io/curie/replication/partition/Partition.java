@@ -3,7 +3,7 @@ package io.curie.replication.partition;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.storage.records.KeyedRecord;
+import io.curie.storage.records.RecordBatch;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * becomes newer, unless {@link #isIntact} turns false.
  */
 public interface Partition {
-  /** Changed keys in the order of their changes, with repetitions, and the last one's position. */
-  record ChangePage(List<RecordKey> keys, long position) {}
-
   boolean isLeader();
 
   /** Returns the leader's node id, or -1 if it is unknown. */
@@ -60,13 +57,16 @@ public interface Partition {
 
   /**
    * Returns the records of {@code table} that follow {@code after}, in key order. Some may be
-   * absent or empty. Fewer than {@code limit} are returned only at the end of the table.
+   * absent or empty.
    */
-  List<KeyedRecord> scanRecords(String table, @Nullable RecordKey after, int limit);
+  RecordBatch scanRecords(String table, @Nullable RecordKey after, int limit);
 
   /** Returns the position of the last change, which is the same on all replicas. */
   long getChangePosition();
 
-  /** Returns changes of all tables that follow {@code position}, or null if some have expired. */
-  @Nullable ChangePage readChanges(long position, int limit);
+  /**
+   * Returns the key of each change that follows {@code position}, of all tables, or null if some
+   * have expired.
+   */
+  @Nullable List<RecordKey> readChanges(long position, int limit);
 }

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * the partition to the coordinator and to other sites. Once closed, it proposes nothing.
  */
 final class PartitionLeader implements CatchUpReceiver.Proposer {
-  private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
   private record EpochWatcher(long epoch, Consumer<Boolean> callback) {}
 
@@ -87,10 +86,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
       callback.accept(
           WriteResult.reject(
               ErrorCode.DISK_FULL, "no majority of the partition's replicas has disk space"));
-    } else if (group.getUncommittedBytes() > MAX_UNAPPLIED_BYTES) {
-      callback.accept(
-          WriteResult.reject(
-              ErrorCode.OVERLOADED, "the partition's log has too many pending writes"));
+
     } else {
       // The read starts after both the request and the election, so the write follows its causes
       // and every epoch that an earlier leader sealed.
@@ -112,7 +108,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
         && listed.id() == chunk.catchUpId()
         && group.hasDiskSpace()
         && !claimsUnwrittenDeltas(chunk)) {
-      propose(new Command.StageRows(chunk), _ -> reply.run(), reply);
+      propose(new Command.StageRows(chunk).toBytes(), _ -> reply.run(), reply);
     } else {
       reply.run();
     }
@@ -184,12 +180,12 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
 
   @Override
   public void proposeStage(RowChunk chunk, Runnable onApplied) {
-    propose(new Command.StageRows(chunk), _ -> onApplied.run(), () -> {});
+    propose(new Command.StageRows(chunk).toBytes(), _ -> onApplied.run(), () -> {});
   }
 
   @Override
   public void proposeApplyRows(int keyCount, Runnable onApplied) {
-    propose(new Command.ApplyRows(keyCount), _ -> onApplied.run(), () -> {});
+    propose(new Command.ApplyRows(keyCount).toBytes(), _ -> onApplied.run(), () -> {});
   }
 
   private void proposeDeltas(DeltaRun run) {
@@ -203,11 +199,19 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
     } else if (epoch == null) {
       callback.accept(new WriteResult.NoQuorum());
     } else {
-      proposeAdvance();
-      propose(
-          new Command.Write(command, services.environment().clock().getWallMillis()),
-          result -> callback.accept(result.orElseThrow()),
-          () -> callback.accept(new WriteResult.Unknown()));
+      byte[] entry =
+          new Command.Write(command, services.environment().clock().getWallMillis()).toBytes();
+      if (group.hasLogCapacity(entry.length)) {
+        proposeAdvance();
+        propose(
+            entry,
+            result -> callback.accept(result.orElseThrow()),
+            () -> callback.accept(new WriteResult.Unknown()));
+      } else {
+        callback.accept(
+            WriteResult.reject(
+                ErrorCode.OVERLOADED, "the shard's log has too many pending writes"));
+      }
     }
   }
 
@@ -219,12 +223,12 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
   }
 
   private void propose(
-      Command command, Consumer<Optional<WriteResult>> onApplied, Runnable onUnknown) {
+      byte[] entry, Consumer<Optional<WriteResult>> onApplied, Runnable onUnknown) {
     if (isClosed) {
       return;
     }
     group.propose(
-        command.toBytes(),
+        entry,
         new ProposalListener<>() {
           @Override
           public void onApplied(Optional<WriteResult> result) {

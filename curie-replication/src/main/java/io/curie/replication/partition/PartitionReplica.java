@@ -11,7 +11,7 @@ import io.curie.replication.group.SnapshotSource;
 import io.curie.replication.group.StateMachine;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.PartitionMessage;
-import io.curie.storage.records.KeyedRecord;
+import io.curie.storage.records.RecordBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -241,8 +241,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
-  public List<KeyedRecord> scanRecords(String table, @Nullable RecordKey after, int limit) {
-    List<KeyedRecord> stored = services.records().scan(partition, table, after, limit);
+  public RecordBatch scanRecords(String table, @Nullable RecordKey after, int limit) {
+    RecordBatch stored = services.records().scan(partition, table, after, limit);
     if (!isIndexing()) {
       return stored;
     }
@@ -250,8 +250,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
         new TreeSet<>(
             state.getRows().listKeys(after == null ? RecordKey.of(table, "") : after, limit));
     keys.removeIf(key -> !key.getTable().equals(table));
-    stored.forEach(record -> keys.add(record.key()));
-    return keys.stream().limit(limit).map(key -> new KeyedRecord(key, getRecord(key))).toList();
+    stored.records().forEach(record -> keys.add(record.key()));
+    if (!stored.isLast()) {
+      keys.tailSet(stored.records().getLast().key(), false).clear();
+    }
+    return RecordBatch.load(keys, stored.isLast(), limit, this::getRecord);
   }
 
   @Override
@@ -260,7 +263,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
-  public @Nullable ChangePage readChanges(long position, int limit) {
+  public @Nullable List<RecordKey> readChanges(long position, int limit) {
     return state.getFeed().read(position, limit);
   }
 

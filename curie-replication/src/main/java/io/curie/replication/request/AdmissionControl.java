@@ -12,7 +12,6 @@ import java.time.Duration;
 final class AdmissionControl {
   static final int MIN_COUNT_LIMIT = 256;
   static final int MAX_COUNT_LIMIT = 16_384;
-  static final long MAX_BYTES = 128 << 20;
 
   private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(100).toNanos();
   private static final long INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
@@ -20,6 +19,7 @@ final class AdmissionControl {
   /** Requests that wait for an unavailable partition must not shrink the limit by themselves. */
   private static final int MIN_SAMPLE_COUNT = 32;
 
+  private final long maxBytes;
   private int count;
   private long bytes;
   private int countLimit = MAX_COUNT_LIMIT;
@@ -27,9 +27,13 @@ final class AdmissionControl {
   private long leastLatencyNanos = Long.MAX_VALUE;
   private int sampleCount;
 
+  AdmissionControl(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
   /** Admits a request that holds about {@code requestBytes}, unless the gateway is overloaded. */
   boolean tryAcquire(long requestBytes) {
-    if (count >= countLimit || (count > 0 && bytes + requestBytes > MAX_BYTES)) {
+    if (count >= countLimit || (count > 0 && bytes + requestBytes > maxBytes)) {
       return false;
     }
     count++;

@@ -18,6 +18,8 @@ import io.curie.replication.request.call.CallServer;
 import io.curie.replication.request.call.ReplicaReply;
 import io.curie.replication.request.call.ReplicaRequest;
 import io.curie.replication.request.call.ReplicaSelector;
+import io.curie.replication.request.call.ReplyBudget;
+import io.curie.replication.request.call.ReplyLimits;
 import io.curie.replication.request.call.RequestMessage;
 import io.curie.replication.request.call.SiteClient;
 import io.curie.replication.request.catalog.Catalog;
@@ -63,7 +65,7 @@ public final class RequestRouter {
   private final Environment environment;
   private final SiteDirectory directory;
   private final BiConsumer<Request.Admin, Consumer<Response>> controlHandler;
-  private final AdmissionControl admission = new AdmissionControl();
+  private final AdmissionControl admission;
   private final Tokens tokens;
   private final VersionWaiter versionWaiter;
   private final SiteClient siteClient;
@@ -93,13 +95,18 @@ public final class RequestRouter {
     this.controlHandler = controlHandler;
     ClusterConfig cluster = environment.cluster();
     Scheduler scheduler = environment.scheduler();
+    admission = new AdmissionControl(environment.tuning().requestBytes());
     tokens = new Tokens(cluster.secret());
     versionWaiter = new VersionWaiter(scheduler, epochs);
 
+    ReplyLimits limits = ReplyLimits.of(environment);
     var calls = new CallClient(environment, this::execute);
     siteClient =
         new SiteClient(
-            environment, calls, new ReplicaSelector(environment, directory, partitions, calls));
+            environment,
+            calls,
+            new ReplicaSelector(environment, directory, partitions, calls),
+            new ReplyBudget(limits));
     indexBuilder = new IndexBuilder(scheduler, records.getIndexes());
     catalogs = new CatalogCache(siteClient, directory, store, indexBuilder);
 
@@ -110,9 +117,9 @@ public final class RequestRouter {
     var readBatcher = new ReadBatcher(scheduler, monitor, cluster.partitionCount());
     executor =
         new ReplicaExecutor(
-            new RecordExecutor(partitions, monitor, readBatcher, renderer),
-            new QueryExecutor(environment, readBatcher, renderer, records, catalogs),
-            new ChangeExecutor(readBatcher, renderer, environment.random()),
+            new RecordExecutor(partitions, monitor, readBatcher, renderer, limits),
+            new QueryExecutor(environment, readBatcher, renderer, records, catalogs, limits),
+            new ChangeExecutor(readBatcher, renderer, limits, environment.random()),
             new CatalogExecutor(readBatcher, siteNames, catalogs, indexBuilder),
             new ShardVerifier(scheduler, readBatcher, store, records.getIndexes()),
             new MaintenanceExecutor(maintenance, readBatcher));

@@ -5,17 +5,15 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Value;
 import java.util.Collection;
 
-/** Estimates the memory that a request and its response hold, without encoding either. */
+/** Estimates the memory that a request holds, without encoding it. */
 final class RequestSizes {
   private static final long OBJECT_BYTES = 48;
   private static final long KEY_BYTES = 128;
-  private static final long RECORD_BYTES = 2048;
 
   private RequestSizes() {}
 
   static long estimateBytes(Request request) {
     return switch (request) {
-      case Request.Get _ -> RECORD_BYTES;
       case Request.UpdateRecord update -> {
         long bytes = KEY_BYTES;
         for (FieldEdit edit : update.update().edits()) {
@@ -23,13 +21,12 @@ final class RequestSizes {
         }
         yield bytes;
       }
-      case Request.Query query ->
-          query.limit() * (query.fields() == null ? KEY_BYTES : RECORD_BYTES);
+
       case Request.Bulk bulk ->
           bulk.operations().stream().mapToLong(RequestSizes::estimateBytes).sum();
-      case Request.MultiGet multiGet -> multiGet.keys().size() * RECORD_BYTES;
-      case Request.Scan scan -> scan.limit() * RECORD_BYTES;
-      case Request.ListConflicts conflicts -> conflicts.limit() * KEY_BYTES;
+      case Request.MultiGet multiGet ->
+          multiGet.keys().stream().mapToLong(key -> KEY_BYTES + 2L * key.length()).sum();
+
       default -> KEY_BYTES;
     };
   }

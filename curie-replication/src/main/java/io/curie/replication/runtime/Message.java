@@ -14,4 +14,9 @@ public interface Message {
   default boolean isBulk() {
     return false;
   }
+
+  /** Estimates the heap that the message holds, or returns 0 if its sender bounds that itself. */
+  default long getHeldBytes() {
+    return 0;
+  }
 }

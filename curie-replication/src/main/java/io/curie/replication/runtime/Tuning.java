@@ -1,5 +1,6 @@
 package io.curie.replication.runtime;
 
+import io.curie.protocol.Limits;
 import java.time.Duration;
 
 /**
@@ -14,6 +15,8 @@ import java.time.Duration;
  * @param changeFeedBytes bytes of change feed kept per partition
  * @param chunkBytes target size of a snapshot, stream or catch-up chunk
  * @param retainedEpochCount epoch vectors kept per origin for lagging sites
+ * @param requestBytes the heap for each of: requests in flight, replies that are being collected,
+ *     and writes that are not yet applied
  * @param scrubPeriod the time between two scrub passes over a replica or an index
  */
 public record Tuning(
@@ -24,16 +27,28 @@ public record Tuning(
     long changeFeedBytes,
     int chunkBytes,
     int retainedEpochCount,
+    long requestBytes,
     Duration scrubPeriod) {
   public static final Tuning DEFAULT =
       new Tuning(
-          32 << 20, 32 << 20, 256 << 10, 1 << 28, 16 << 20, 64 << 10, 100_000, Duration.ofDays(1));
+          32 << 20,
+          32 << 20,
+          256 << 10,
+          1 << 28,
+          16 << 20,
+          64 << 10,
+          100_000,
+          128 << 20,
+          Duration.ofDays(1));
 
   /**
    * A longer interval between checkpoints coalesces more writes, and lengthens the replay after a
    * crash.
    */
   private static final long MAX_CHECKPOINT_BYTES = 192 << 20;
+
+  /** Lets a response hold two of the largest records. */
+  private static final long MIN_REQUEST_BYTES = 5L * Limits.MAX_RECORD_BYTES;
 
   /** Returns the bounds of a shard that has {@code heapBytes} of heap. */
   public static Tuning forHeap(long heapBytes, Duration scrubPeriod) {
@@ -46,6 +61,7 @@ public record Tuning(
         DEFAULT.changeFeedBytes,
         DEFAULT.chunkBytes,
         DEFAULT.retainedEpochCount,
+        Math.max(heapBytes / 10, MIN_REQUEST_BYTES),
         scrubPeriod);
   }
 }

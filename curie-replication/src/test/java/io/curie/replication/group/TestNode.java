@@ -20,7 +20,7 @@ import java.util.Map;
 /** One simulated process with one shard, and the disk that outlives it. */
 final class TestNode implements Clock, Network {
   private static final Tuning TUNING =
-      new Tuning(16 << 10, 8 << 10, 0, 0, 0, 256, 0, Duration.ofDays(1));
+      new Tuning(16 << 10, 8 << 10, 0, 0, 0, 256, 0, 128 << 20, Duration.ofDays(1));
   private static final int SEGMENT_BYTES = 16 << 10;
 
   record DiskImage(MemoryDisk disk, MemoryStorage storage) {}

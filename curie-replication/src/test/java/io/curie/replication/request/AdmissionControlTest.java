@@ -6,8 +6,9 @@ import org.junit.jupiter.api.Test;
 
 final class AdmissionControlTest {
   private static final long MILLISECOND = 1_000_000;
+  private static final long MAX_BYTES = 128 << 20;
 
-  private final AdmissionControl admission = new AdmissionControl();
+  private final AdmissionControl admission = new AdmissionControl(MAX_BYTES);
   private long nowNanos;
 
   /** Keeps the gateway full for ten seconds, and returns the number of requests that it admits. */
@@ -41,9 +42,9 @@ final class AdmissionControlTest {
 
   @Test
   void oversizedRequestRunsAlone() {
-    assertThat(admission.tryAcquire(2 * AdmissionControl.MAX_BYTES)).isTrue();
+    assertThat(admission.tryAcquire(2 * MAX_BYTES)).isTrue();
     assertThat(admission.tryAcquire(1)).isFalse();
-    admission.release(2 * AdmissionControl.MAX_BYTES);
+    admission.release(2 * MAX_BYTES);
     assertThat(admission.tryAcquire(1)).isTrue();
   }
 }

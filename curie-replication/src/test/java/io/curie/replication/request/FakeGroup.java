@@ -10,6 +10,7 @@ import io.curie.replication.partition.Partition;
 import io.curie.replication.partition.WriteCommand;
 import io.curie.replication.partition.WriteResult;
 import io.curie.storage.records.KeyedRecord;
+import io.curie.storage.records.RecordBatch;
 import io.curie.storage.records.RecordStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -156,10 +157,10 @@ final class FakeGroup {
     }
 
     @Override
-    public List<KeyedRecord> scanRecords(String table, RecordKey after, int limit) {
-      return getRecords(node).scan(id, table, after, limit).stream()
-          .map(stored -> new KeyedRecord(stored.key(), getRecord(stored.key())))
-          .toList();
+    public RecordBatch scanRecords(String table, RecordKey after, int limit) {
+      RecordBatch stored = getRecords(node).scan(id, table, after, limit);
+      List<RecordKey> keys = stored.records().stream().map(KeyedRecord::key).toList();
+      return RecordBatch.load(keys, stored.isLast(), limit, this::getRecord);
     }
 
     @Override
@@ -168,11 +169,11 @@ final class FakeGroup {
     }
 
     @Override
-    public ChangePage readChanges(long position, int limit) {
+    public List<RecordKey> readChanges(long position, int limit) {
       int end = (int) Math.min(changes.size(), position + limit);
       return position < oldestChangePosition
           ? null
-          : new ChangePage(List.copyOf(changes.subList((int) position, end)), end);
+          : List.copyOf(changes.subList((int) position, end));
     }
   }
 }

@@ -290,7 +290,7 @@ final class QueryTest {
     var second =
         site.execute(new Request.Scan(TABLE, 100, first.cursor(), null), Response.RecordPage.class);
 
-    assertThat(List.of(first.records().size(), second.records().size())).containsExactly(22, 2);
+    assertThat(List.of(first.records().size(), second.records().size())).containsExactly(21, 3);
     assertThat(
             site.executeFailing(
                 new Request.Query(TABLE, "by_status", OPEN, Order.ANY, 100, null, fields)))

@@ -4,16 +4,20 @@ import io.curie.replication.runtime.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Passes messages, unencoded and once per iteration, to another shard of the same node. */
 final class SiblingLink {
   private static final int MAX_QUEUED_MESSAGE_COUNT = 65_536;
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
 
   private final ShardNetwork source;
   private final ShardNetwork destination;
   private final Runnable flushTrigger;
   private final AtomicInteger queuedMessageCount = new AtomicInteger();
+  private final AtomicLong queuedBytes = new AtomicLong();
   private List<Message> batch = new ArrayList<>();
+  private long batchBytes;
 
   SiblingLink(ShardNetwork source, ShardNetwork destination) {
     this.source = source;
@@ -22,8 +26,11 @@ final class SiblingLink {
   }
 
   void send(Message message) {
-    if (queuedMessageCount.get() < MAX_QUEUED_MESSAGE_COUNT) {
+    long heldBytes = message.getHeldBytes();
+    if (queuedMessageCount.get() < MAX_QUEUED_MESSAGE_COUNT
+        && (heldBytes == 0 || queuedBytes.get() < MAX_QUEUED_BYTES)) {
       batch.add(message);
+      batchBytes += heldBytes;
       flushTrigger.run();
     }
   }
@@ -31,7 +38,10 @@ final class SiblingLink {
   private void flush() {
     List<Message> messages = batch;
     batch = new ArrayList<>();
+    long byteCount = batchBytes;
+    batchBytes = 0;
     queuedMessageCount.addAndGet(messages.size());
+    queuedBytes.addAndGet(byteCount);
     destination
         .getLoop()
         .getGuardedExecutor()
@@ -39,6 +49,7 @@ final class SiblingLink {
             () -> {
               queuedMessageCount.addAndGet(-messages.size());
               destination.deliver(source.getAddress(), messages);
+              queuedBytes.addAndGet(-byteCount);
             });
   }
 }

@@ -7,7 +7,6 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,14 +77,11 @@ public final class RecordStore {
    * Returns up to {@code limit} stored records of {@code table} that follow {@code after},
    * including those that are not {@linkplain CrdtRecord#isPresent present}.
    */
-  public List<KeyedRecord> scan(int partition, String table, @Nullable RecordKey after, int limit) {
-    List<KeyedRecord> records = new ArrayList<>();
+  public RecordBatch scan(int partition, String table, @Nullable RecordKey after, int limit) {
     try (var cursor = new RecordCursor(store, partition, table, after)) {
-      while (records.size() < limit && cursor.next()) {
-        records.add(new KeyedRecord(cursor.getKey(), cursor.getRecord()));
-      }
+      return RecordBatch.collect(
+          limit, () -> cursor.next() ? new KeyedRecord(cursor.getKey(), cursor.getRecord()) : null);
     }
-    return records;
   }
 
   /**

@@ -143,6 +143,7 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
       List<PartitionKey> keys, Consumer<Response> onFailure, Consumer<List<String>> onSuccess) {
     Scatter.start(
         siteClient,
+        /* reservation= */ null,
         RecordExecutor.getPartitions(keys),
         ReplicaReply.ErasedKeys.class,
         partitions ->

@@ -3,6 +3,7 @@ package io.curie.replication.request.call;
 import io.curie.protocol.ErrorCode;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.Environment;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -17,6 +18,11 @@ public final class CallServer {
   private static final int MAX_CHANNEL_COUNT = 2048;
   private static final int MAX_RUNNING_CALL_COUNT = 1 << 16;
 
+  /** Bounds the replies that wait for the end of an iteration. Small ones always pass. */
+  private static final long MAX_ITERATION_REPLY_BYTES = 16 << 20;
+
+  private static final long SMALL_REPLY_BYTES = 16 << 10;
+
   private record Channel(long id, ReplayWindow seenCallIds) {}
 
   private record RunningCall(Address client, long callId) {}
@@ -30,6 +36,7 @@ public final class CallServer {
   private final Map<RunningCall, Long> startNanosByCall = new LinkedHashMap<>();
 
   private boolean isHeartbeatScheduled;
+  private long iterationReplyBytes;
 
   public CallServer(Environment environment, CallClient.Handler handler) {
     this.environment = environment;
@@ -69,7 +76,23 @@ public final class CallServer {
 
   private void sendReply(RunningCall call, ReplicaReply reply) {
     startNanosByCall.remove(call);
-    environment.network().send(call.client(), new RequestMessage.Reply(call.callId(), reply));
+    ReplicaReply sent =
+        tryCharge(reply.getSizeBytes()) ? reply : new ReplicaReply.Failed(ReplyBudget.OVERLOADED);
+    environment.network().send(call.client(), new RequestMessage.Reply(call.callId(), sent));
+  }
+
+  private boolean tryCharge(long replyBytes) {
+    if (replyBytes <= SMALL_REPLY_BYTES) {
+      return true;
+    }
+    if (iterationReplyBytes >= MAX_ITERATION_REPLY_BYTES) {
+      return false;
+    }
+    if (iterationReplyBytes == 0) {
+      environment.scheduler().schedule(Duration.ZERO, () -> iterationReplyBytes = 0);
+    }
+    iterationReplyBytes += replyBytes;
+    return true;
   }
 
   private void scheduleHeartbeats() {

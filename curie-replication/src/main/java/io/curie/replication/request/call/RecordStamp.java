@@ -1,4 +1,5 @@
 package io.curie.replication.request.call;
+import java.util.List;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
@@ -31,10 +32,8 @@ public record RecordStamp(long digest, long position) {
     if (digest != 0 || current.digest != 0) {
       return false;
     }
-    Partition.ChangePage changes = partition.readChanges(position, MAX_CHECKED_CHANGE_COUNT);
-    return changes != null
-        && changes.position() >= current.position
-        && !changes.keys().contains(key);
+    List<RecordKey> changedKeys = partition.readChanges(position, MAX_CHECKED_CHANGE_COUNT);
+    return changedKeys != null && position + changedKeys.size() >= current.position && !changedKeys.contains(key);
   }
 
   void encode(ByteWriter writer) {

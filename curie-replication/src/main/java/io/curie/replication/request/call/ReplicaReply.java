@@ -19,7 +19,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link ReplicaRequest}. */
 public interface ReplicaReply {
+  /** The heap that the objects of one row or group take. */
+  int ROW_OVERHEAD_BYTES = 128;
+
   void encode(ByteWriter writer);
+
+  /** Estimates the heap that this reply holds, or returns 0 if its kind is always small. */
+  default long getSizeBytes() {
+    return 0;
+  }
+
+  /** Estimates the heap that a row with {@code record} holds. */
+  static long estimateRowBytes(@Nullable RecordData record) {
+    return record == null
+        ? ROW_OVERHEAD_BYTES
+        : (long) ROW_OVERHEAD_BYTES
+            + record.key().length()
+            + record.body().length
+            + record.context().length;
+  }
 
   static ReplicaReply decode(ByteReader reader) {
     return switch (reader.readByte()) {
@@ -119,6 +137,11 @@ public interface ReplicaReply {
   /** A present record. */
   record Found(RecordData record) implements ReplicaReply {
     @Override
+    public long getSizeBytes() {
+      return estimateRowBytes(record);
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
       record.encode(writer.writeByte(7));
     }
@@ -138,6 +161,11 @@ public interface ReplicaReply {
   /** One element for each requested key, in order. */
   record Records(List<StampedRecord> records) implements ReplicaReply {
     @Override
+    public long getSizeBytes() {
+      return records.stream().mapToLong(each -> estimateRowBytes(each.record())).sum();
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(8).writeList(records, StampedRecord::encode);
     }
@@ -153,6 +181,10 @@ public interface ReplicaReply {
 
   /** A hit, and its record if the request includes records. */
   record Row(IndexHit hit, @Nullable RecordData record) {
+    public long getSizeBytes() {
+      return estimateRowBytes(record) + hit.term().length + hit.key().getSizeBytes();
+    }
+
     void encode(ByteWriter writer) {
       hit.encode(writer);
       writer.writeNullable(record, RecordData::encode);
@@ -169,6 +201,15 @@ public interface ReplicaReply {
    * @param end null if no hit follows {@code rows}
    */
   record Page(List<Row> rows, @Nullable IndexHit end, boolean isIndexing) implements ReplicaReply {
+    @Override
+    public long getSizeBytes() {
+      long sizeBytes = 0;
+      for (Row row : rows) {
+        sizeBytes += row.getSizeBytes();
+      }
+      return sizeBytes;
+    }
+
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(10).writeList(rows, Row::encode).writeNullable(end, IndexHit::encode);
@@ -192,6 +233,11 @@ public interface ReplicaReply {
   /** The count of matching records, and the groups if the request asks for them. */
   record Counts(long total, List<Group> groups, boolean isIndexing) implements ReplicaReply {
     @Override
+    public long getSizeBytes() {
+      return groups.stream().mapToLong(group -> ROW_OVERHEAD_BYTES + group.term().length).sum();
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(11).writeVarLong(total).writeList(groups, Group::encode);
       writer.writeBoolean(isIndexing);
@@ -201,6 +247,11 @@ public interface ReplicaReply {
   /** The changes up to {@code positions}, and whether any partition has changes beyond its own. */
   record Changes(List<Change> changes, List<Long> positions, boolean hasMore)
       implements ReplicaReply {
+    @Override
+    public long getSizeBytes() {
+      return changes.stream().mapToLong(change -> estimateRowBytes(change.record())).sum();
+    }
+
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(12).writeList(changes, Changes::encodeChange);
@@ -234,6 +285,11 @@ public interface ReplicaReply {
 
   /** A page of a pinned state. */
   record BackedUp(BackupPage page) implements ReplicaReply {
+    @Override
+    public long getSizeBytes() {
+      return page.rows().length;
+    }
+
     @Override
     public void encode(ByteWriter writer) {
       page.encode(writer.writeByte(20));

@@ -60,6 +60,11 @@ public sealed interface RequestMessage extends Message {
   /** Ends a call. */
   record Reply(long callId, ReplicaReply reply) implements RequestMessage {
     @Override
+    public long getHeldBytes() {
+      return reply.getSizeBytes();
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
       reply.encode(writer.writeByte(4).writeLong(callId));
     }

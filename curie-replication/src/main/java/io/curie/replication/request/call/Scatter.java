@@ -3,6 +3,7 @@ package io.curie.replication.request.call;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response.Failure;
 import io.curie.replication.request.call.ReplicaSelector.Assignment;
+import io.curie.replication.request.call.ReplyBudget.Reservation;
 import io.curie.replication.runtime.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One read of a set of partitions, from any of their replicas. It succeeds only with replies that
@@ -24,6 +26,7 @@ public final class Scatter<R extends ReplicaReply> {
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
   private final SiteClient siteClient;
+  private final @Nullable Reservation reservation;
   private final Class<R> replyType;
   private final Function<BitSet, ReplicaRequest> requestFactory;
   private final Consumer<List<Part<R>>> onSuccess;
@@ -38,12 +41,14 @@ public final class Scatter<R extends ReplicaReply> {
 
   private Scatter(
       SiteClient siteClient,
+      @Nullable Reservation reservation,
       BitSet partitions,
       Class<R> replyType,
       Function<BitSet, ReplicaRequest> requestFactory,
       Consumer<List<Part<R>>> onSuccess,
       Consumer<? super Failure> onFailure) {
     this.siteClient = siteClient;
+    this.reservation = reservation;
     this.replyType = replyType;
     this.requestFactory = requestFactory;
     this.onSuccess = onSuccess;
@@ -57,10 +62,12 @@ public final class Scatter<R extends ReplicaReply> {
   /**
    * Starts a read of {@code partitions}. One of the callbacks runs, once.
    *
+   * @param reservation is charged with each reply; null if the replies are few and small
    * @param requestFactory returns the request for one shard's subset of {@code partitions}
    */
   public static <R extends ReplicaReply> void start(
       SiteClient siteClient,
+      @Nullable Reservation reservation,
       BitSet partitions,
       Class<R> replyType,
       Function<BitSet, ReplicaRequest> requestFactory,
@@ -69,7 +76,8 @@ public final class Scatter<R extends ReplicaReply> {
     if (partitions.isEmpty()) {
       onSuccess.accept(List.of());
     } else {
-      new Scatter<>(siteClient, partitions, replyType, requestFactory, onSuccess, onFailure)
+      new Scatter<>(
+              siteClient, reservation, partitions, replyType, requestFactory, onSuccess, onFailure)
           .dispatch(partitions);
     }
   }
@@ -86,6 +94,7 @@ public final class Scatter<R extends ReplicaReply> {
     partitions.set(partition);
     start(
         siteClient,
+        /* reservation= */ null,
         partitions,
         replyType,
         _ -> request,
@@ -140,13 +149,20 @@ public final class Scatter<R extends ReplicaReply> {
         building.or(assignment.partitions());
         reassign(assignment, assignment.partitions());
       }
-      default -> {
-        parts.add(new Part<>(assignment.partitions(), replyType.cast(reply)));
-        unanswered.andNot(assignment.partitions());
-        if (unanswered.isEmpty()) {
-          onSuccess.accept(parts);
-        }
-      }
+      default -> addPart(new Part<>(assignment.partitions(), replyType.cast(reply)));
+    }
+  }
+
+  private void addPart(Part<R> part) {
+    Failure refusal = reservation == null ? null : reservation.tryAdd(part.reply().getSizeBytes());
+    if (refusal != null) {
+      fail(refusal);
+      return;
+    }
+    parts.add(part);
+    unanswered.andNot(part.partitions());
+    if (unanswered.isEmpty()) {
+      onSuccess.accept(parts);
     }
   }
 
@@ -161,6 +177,7 @@ public final class Scatter<R extends ReplicaReply> {
 
   private void fail(Failure failure) {
     hasFailed = true;
+    parts.clear(); // Pending calls still refer to this object.
     onFailure.accept(failure);
   }
 

@@ -1,9 +1,7 @@
 package io.curie.replication.request.call;
 
 import io.curie.crdt.RecordKey;
-import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
-import io.curie.protocol.Response.Failure;
 import io.curie.replication.request.call.ReplicaRequest.PartitionKey;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.Environment;
@@ -17,24 +15,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The means of calling the shards of the local site, which the operations of a gateway share. */
-public record SiteClient(Environment environment, CallClient calls, ReplicaSelector selector) {
+public record SiteClient(
+    Environment environment, CallClient calls, ReplicaSelector selector, ReplyBudget replies) {
   /** How long an operation retries. It spans several elections. */
   static final Duration RETRY_TIMEOUT = Duration.ofSeconds(4);
 
   public static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
   private static final int MAX_RETRY_DELAY_FACTOR = 5;
-
-  /** Bounds the records of one response. */
-  public static final int MAX_RESPONSE_BYTES = 64 << 20;
-
-  /** A shard ends its part of a page at this size, and the gateway asks again for the rest. */
-  public static final int MAX_REPLY_BYTES = 4 << 20;
-
-  public static final Failure RESPONSE_TOO_LARGE =
-      new Failure(
-          ErrorCode.TOO_LARGE,
-          "the records exceed " + MAX_RESPONSE_BYTES + " bytes; ask for fewer records or fields");
 
   public long getDeadlineNanos(Duration timeout) {
     return environment.clock().getMonotonicNanos() + timeout.toNanos();

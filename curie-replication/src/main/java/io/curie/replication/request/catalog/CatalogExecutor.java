@@ -9,6 +9,7 @@ import io.curie.replication.request.call.ReplicaReply;
 import io.curie.replication.request.call.ReplicaRequest;
 import io.curie.replication.request.replica.ReadBatcher;
 import io.curie.storage.records.KeyedRecord;
+import io.curie.storage.records.RecordBatch;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -53,10 +54,10 @@ public final class CatalogExecutor {
   private Value readDefinitions(Partition replica) {
     Map<String, Value> definitions = new HashMap<>();
     RecordKey after = null;
-    List<KeyedRecord> step;
+    RecordBatch step;
     do {
       step = replica.scanRecords(Limits.SYSTEM_TABLE, after, SCAN_STEP_RECORD_COUNT);
-      for (KeyedRecord keyed : step) {
+      for (KeyedRecord keyed : step.records()) {
         after = keyed.key();
         if (keyed.record().isPresent()) {
           RecordBody body = RecordBody.fromBytes(keyed.record().render(null, siteNames));
@@ -66,7 +67,7 @@ public final class CatalogExecutor {
           }
         }
       }
-    } while (step.size() == SCAN_STEP_RECORD_COUNT);
+    } while (!step.isLast());
     return new Value.ObjectValue(definitions);
   }
 

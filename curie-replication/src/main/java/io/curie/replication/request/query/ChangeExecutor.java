@@ -8,13 +8,14 @@ import io.curie.protocol.Response.Failure;
 import io.curie.replication.partition.Partition;
 import io.curie.replication.request.call.ReplicaReply;
 import io.curie.replication.request.call.ReplicaRequest.ReadChanges;
-import io.curie.replication.request.call.SiteClient;
+import io.curie.replication.request.call.ReplyLimits;
 import io.curie.replication.request.replica.ReadBatcher;
 import io.curie.replication.request.replica.ReadBatcher.Replicas;
 import io.curie.replication.request.replica.RecordRenderer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -30,11 +31,17 @@ public final class ChangeExecutor {
 
   private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
+  private final ReplyLimits limits;
   private final RandomGenerator random;
 
-  public ChangeExecutor(ReadBatcher readBatcher, RecordRenderer renderer, RandomGenerator random) {
+  public ChangeExecutor(
+      ReadBatcher readBatcher,
+      RecordRenderer renderer,
+      ReplyLimits limits,
+      RandomGenerator random) {
     this.readBatcher = readBatcher;
     this.renderer = renderer;
+    this.limits = limits;
     this.random = random;
   }
 
@@ -53,7 +60,7 @@ public final class ChangeExecutor {
     List<Long> positions = new ArrayList<>(request.positions());
     List<Change> changes = new ArrayList<>();
     Set<RecordKey> seenKeys = new HashSet<>();
-    long sizeBytes = 0;
+    long remainingBytes = limits.getMaxSliceBytes(request.partitions());
     int stepCount = 0;
     int idleCount = 0;
     for (int index = random.nextInt(replicas.length);
@@ -66,21 +73,21 @@ public final class ChangeExecutor {
       }
       idleCount = 0;
       int limit = Math.min(request.limit() - changes.size(), STEP_CHANGE_COUNT);
-      if (limit <= 0
-          || sizeBytes >= SiteClient.MAX_REPLY_BYTES
-          || ++stepCount > MAX_SLICE_STEP_COUNT) {
+      if (limit <= 0 || remainingBytes <= 0 || ++stepCount > MAX_SLICE_STEP_COUNT) {
         return new ReplicaReply.Changes(changes, positions, true);
       }
-      Partition.ChangePage page = replica.readChanges(positions.get(index), limit);
-      if (page == null) {
+      List<RecordKey> step = replica.readChanges(positions.get(index), limit);
+      if (step == null) {
         return new ReplicaReply.Failed(CURSOR_EXPIRED);
       }
-      positions.set(index, page.position());
-      for (RecordKey key : page.keys()) {
+      Iterator<RecordKey> keys = step.iterator();
+      while (remainingBytes > 0 && keys.hasNext()) {
+        RecordKey key = keys.next();
+        positions.set(index, positions.get(index) + 1);
         if (key.getTable().equals(request.table()) && seenKeys.add(key)) {
           RecordData record = renderer.render(replica, key, replica.getRecord(key), null);
           changes.add(new Change(key.getKey(), record));
-          sizeBytes += RecordRenderer.getSizeBytes(record);
+          remainingBytes -= ReplicaReply.estimateRowBytes(record);
         }
       }
     }

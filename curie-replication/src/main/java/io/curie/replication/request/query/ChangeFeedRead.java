@@ -12,10 +12,10 @@ import io.curie.replication.request.call.CallCodecs;
 import io.curie.replication.request.call.PageSource;
 import io.curie.replication.request.call.ReplicaReply;
 import io.curie.replication.request.call.ReplicaRequest;
+import io.curie.replication.request.call.ReplyBudget.Reservation;
 import io.curie.replication.request.call.Scatter;
 import io.curie.replication.request.call.Scatter.Part;
 import io.curie.replication.request.call.SiteClient;
-import io.curie.replication.request.replica.RecordRenderer;
 import io.curie.replication.request.replica.Tokens;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +47,7 @@ public final class ChangeFeedRead {
   private final int actor;
   private final Request.ReadChanges request;
   private final Consumer<Response> callback;
+  private final Reservation reservation;
   private final long deadlineNanos;
   private final Map<String, Change> changesByKey = new LinkedHashMap<>();
   private List<Long> positions = List.of();
@@ -68,7 +69,8 @@ public final class ChangeFeedRead {
     this.tokens = tokens;
     this.actor = actor;
     this.request = request;
-    this.callback = callback;
+    reservation = siteClient.replies().createReservation();
+    this.callback = reservation.releaseBefore(callback);
     deadlineNanos = siteClient.getDeadlineNanos(Duration.ofMillis(request.waitMillis()));
     byte[] cursor = request.cursor();
     if (cursor == null) {
@@ -91,6 +93,7 @@ public final class ChangeFeedRead {
     int limit = scanCursor == null ? request.limit() : Math.ceilDiv(request.limit(), 2);
     Scatter.start(
         siteClient,
+        reservation,
         siteClient.getAllPartitions(),
         ReplicaReply.Changes.class,
         subset -> createRequest(subset, limit),
@@ -112,28 +115,30 @@ public final class ChangeFeedRead {
     Collections.shuffle(parts, siteClient.environment().random());
     boolean hasMore = false;
     long sizeBytes = 0;
+    long maxBytes = siteClient.replies().getLimits().maxResponseBytes() / 2;
     for (Part<ReplicaReply.Changes> part : parts) {
       ReplicaReply.Changes reply = part.reply();
-      if (changesByKey.size() + reply.changes().size() > limit
-          || sizeBytes > SiteClient.MAX_RESPONSE_BYTES) {
+      if (changesByKey.size() + reply.changes().size() > limit || sizeBytes > maxBytes) {
         continue; // Its positions stay, so a later page has these changes.
       }
       hasMore |= reply.hasMore();
       for (Change change : reply.changes()) {
         changesByKey.put(change.key(), change);
-        sizeBytes += RecordRenderer.getSizeBytes(change.record());
       }
+      sizeBytes += reply.getSizeBytes();
       var newPositions = reply.positions().iterator();
       part.partitions().stream().forEach(id -> positions.set(id, newPositions.next()));
     }
+
+    reservation.shrinkTo(sizeBytes);
     if (scanCursor != null && changesByKey.size() < request.limit()) {
-      continueScan(scanCursor);
+      continueScan(scanCursor, sizeBytes);
     } else {
       respondOrPoll(hasMore);
     }
   }
 
-  private void continueScan(PageCursor cursor) {
+  private void continueScan(PageCursor cursor, long changeBytes) {
     var source = new PageSource.AllRecords(request.table());
     int limit = request.limit() - changesByKey.size();
     Consumer<PageRead.Result> onPage =
@@ -145,7 +150,8 @@ public final class ChangeFeedRead {
           respondOrPoll(/* hasMore= */ true);
         };
     var parameters = new PageRead.Parameters(source, limit, true, null);
-    new PageRead(siteClient, parameters, cursor, onPage, callback).startRound();
+    new PageRead(siteClient, reservation, changeBytes, parameters, cursor, onPage, callback)
+        .startRound();
   }
 
   /** An empty page means that the feed is drained, so changes of other tables are skipped first. */

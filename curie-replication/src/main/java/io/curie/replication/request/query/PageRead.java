@@ -6,10 +6,10 @@ import io.curie.replication.request.call.PageSource;
 import io.curie.replication.request.call.ReplicaReply;
 import io.curie.replication.request.call.ReplicaReply.Row;
 import io.curie.replication.request.call.ReplicaRequest;
+import io.curie.replication.request.call.ReplyBudget.Reservation;
 import io.curie.replication.request.call.Scatter;
 import io.curie.replication.request.call.Scatter.Part;
 import io.curie.replication.request.call.SiteClient;
-import io.curie.replication.request.replica.RecordRenderer;
 import io.curie.storage.records.HitOrder;
 import io.curie.storage.records.IndexHit;
 import java.time.Duration;
@@ -34,7 +34,7 @@ final class PageRead {
       PageSource source, int limit, boolean includesRecords, @Nullable List<FieldPath> fields) {}
 
   /**
-   * A page, which is short only at the end or at {@link SiteClient#MAX_RESPONSE_BYTES}.
+   * A page, which is short only at the end or at the size limit of a response.
    *
    * @param cursor null if no row follows
    */
@@ -44,6 +44,7 @@ final class PageRead {
   private static final int MAX_SINGLE_GROUP_PARTITION_COUNT = 4;
 
   private final SiteClient siteClient;
+  private final Reservation reservation;
   private final Parameters parameters;
   private final HitOrder order;
   private final Consumer<Result> onSuccess;
@@ -56,16 +57,25 @@ final class PageRead {
   private int visitedShardCount;
   private boolean isIndexing;
 
+  /** {@code heldBytes} is the size of what the response holds besides this page. */
   PageRead(
       SiteClient siteClient,
+      Reservation reservation,
+      long heldBytes,
       Parameters parameters,
       PageCursor cursor,
       Consumer<Result> onSuccess,
       Consumer<? super Failure> onFailure) {
     this.siteClient = siteClient;
+    this.reservation = reservation;
+    sizeBytes = heldBytes;
     this.parameters = parameters;
     this.onSuccess = onSuccess;
-    this.onFailure = onFailure;
+    this.onFailure =
+        failure -> {
+          rows.clear(); // Pending calls still refer to this object.
+          onFailure.accept(failure);
+        };
     order = parameters.source().order();
     unvisited = (BitSet) cursor.unvisited().clone();
     current = cursor.current();
@@ -82,6 +92,7 @@ final class PageRead {
     IndexHit after = position;
     Scatter.start(
         siteClient,
+        reservation,
         current,
         ReplicaReply.Page.class,
         subset ->
@@ -133,20 +144,23 @@ final class PageRead {
     if (parts.size() > 1) {
       candidates.sort(Comparator.comparing(Row::hit, order));
     }
+    long maxBytes = siteClient.replies().getLimits().maxResponseBytes();
     for (Row row : candidates) {
       if (end != null && order.compare(row.hit(), end) > 0) {
         break; // Another shard may have rows before this one.
       }
-      if (rows.size() == parameters.limit() || sizeBytes > SiteClient.MAX_RESPONSE_BYTES) {
+      if (rows.size() == parameters.limit()
+          || (!rows.isEmpty() && sizeBytes + row.getSizeBytes() > maxBytes)) {
         onSuccess.accept(
             new Result(rows, new PageCursor(unvisited, current, position), isIndexing));
         return;
       }
       rows.add(row);
-      sizeBytes += RecordRenderer.getSizeBytes(row.record());
+      sizeBytes += row.getSizeBytes();
       position = row.hit();
     }
     position = end;
+    reservation.shrinkTo(sizeBytes);
     if (end != null) {
       siteClient.schedule(Duration.ZERO, this::startRound); // Other events run between the slices.
     } else if (unvisited.isEmpty()) {

@@ -12,7 +12,7 @@ import io.curie.replication.request.call.ReplicaReply;
 import io.curie.replication.request.call.ReplicaReply.Row;
 import io.curie.replication.request.call.ReplicaRequest.CountMatches;
 import io.curie.replication.request.call.ReplicaRequest.ReadPage;
-import io.curie.replication.request.call.SiteClient;
+import io.curie.replication.request.call.ReplyLimits;
 import io.curie.replication.request.catalog.CatalogCache;
 import io.curie.replication.request.replica.ReadBatcher;
 import io.curie.replication.request.replica.ReadBatcher.Replicas;
@@ -27,6 +27,7 @@ import io.curie.storage.records.IndexQuery;
 import io.curie.storage.records.IndexStore;
 import io.curie.storage.records.IndexTask;
 import io.curie.storage.records.KeyedRecord;
+import io.curie.storage.records.RecordBatch;
 import io.curie.storage.records.RecordStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +42,6 @@ public final class QueryExecutor {
   private static final int MAX_SLICE_KEY_COUNT = 2048;
   private static final int MAX_SLICE_RECORD_COUNT = 256;
 
-  /** Bounds the memory of a scan step, since a record may have several megabytes. */
   private static final int SCAN_STEP_RECORD_COUNT = 32;
 
   /** So few hits, as of a lookup by a unique field, are checked regardless of the budget. */
@@ -51,14 +51,15 @@ public final class QueryExecutor {
 
   private static final byte[] NO_TERM = {};
 
-  /** Lists up to {@code limit} keys of one partition; fewer only at its end. */
+  /** Lists up to {@code limit} records of one partition. */
   private interface KeyLister {
-    List<KeyedRecord> list(int partition, @Nullable RecordKey after, int limit);
+    RecordBatch list(int partition, @Nullable RecordKey after, int limit);
   }
 
   private final Scheduler scheduler;
   private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
+  private final ReplyLimits limits;
   private final RecordStore records;
   private final IndexStore indexes;
   private final CatalogCache catalogs;
@@ -69,11 +70,13 @@ public final class QueryExecutor {
       ReadBatcher readBatcher,
       RecordRenderer renderer,
       RecordStore records,
-      CatalogCache catalogs) {
+      CatalogCache catalogs,
+      ReplyLimits limits) {
     scheduler = environment.scheduler();
     checkBudget = new CheckBudget(environment.clock());
     this.readBatcher = readBatcher;
     this.renderer = renderer;
+    this.limits = limits;
     this.records = records;
     this.catalogs = catalogs;
     indexes = records.getIndexes();
@@ -182,10 +185,10 @@ public final class QueryExecutor {
 
   private ReplicaReply readConflicts(ReadPage request, String table, Replicas replicas) {
     KeyLister lister =
-        (id, after, limit) ->
-            records.listConflictKeys(id, table, after, limit).stream()
-                .map(key -> new KeyedRecord(key, replicas.get(id).getRecord(key)))
-                .toList();
+        (id, after, limit) -> {
+          List<RecordKey> keys = records.listConflictKeys(id, table, after, limit);
+          return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getRecord);
+        };
     return readPartitions(request, replicas, lister, CrdtRecord::hasConflicts);
   }
 
@@ -199,8 +202,8 @@ public final class QueryExecutor {
     int examinedCount = 0;
     while (partition >= 0) {
       int limit = Math.min(request.limit() - slice.rows.size(), SCAN_STEP_RECORD_COUNT);
-      List<KeyedRecord> step = lister.list(partition, after, limit);
-      for (KeyedRecord keyed : step) {
+      RecordBatch step = lister.list(partition, after, limit);
+      for (KeyedRecord keyed : step.records()) {
         after = keyed.key();
         var hit = new IndexHit(NO_TERM, partition, after);
         if (filter.test(keyed.record())) {
@@ -210,7 +213,7 @@ public final class QueryExecutor {
           return slice.finish(hit);
         }
       }
-      if (step.size() < limit) {
+      if (step.isLast()) {
         partition = request.partitions().nextSetBit(partition + 1);
         after = null;
       }
@@ -223,11 +226,12 @@ public final class QueryExecutor {
     final ReadPage request;
     final boolean isIndexing;
     final List<Row> rows = new ArrayList<>();
-    long sizeBytes;
+    long remainingBytes;
 
     Slice(ReadPage request, boolean isIndexing) {
       this.request = request;
       this.isIndexing = isIndexing;
+      remainingBytes = limits.getMaxSliceBytes(request.partitions());
     }
 
     void add(IndexHit hit, CrdtRecord record, Replicas replicas) {
@@ -236,11 +240,11 @@ public final class QueryExecutor {
               ? renderer.render(replicas.get(hit.partition()), hit.key(), record, request.fields())
               : null;
       rows.add(new Row(hit, data));
-      sizeBytes += record.getSizeBytes();
+      remainingBytes -= record.getSizeBytes();
     }
 
     boolean isFull() {
-      return rows.size() == request.limit() || sizeBytes >= SiteClient.MAX_REPLY_BYTES;
+      return rows.size() == request.limit() || remainingBytes <= 0;
     }
 
     ReplicaReply finish(@Nullable IndexHit end) {

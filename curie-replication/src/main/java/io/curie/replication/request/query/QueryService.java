@@ -15,6 +15,7 @@ import io.curie.replication.request.call.PageSource;
 import io.curie.replication.request.call.ReplicaReply;
 import io.curie.replication.request.call.ReplicaReply.Row;
 import io.curie.replication.request.call.ReplicaRequest;
+import io.curie.replication.request.call.ReplyBudget.Reservation;
 import io.curie.replication.request.call.Scatter;
 import io.curie.replication.request.call.Scatter.Part;
 import io.curie.replication.request.call.SiteClient;
@@ -79,10 +80,11 @@ public final class QueryService {
     Map<String, Long> asOf = getAsOfMillis();
     var parameters =
         new PageRead.Parameters(source, request.limit(), includesRecords, request.fields());
+    // A query's page may be short only at the end.
     ResponseFactory responseFactory =
         (page, cursor) ->
             cursor != null && page.rows().size() < request.limit()
-                ? SiteClient.RESPONSE_TOO_LARGE // A query's page may be short only at the end.
+                ? siteClient.replies().getLimits().createTooLargeFailure()
                 : new Response.QueryPage(
                     getKeys(page),
                     includesRecords ? getRecords(page) : null,
@@ -133,6 +135,8 @@ public final class QueryService {
           "group_by must be one of the index's fields " + index.fields());
     }
     Map<String, Long> asOf = getAsOfMillis();
+    Reservation reservation = siteClient.replies().createReservation();
+    Consumer<Response> respond = reservation.releaseBefore(callback);
     termDirectory.findPartitions(
         table,
         index,
@@ -140,14 +144,15 @@ public final class QueryService {
         partitions ->
             Scatter.start(
                 siteClient,
+                reservation,
                 partitions,
                 ReplicaReply.Counts.class,
                 subset ->
                     new ReplicaRequest.CountMatches(
                         subset, index, request.where(), groupFieldIndex),
-                parts -> callback.accept(sumCounts(parts, asOf)),
-                callback),
-        callback);
+                parts -> respond.accept(sumCounts(parts, asOf)),
+                respond),
+        respond);
   }
 
   private static Response sumCounts(List<Part<ReplicaReply.Counts>> parts, Map<String, Long> asOf) {
@@ -176,9 +181,12 @@ public final class QueryService {
       Consumer<Response> callback,
       ResponseFactory responseFactory) {
     PageSource source = parameters.source();
+    Reservation reservation = siteClient.replies().createReservation();
+    Consumer<Response> respond = reservation.releaseBefore(callback);
     Consumer<PageRead.Result> onPage =
-        page -> callback.accept(responseFactory.create(page, signCursor(source, page.cursor())));
-    new PageRead(siteClient, parameters, cursor, onPage, callback).startRound();
+        page -> respond.accept(responseFactory.create(page, signCursor(source, page.cursor())));
+    new PageRead(siteClient, reservation, /* heldBytes= */ 0, parameters, cursor, onPage, respond)
+        .startRound();
   }
 
   private PageCursor verifyCursor(PageSource source, byte @Nullable [] token) {

@@ -11,10 +11,11 @@ import io.curie.replication.request.call.ReplicaReply;
 import io.curie.replication.request.call.ReplicaReply.StampedRecord;
 import io.curie.replication.request.call.ReplicaRequest;
 import io.curie.replication.request.call.ReplicaRequest.PartitionKey;
+import io.curie.replication.request.call.ReplyBudget.Reservation;
+import io.curie.replication.request.call.ReplyLimits;
 import io.curie.replication.request.call.Scatter;
 import io.curie.replication.request.call.Scatter.Part;
 import io.curie.replication.request.call.SiteClient;
-import io.curie.replication.request.replica.RecordRenderer;
 import io.curie.replication.runtime.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ public final class MultiGet {
   private final EpochService epochs;
   private final Request.MultiGet request;
   private final Consumer<Response> callback;
+  private final Reservation reservation;
   private final long deadlineNanos;
   private final List<PartitionKey> keys;
   private final List<PartitionKey> distinctKeys;
@@ -60,7 +62,13 @@ public final class MultiGet {
     this.siteClient = siteClient;
     this.epochs = epochs;
     this.request = request;
-    this.callback = callback;
+    reservation = siteClient.replies().createBoundedReservation();
+    this.callback =
+        reservation.releaseBefore(
+            response -> {
+              results.clear(); // Pending calls still refer to this object.
+              callback.accept(response);
+            });
     deadlineNanos = siteClient.getDeadlineNanos(TIMEOUT);
     keys =
         request.keys().stream()
@@ -71,6 +79,8 @@ public final class MultiGet {
   }
 
   public void startAttempt() {
+    results.clear();
+    reservation.shrinkTo(0);
     Epoch epoch = epochs.getLatestEpoch();
     if (keys.isEmpty()) {
       respond();
@@ -82,6 +92,7 @@ public final class MultiGet {
     } else {
       Scatter.start(
           siteClient,
+          reservation,
           partitions,
           ReplicaReply.Records.class,
           subset -> createRead(subset, ReplicaRequest.ReadRecords.NOW),
@@ -98,6 +109,7 @@ public final class MultiGet {
     }
     Scatter.start(
         siteClient,
+        reservation,
         partitions,
         ReplicaReply.Checked.class,
         this::createCheck,
@@ -132,7 +144,12 @@ public final class MultiGet {
 
   private void onLeaderReply(BitSet subset, Address leader, ReplicaReply reply) {
     if (reply instanceof ReplicaReply.Records records) {
-      addResults(subset, records);
+      Failure refusal = reservation.tryAdd(records.getSizeBytes());
+      if (refusal == null) {
+        addResults(subset, records);
+      } else {
+        leaderRefusal = new ReplicaReply.Failed(refusal);
+      }
     } else {
       leaderRefusal = reply;
       siteClient.selector().reportLeaderMiss(subset.nextSetBit(0), leader, reply);
@@ -174,15 +191,17 @@ public final class MultiGet {
 
   private void respond() {
     List<@Nullable RecordData> records = new ArrayList<>(keys.size());
-    long sizeBytes = 0;
+    long sizeBytes = 0; // A key that is listed twice is held once, but sent twice.
     for (PartitionKey key : keys) {
       RecordData record = getResult(key).record();
       records.add(record);
-      sizeBytes += RecordRenderer.getSizeBytes(record);
+      sizeBytes += ReplicaReply.estimateRowBytes(record);
     }
-    callback.accept(
-        sizeBytes > SiteClient.MAX_RESPONSE_BYTES
-            ? SiteClient.RESPONSE_TOO_LARGE
-            : new Response.Records(records));
+    ReplyLimits limits = siteClient.replies().getLimits();
+    Response response =
+        sizeBytes > limits.maxResponseBytes()
+            ? limits.createTooLargeFailure()
+            : new Response.Records(records);
+    callback.accept(response);
   }
 }

@@ -15,7 +15,7 @@ import io.curie.replication.request.call.ReplicaReply;
 import io.curie.replication.request.call.ReplicaReply.StampedRecord;
 import io.curie.replication.request.call.ReplicaRequest;
 import io.curie.replication.request.call.ReplicaRequest.PartitionKey;
-import io.curie.replication.request.call.SiteClient;
+import io.curie.replication.request.call.ReplyLimits;
 import io.curie.replication.request.replica.ReadBatcher;
 import io.curie.replication.request.replica.RecordRenderer;
 import io.curie.replication.request.replica.ReplicaMonitor;
@@ -34,16 +34,19 @@ public final class RecordExecutor {
   private final ReplicaMonitor monitor;
   private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
+  private final ReplyLimits limits;
 
   public RecordExecutor(
       Partitions partitions,
       ReplicaMonitor monitor,
       ReadBatcher readBatcher,
-      RecordRenderer renderer) {
+      RecordRenderer renderer,
+      ReplyLimits limits) {
     this.monitor = monitor;
     this.partitions = partitions;
     this.readBatcher = readBatcher;
     this.renderer = renderer;
+    this.limits = limits;
   }
 
   public void writeRecord(ReplicaRequest.WriteRecord request, Consumer<ReplicaReply> callback) {
@@ -110,9 +113,9 @@ public final class RecordExecutor {
       CrdtRecord record = replica.getRecord(key.key());
       RecordData data = renderer.render(replica, key.key(), record, request.fields());
       records.add(new StampedRecord(data, RecordStamp.of(replica, record)));
-      sizeBytes += RecordRenderer.getSizeBytes(data);
-      if (sizeBytes > SiteClient.MAX_RESPONSE_BYTES) {
-        return new ReplicaReply.Failed(SiteClient.RESPONSE_TOO_LARGE);
+      sizeBytes += ReplicaReply.estimateRowBytes(data);
+      if (sizeBytes > limits.maxResponseBytes()) {
+        return new ReplicaReply.Failed(limits.createTooLargeFailure());
       }
     }
     return new ReplicaReply.Records(records);

@@ -24,8 +24,4 @@ public record RecordRenderer(
         contextAuthenticator.sign(key, record.getContext(partition.getSequences())),
         tokens.signVersion(partition.getVersion()));
   }
-
-  public static int getSizeBytes(@Nullable RecordData record) {
-    return record == null ? 0 : record.body().length + record.context().length;
-  }
 }
