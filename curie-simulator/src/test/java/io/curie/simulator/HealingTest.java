@@ -175,7 +175,8 @@ final class HealingTest {
   @Test
   void oneCatchUpSufficesIfTheOtherSideHasNotConverged() {
     var tuning =
-        new Tuning(32 << 20, 32 << 20, 512, 1 << 20, 64 << 10, 256, 2000, 128 << 20, Duration.ofDays(1));
+        new Tuning(
+            32 << 20, 32 << 20, 512, 1 << 20, 64 << 10, 256, 2000, 128 << 20, Duration.ofDays(1));
     var sites = new ScriptedCluster(9, 3, tuning);
     SimulatedNetwork network = sites.cluster.getNetwork();
     Runnable reconnect = network.cut((from, to) -> (from.site() == 0) != (to.site() == 0));

@@ -15,6 +15,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Concurrent edits that users of other replicated stores have reported as lost or unbounded. */
 final class MergeScenarioTest {
@@ -90,6 +93,24 @@ final class MergeScenarioTest {
     assertThat(sites.awaitQuiescence().get("k").fields().get("f")).isEqualTo(Value.of(1));
   }
 
+  @ParameterizedTest(name = "requireContext={0}")
+  @NullSource
+  @ValueSource(booleans = false)
+  void laterDeclarationDuringASplitDoesNotWeakenRequireContext(Boolean requireContext) {
+    var sites = new ScriptedCluster(5, 2, Tuning.DEFAULT);
+    sites.isolate(0);
+    sites.call(0, new Request.PutTable("visits", true));
+    sites.runSeconds(5);
+    sites.call(1, new Request.PutTable("visits", requireContext, List.of()));
+    sites.heal();
+    sites.awaitQuiescence();
+    assertRequireContext(sites, true);
+
+    sites.call(1, new Request.PutTable("visits", false));
+    sites.awaitQuiescence();
+    assertRequireContext(sites, false);
+  }
+
   /** Each record takes about 60 MB of heap, over all replicas, logs and messages. */
   @Test
   void largestRecordsDoNotBlockASmallOneAfterASplit() {
@@ -112,5 +133,12 @@ final class MergeScenarioTest {
   private static RecordData readRecord(ScriptedCluster sites) {
     return ((Response.Found) sites.call(0, new Request.Get(ScriptedCluster.TABLE, "k", null)))
         .record();
+  }
+
+  private static void assertRequireContext(ScriptedCluster sites, boolean expected) {
+    for (int site = 0; site < 2; site++) {
+      assertThat(sites.call(site, new Request.GetTable("visits")))
+          .isEqualTo(new Response.TableInfo("visits", expected, List.of()));
+    }
   }
 }

@@ -1,5 +1,4 @@
 package io.curie.storage;
-import io.curie.storage.records.RecordBatch;
 
 import static io.curie.storage.StoreTable.RECORDS;
 import static io.curie.storage.records.RecordWriter.TABLE;
@@ -17,6 +16,7 @@ import io.curie.storage.records.IndexDefinition;
 import io.curie.storage.records.IndexHit;
 import io.curie.storage.records.IndexQuery;
 import io.curie.storage.records.KeyedRecord;
+import io.curie.storage.records.RecordBatch;
 import io.curie.storage.records.RecordStore;
 import io.curie.storage.records.RecordWriter;
 import java.io.IOException;
@@ -84,11 +84,8 @@ final class RocksStorageTest {
     int partition = writer.getPartition(key);
     assertThat(records.get(partition, key).isEmpty()).isTrue();
     RecordBatch scanned = records.scan(partition, TABLE, null, 10_000);
-assertThat(scanned.isLast()).isTrue();
-assertThat(scanned.records())
-        .extracting(KeyedRecord::key)
-        .isNotEmpty()
-        .doesNotContain(key);
+    assertThat(scanned.isLast()).isTrue();
+    assertThat(scanned.records()).extracting(KeyedRecord::key).isNotEmpty().doesNotContain(key);
     assertThat(RecordWriter.readPage(queryOpenCases(records), HitOrder.UNORDERED, null, 10_000))
         .extracting(IndexHit::key)
         .hasSize(6000)

@@ -160,11 +160,9 @@ public final class TableRestore {
     return erasedKeys;
   }
 
-  /** Declaring an existing table again would reset its settings. */
   private synchronized void declareTable(String table) throws IOException {
-    if (declaredTables.add(table)
-        && client.listTables().stream().noneMatch(existing -> existing.name().equals(table))) {
-      site.send(ApiRequest.createTable(table, false));
+    if (declaredTables.add(table)) {
+      site.send(ApiRequest.createTable(table, /* requireContext= */ null));
     }
   }
 }

@@ -179,6 +179,21 @@ final class WriteTest {
   }
 
   @Test
+  void simultaneousFirstDeclarationDoesNotWeakenRequireContext() {
+    for (int index = 0; index < 20; index++) {
+      String table = "table" + index;
+      List<Response> strict = site.submit(0, new Request.PutTable(table, true));
+      List<Response> plain = site.submit(1, new Request.PutTable(table, null, List.of()));
+      site.runUntil(() -> strict.size() + plain.size() == 2);
+
+      assertThat(List.of(strict, plain)).containsOnly(List.of(new Response.Done()));
+      assertThat(
+              site.execute(new Request.GetTable(table), Response.TableInfo.class).requireContext())
+          .isTrue();
+    }
+  }
+
+  @Test
   void afterWaitsForTheVersion() {
     site.update("key", Update.builder().set("a", 1));
     VersionVector remote = VersionVector.EMPTY.with(1 << 27, 7);

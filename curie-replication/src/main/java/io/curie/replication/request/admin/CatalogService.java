@@ -1,6 +1,7 @@
 package io.curie.replication.request.admin;
 
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
@@ -64,13 +65,7 @@ public final class CatalogService {
   private void putTable(Catalog catalog, Request.PutTable request, Consumer<Response> callback) {
     boolean requiresContext = Boolean.TRUE.equals(request.requireContext());
     var table = new Catalog.Table(request.table(), requiresContext, request.routedFields());
-    Runnable declare =
-        () ->
-            putDefinition(
-                Catalog.getTableKey(table.name()),
-                Catalog.toDefinition(table),
-                Requirement.NONE,
-                callback);
+    Runnable declare = () -> declareTable(table, request.requireContext() == null, callback);
     Catalog.Table existing = catalog.findTable(table.name());
     if (existing == null) {
       String key = Catalog.getRoutingKey(table.name(), table.routedFields());
@@ -88,6 +83,24 @@ public final class CatalogService {
     } else {
       declare.run();
     }
+  }
+
+  /**
+   * A default setting is written only if no other declaration has arrived since the catalog's read.
+   */
+  private void declareTable(Catalog.Table table, boolean isDefault, Consumer<Response> callback) {
+    putDefinition(
+        Catalog.getTableKey(table.name()),
+        Catalog.toDefinition(table),
+        isDefault ? Requirement.ABSENT : Requirement.NONE,
+        response -> {
+          if (response instanceof Failure failure
+              && failure.code() == ErrorCode.PRECONDITION_FAILED) {
+            syncAndRespond(callback);
+          } else {
+            callback.accept(response);
+          }
+        });
   }
 
   public void putIndex(Request.PutIndex request, Consumer<Response> callback) {

@@ -1,11 +1,11 @@
 package io.curie.replication.request.call;
-import java.util.List;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.replication.partition.Partition;
+import java.util.List;
 
 /**
  * Lets any replica tell whether a record has changed since it was read, even if it changed back.
@@ -33,7 +33,9 @@ public record RecordStamp(long digest, long position) {
       return false;
     }
     List<RecordKey> changedKeys = partition.readChanges(position, MAX_CHECKED_CHANGE_COUNT);
-    return changedKeys != null && position + changedKeys.size() >= current.position && !changedKeys.contains(key);
+    return changedKeys != null
+        && position + changedKeys.size() >= current.position
+        && !changedKeys.contains(key);
   }
 
   void encode(ByteWriter writer) {

@@ -3,6 +3,7 @@ package io.curie.replication.request.catalog;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
 import io.curie.replication.request.query.TermDirectory;
 import io.curie.storage.records.IndexDefinition;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * An immutable copy of the table, index and credential definitions, which any thread may read.
  *
  * <p>Each definition is a record of the system table with one register, so of two concurrent
- * definitions all sites choose the same one, whole:
+ * definitions all sites choose the same one, whole (see {@link #chooseDefinition}):
  *
  * <pre>
  * table/NAME        [requiresContext]
@@ -50,6 +51,22 @@ public final class Catalog {
   Catalog(Value definitions) {
     digest = computeDigest(definitions);
     definitions.asMap().forEach((key, value) -> addDefinition(key.split("/", -1), value.asList()));
+  }
+
+  /**
+   * Returns the definition in the record {@code key}. It is the displayed one, except that a table
+   * requires contexts if any of its concurrent declarations does.
+   */
+  static @Nullable Value chooseDefinition(String key, RecordBody body) {
+    if (key.startsWith(getTableKey(""))) {
+      for (var candidate :
+          body.conflicts().getOrDefault(FieldPath.of(DEFINITION_FIELD), List.of())) {
+        if (candidate.value().asList().getFirst().asBoolean()) {
+          return candidate.value();
+        }
+      }
+    }
+    return body.fields().get(DEFINITION_FIELD);
   }
 
   private void addDefinition(String[] key, List<Value> items) {

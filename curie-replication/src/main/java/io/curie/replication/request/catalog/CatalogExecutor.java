@@ -61,7 +61,7 @@ public final class CatalogExecutor {
         after = keyed.key();
         if (keyed.record().isPresent()) {
           RecordBody body = RecordBody.fromBytes(keyed.record().render(null, siteNames));
-          Value definition = body.fields().get(Catalog.DEFINITION_FIELD);
+          Value definition = Catalog.chooseDefinition(after.getKey(), body);
           if (definition != null) {
             definitions.put(after.getKey(), definition);
           }
