@@ -1,0 +1,171 @@
+package io.curie.bench.workload;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.FieldPath;
+import io.curie.storage.RocksStorage;
+import io.curie.storage.Store;
+import io.curie.storage.records.IndexDefinition;
+import io.curie.storage.records.RecordStore;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/**
+ * Times the storage work of one replica under the registry workload. The arguments are a {@link
+ * DeltaTrace}, its record count, an empty directory, and the heap in MiB whose shares the caches
+ * and the write buffer get.
+ */
+final class ReplicaBenchmark {
+  private static final int PARTITION_COUNT = 12;
+  private static final int BATCH_SIZE = 200;
+  private static final int PHASE_COUNT = 3;
+
+  /** An empty {@code delta} is a read. */
+  private record Operation(RecordKey key, byte[] delta) {}
+
+  private final BlockingQueue<Runnable> tasks;
+  private final Store store;
+  private final RecordStore records;
+  private final long checkpointBytes;
+  private boolean isCheckpointing;
+
+  /** Stands for the write-ahead log, whose size also starts a checkpoint. */
+  private long loggedBytes;
+
+  private long writeCount;
+  private long shardNanos;
+  private long backgroundStartNanos = getBackgroundCpuNanos();
+  private long contentDigest;
+
+  private ReplicaBenchmark(Store store, BlockingQueue<Runnable> tasks, long heapBytes) {
+    this.store = store;
+    this.tasks = tasks;
+    checkpointBytes = heapBytes / 16;
+    records = new RecordStore(store, heapBytes * 43 / 100);
+    records
+        .getIndexes()
+        .setDefinitions(
+            List.of(
+                defineIndex("postcode", "status"),
+                defineIndex("patient_id"),
+                defineIndex("disease", "status", "onset_date")));
+    while (!records.getIndexes().buildStep()) {
+      // Each step advances the build.
+    }
+  }
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    var tasks = new LinkedBlockingQueue<Runnable>();
+    long heapBytes = Long.parseLong(arguments[3]) << 20;
+    try (var storage = new RocksStorage(heapBytes / 3);
+        Store store = storage.openStore(Path.of(arguments[2]), tasks::add)) {
+      var benchmark = new ReplicaBenchmark(store, tasks, heapBytes);
+      benchmark.loadCases(Integer.parseInt(arguments[1]));
+      benchmark.replayTrace(Path.of(arguments[0]));
+    }
+  }
+
+  private static IndexDefinition defineIndex(String... fields) {
+    return new IndexDefinition(
+        DeltaTrace.TABLE, String.join("_", fields), FieldPath.parseAll(List.of(fields)));
+  }
+
+  private void loadCases(int recordCount) throws InterruptedException {
+    var trace = new DeltaTrace(recordCount, false);
+    for (int id = 0; id < recordCount; ) {
+      List<Operation> batch = new ArrayList<>();
+      for (; id < recordCount && batch.size() < BATCH_SIZE; id++) {
+        RecordKey key = DeltaTrace.createKey(Registry.getKey(id));
+        batch.add(new Operation(key, trace.createInitialCase(id).toBytes()));
+      }
+      runBatch(batch);
+    }
+    printPhase("load");
+  }
+
+  private void replayTrace(Path file) throws IOException, InterruptedException {
+    long phaseBytes = Files.size(file) / PHASE_COUNT;
+    try (var input =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16))) {
+      for (int phase = PHASE_COUNT - 1; phase >= 0; phase--) {
+        while (input.available() > phase * phaseBytes + (1 << 20)) {
+          List<Operation> batch = new ArrayList<>();
+          while (batch.size() < BATCH_SIZE) {
+            RecordKey key = DeltaTrace.createKey(input.readUTF());
+            batch.add(new Operation(key, input.readNBytes(input.readInt())));
+          }
+          runBatch(batch);
+        }
+        printPhase("mix");
+      }
+    }
+  }
+
+  private void runBatch(List<Operation> batch) throws InterruptedException {
+    long startNanos = getThreadCpuNanos();
+    batch.forEach(this::runOperation);
+    checkpointIfDue();
+    shardNanos += getThreadCpuNanos() - startNanos;
+  }
+
+  private void runOperation(Operation operation) {
+    RecordKey key = operation.key();
+    int partition = Math.floorMod(key.hashCode() * 0x9E3779B1 >> 8, PARTITION_COUNT);
+    CrdtRecord before = records.get(partition, key);
+    if (operation.delta().length == 0) {
+      contentDigest += before.getDigest();
+      return;
+    }
+    records.put(partition, key, before, before.apply(Delta.fromBytes(operation.delta())));
+    loggedBytes += operation.delta().length + 64;
+    writeCount++;
+  }
+
+  /** Writes overlap one checkpoint, and wait if it falls behind. */
+  private void checkpointIfDue() throws InterruptedException {
+    while (!tasks.isEmpty()
+        || (isCheckpointing && store.getBufferedBytes() > 3 * checkpointBytes)) {
+      tasks.take().run();
+    }
+    if (!isCheckpointing && Math.max(loggedBytes, store.getBufferedBytes()) > checkpointBytes) {
+      isCheckpointing = true;
+      loggedBytes = 0;
+      store.checkpoint(() -> isCheckpointing = false);
+    }
+  }
+
+  /** The digest covers all reads so far, so it must not depend on how records are stored. */
+  private void printPhase(String name) {
+    long backgroundNanos = getBackgroundCpuNanos() - backgroundStartNanos;
+    System.out.printf(
+        "%-4s shard %5.2f + other threads %5.2f = %5.2f us/write  disk %d MB  digest %x%n",
+        name,
+        shardNanos / 1e3 / writeCount,
+        backgroundNanos / 1e3 / writeCount,
+        (shardNanos + backgroundNanos) / 1e3 / writeCount,
+        store.getDiskBytes() >> 20,
+        contentDigest >>> 40);
+    backgroundStartNanos += backgroundNanos;
+    shardNanos = 0;
+    writeCount = 0;
+  }
+
+  private static long getThreadCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  private static long getBackgroundCpuNanos() {
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return system.getProcessCpuTime() - getThreadCpuNanos();
+  }
+}
