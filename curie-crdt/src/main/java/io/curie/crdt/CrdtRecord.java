@@ -5,7 +5,6 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
-import io.curie.protocol.MalformedDataException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * entries in a {@link SegmentList}. The empty record has no bytes.
  *
  * <pre>
- * record = version flags vector(frontier) (segment | list(bytes(segment)))
+ * record = version flags vector(frontier) (segment | segment list)
  * </pre>
  */
 public final class CrdtRecord {
@@ -49,8 +48,8 @@ public final class CrdtRecord {
   private final @Nullable Object predecessorIdentity;
   private final long changedFieldMask;
 
-  /** The parsed {@link #bytes} of an ordinary record. A race between threads only repeats work. */
-  private @Nullable Segment segment;
+  /** Keeps what has been parsed. A race between threads only repeats work. */
+  private @Nullable EntryReader reader;
 
   private CrdtRecord(
       byte[] bytes,
@@ -73,26 +72,24 @@ public final class CrdtRecord {
     if ((reader.readByte() & IS_SEGMENTED) == 0) {
       return new CrdtRecord(bytes, null, null, 0);
     }
-    VersionVector frontier = VersionVector.decode(reader);
+    VersionVector.decode(reader);
     byte[] header = Arrays.copyOf(bytes, reader.position());
-    List<byte[]> segments = reader.readList(ByteReader::readBytes);
-    if (segments.isEmpty()) {
-      throw new MalformedDataException("segmented record has no segment");
-    }
-    List<Entry> entries = Segments.decodeSegments(segments, frontier);
-    return new CrdtRecord(header, SegmentList.of(segments, entries), null, 0);
+    return new CrdtRecord(header, SegmentList.decode(reader), null, 0);
   }
 
-  /** Returns the encoding, which must not be modified. Only a large record has to assemble it. */
+  /** Returns the encoding, which must not be modified. Only a segmented record assembles it. */
   public byte[] toBytes() {
     if (segmentList == null) {
       return bytes;
     }
-    List<byte[]> segments = Arrays.asList(segmentList.segments());
-    return new ByteWriter(getSizeBytes() + 4 * segments.size() + 16)
-        .writeRaw(bytes)
-        .writeList(segments, (segment, writer) -> writer.writeBytes(segment))
-        .toByteArray();
+    var writer = new ByteWriter(getSizeBytes() + 4 * segmentList.segments().length + 256);
+    segmentList.encode(writer.writeRaw(bytes));
+    return writer.toByteArray();
+  }
+
+  /** Returns whether an update shares the unchanged parts of this record instead of copying it. */
+  public boolean isSegmented() {
+    return segmentList != null;
   }
 
   /** Returns whether there is nothing to store. */
@@ -129,11 +126,7 @@ public final class CrdtRecord {
    * differ between converged sites.
    */
   public VersionVector getFrontier() {
-    Segment parsed = segment;
-    if (parsed != null) {
-      return parsed.getActors();
-    }
-    return isEmpty() ? VersionVector.EMPTY : VersionVector.decode(readFromFrontier());
+    return openReader().getActors();
   }
 
   /** Returns a hash of the content that is equal in converged sites; 0 if absent and not erased. */
@@ -159,12 +152,11 @@ public final class CrdtRecord {
    * Returns what a read of this record observes, in a partition that has applied {@code sequences}.
    */
   public ReadContext getContext(VersionVector sequences) {
-    EntryReader reader = openReader();
-    Summary summary = getSummary(reader);
+    Summary summary = getSummary();
     List<Entry> totals =
         summary.totalCount() == 0
             ? List.of()
-            : Entries.filter(Entries.omitPlain(reader.listOutline()), Entry::isTotal);
+            : Entries.filter(openReader().listOutline(), Entry::isTotal);
 
     return new ReadContext(
         getFrontier(), sequences, getOldestSequences(), summary.idDigest(), totals);
@@ -189,13 +181,14 @@ public final class CrdtRecord {
    * @param siteNames the name of each site, by its index
    */
   public byte[] render(@Nullable List<FieldPath> fields, List<String> siteNames) {
-    EntryReader reader = openReader();
-    List<Entry> entries =
-        fields == null
-            ? removeOrphanFloors(reader.listAll())
-            : Renderer.selectFields(reader, fields);
-    boolean isDeleted = hasConflicts() && reader.findFirst(EntryKey.EXISTENCE_KEY) == null;
-    return Renderer.render(entries, hasConflicts(), isDeleted, siteNames);
+    EntryReader entries = openReader();
+    var renderer = new Renderer(fields == null ? getSizeBytes() : 0, hasConflicts());
+    if (fields == null) {
+      renderer.writeAllFields(entries, hasOrphanFloors());
+    } else {
+      renderer.writeFields(entries, fields);
+    }
+    return renderer.finish(hasConflicts() && !entries.hasExistenceEntry(), siteNames);
   }
 
   /**
@@ -223,21 +216,7 @@ public final class CrdtRecord {
     if (isEmpty() || delta.isErasure()) {
       return rewrite(delta);
     }
-    if (segmentList == null) {
-      return splice(getSegment(), delta);
-    }
-    VersionVector frontier = getFrontier();
-    VersionVector newFrontier = frontier.including(delta.getDot());
-    // Segments refer to actors by their index in the frontier, so a new actor rewrites them all.
-    if (newFrontier.size() != frontier.size()) {
-      return rewrite(delta);
-    }
-    SegmentList newList = segmentList.apply(delta, frontier);
-    if (newList.segments().length < 2) {
-      List<Entry> after = Segments.decodeSegments(Arrays.asList(newList.segments()), frontier);
-      return create(newFrontier, after, delta.getFieldMask());
-    }
-    return newList.equals(segmentList) ? this : create(newFrontier, newList, delta.getFieldMask());
+    return segmentList == null ? applyToSegment(delta) : applyToList(segmentList, delta);
   }
 
   /** Returns this record's state for a receiver that has applied {@code receiverSequences}. */
@@ -286,16 +265,16 @@ public final class CrdtRecord {
   }
 
   EntryReader openReader() {
-    if (isEmpty()) {
-      return new EntryReader(List.of());
+    EntryReader opened = reader;
+    if (opened == null) {
+      opened = createReader();
+      reader = opened;
     }
-    return segmentList == null
-        ? new EntryReader(getSegment())
-        : new EntryReader(segmentList.segments(), getFrontier());
+    return opened;
   }
 
-  Summary getSummary(EntryReader reader) {
-    return segmentList == null ? Summary.of(reader.listAll()) : segmentList.summary();
+  Summary getSummary() {
+    return segmentList == null ? Summary.of(openReader().listAll()) : segmentList.summary();
   }
 
   /** Returns a superset of the fields that differ from {@code before}, as a field mask. */
@@ -310,45 +289,60 @@ public final class CrdtRecord {
     if (segmentList != null) {
       return segmentList.oldestSequences();
     }
-    return isEmpty() ? VersionVector.EMPTY : getSegment().getOldestSequences();
+    return isEmpty() ? VersionVector.EMPTY : openReader().getSegment(0).getOldestSequences();
   }
 
-  private Segment getSegment() {
-    Segment parsed = segment;
-    if (parsed == null) {
-      ByteReader reader = readFromFrontier();
-      VersionVector frontier = VersionVector.decode(reader);
-      parsed = new Segment(bytes, reader.position(), frontier);
-      segment = parsed;
+  private EntryReader createReader() {
+    if (isEmpty()) {
+      return EntryReader.EMPTY;
     }
-    return parsed;
+    var header = new ByteReader(bytes, FRONTIER_OFFSET, bytes.length - FRONTIER_OFFSET);
+    VersionVector frontier = VersionVector.decode(header);
+    return segmentList == null
+        ? new EntryReader(new Segment(bytes, header.position(), frontier))
+        : new EntryReader(segmentList.segments(), frontier);
   }
 
   /** Applies {@code delta} to an ordinary record, and decodes only the entries that it touches. */
-  private CrdtRecord splice(Segment source, Delta delta) {
-    long touched = delta.findTouchedEntries(source);
-    List<Entry> before = source.select(touched);
-    List<Entry> after = delta.applyTo(before, delta.getEntries());
-    if (isUnchanged(before, after)) {
+  private CrdtRecord applyToSegment(Delta delta) {
+    Segment source = openReader().getSegment(0);
+    var splice = new Splice(source, delta.findTouchedEntries(source), delta, delta.getEntries());
+    if (splice.isEmpty()) {
       return this;
     }
-    int entryCount = source.size() - before.size() + after.size();
-    int byteCount = bytes.length - Segments.getLength(before) + Segments.estimateSize(after);
-    if (entryCount == 0 || entryCount > Segment.MAX_ENTRY_COUNT || byteCount > Segments.MAX_BYTES) {
-      return rewrite(delta);
+    if (!splice.fitsInSegment()) {
+      return create(
+          source.getActors().including(delta.getDot()), splice.listResult(), delta.getFieldMask());
     }
+
     VersionVector frontier = source.getActors().including(delta.getDot());
-    var writer = new ByteWriter(byteCount + source.size());
-    frontier.encode(writer.writeRaw(bytes, 0, FRONTIER_OFFSET));
-    SegmentWriter.splice(source, touched, after, frontier, writer);
-    var result = new CrdtRecord(writer.toByteArray(), null, identity, delta.getFieldMask());
+    ByteWriter header = encodeHeader(bytes[FLAGS_OFFSET], frontier);
+    var result =
+        new CrdtRecord(splice.encode(header, frontier), null, identity, delta.getFieldMask());
     // The flags stay if the keys do, and no touched value may compete with another.
-    if ((hasFlag(HAS_OVERLAPS) && (touched & ~source.getPlainEntries()) != 0)
-        || !Entries.isPairwise(before, after, (left, right) -> left.compareKey(right) == 0)) {
-      result.bytes[FLAGS_OFFSET] =
-          (byte) getFlags(result.openReader(), Summary.of(result.getSegment()));
+    if (splice.changesKeys() || (hasFlag(HAS_OVERLAPS) && !splice.touchesOnlyPlainEntries())) {
+      result.initializeFlags();
     }
     return result;
+  }
+
+  private CrdtRecord applyToList(SegmentList list, Delta delta) {
+    VersionVector frontier = getFrontier().including(delta.getDot());
+    // Segments refer to actors by their index in the frontier, so a new actor rewrites them all.
+    if (frontier.size() != getFrontier().size()
+        || delta.getEntries().size()
+            > Math.max(Segment.MAX_ENTRY_COUNT, list.getEntryCount() / 4)) {
+      return rewrite(delta);
+    }
+
+    SegmentList newList = list.apply(delta, openReader());
+    if (newList.equals(list)) {
+      return this;
+    }
+    EntryReader newReader = openReader().replaceSegments(newList.segments(), frontier);
+    return newList.isSmall()
+        ? create(frontier, newReader.listAll(), delta.getFieldMask())
+        : create(newList, newReader, delta.getFieldMask());
   }
 
   /** Applies {@code delta} by decoding and encoding all entries. */
@@ -365,38 +359,51 @@ public final class CrdtRecord {
       return EMPTY;
     }
     if (!Segments.fitsInSegment(entries)) {
-      List<byte[]> segments = Segments.encodeSegments(entries, frontier);
-      return create(frontier, SegmentList.of(segments, entries), fieldMask);
+      SegmentList list = SegmentList.of(entries, frontier);
+      return create(list, new EntryReader(list.segments(), frontier), fieldMask);
     }
-    int flags =
-        Entries.isErased(entries)
-            ? IS_ERASED
-            : getFlags(new EntryReader(entries), Summary.of(entries));
-    var writer = new ByteWriter(Segments.estimateSize(entries) + 10 * frontier.size());
-    frontier.encode(writer.writeByte(Formats.VERSION).writeByte(flags));
-    SegmentWriter.write(entries, frontier, writer);
-    return new CrdtRecord(writer.toByteArray(), null, identity, fieldMask);
+
+    byte[] encoded = SegmentWriter.encode(encodeHeader(0, frontier), entries, frontier);
+    var result = new CrdtRecord(encoded, null, identity, fieldMask);
+    result.initializeFlags();
+    return result;
   }
 
-  private CrdtRecord create(VersionVector frontier, SegmentList list, long fieldMask) {
-    int flags = IS_SEGMENTED | getFlags(new EntryReader(list.segments(), frontier), list.summary());
+  private CrdtRecord create(SegmentList list, EntryReader listReader, long fieldMask) {
+    byte[] header = encodeHeader(0, listReader.getActors()).toByteArray();
+    var result = new CrdtRecord(header, list, identity, fieldMask);
+    result.reader = listReader;
+    result.initializeFlags();
+    return result;
+  }
+
+  private static ByteWriter encodeHeader(int flags, VersionVector frontier) {
     var writer = new ByteWriter().writeByte(Formats.VERSION).writeByte(flags);
     frontier.encode(writer);
-    return new CrdtRecord(writer.toByteArray(), list, identity, fieldMask);
+    return writer;
   }
 
-  private static int getFlags(EntryReader reader, Summary summary) {
+  /** Completes a new record, before it is published. */
+  private void initializeFlags() {
+    bytes[FLAGS_OFFSET] = (byte) ((isSegmented() ? IS_SEGMENTED : 0) | computeContentFlags());
+  }
+
+  private int computeContentFlags() {
+    EntryReader entries = openReader();
+    Summary summary = getSummary();
     if (summary.visibleCount() == 0) {
       return HAS_ORPHAN_FLOORS;
     }
+    if (summary.visibleCount() == 1 && Entries.isErased(entries.getSegment(0))) {
+      return IS_ERASED;
+    }
+
     boolean hasConflicts =
-        reader.findFirst(EntryKey.EXISTENCE_KEY) == null
-            || summary.conflictCount() > 0
+        summary.conflictCount() > 0
+            || !entries.hasExistenceEntry()
             || (summary.overlapCount() > 0
-                && !Renderer.listConflicts(
-                        Entries.removeOrphanFloors(
-                            Entries.omitPlain(reader.listOutline()), _ -> true))
-                    .isEmpty());
+                && new Field(Entries.removeOrphanFloors(entries.listOutline(), _ -> true), 0)
+                    .hasNestedConflict());
     return IS_PRESENT
         | (summary.overlapCount() > 0 ? HAS_OVERLAPS : 0)
         | (hasConflicts ? HAS_CONFLICTS : 0)
@@ -404,10 +411,7 @@ public final class CrdtRecord {
   }
 
   private static boolean isUnchanged(List<Entry> before, List<Entry> after) {
-    return Entries.isPairwise(
-        before,
-        after,
-        (left, right) -> left.ordinal() == right.ordinal() && left.getDot().equals(right.getDot()));
+    return Entries.isPairwise(before, after, Entry::hasSameId);
   }
 
   private List<Entry> removeOrphanFloors(List<Entry> entries) {
@@ -416,9 +420,5 @@ public final class CrdtRecord {
 
   private boolean hasFlag(int flag) {
     return !isEmpty() && (bytes[FLAGS_OFFSET] & flag) != 0;
-  }
-
-  private ByteReader readFromFrontier() {
-    return new ByteReader(bytes, FRONTIER_OFFSET, bytes.length - FRONTIER_OFFSET);
   }
 }

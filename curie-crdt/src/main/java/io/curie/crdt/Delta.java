@@ -49,8 +49,18 @@ public final class Delta {
   }
 
   public byte[] toBytes() {
-    var writer = new ByteWriter(Segments.estimateSize(entries) + 64).writeByte(Formats.VERSION);
-    getDot().encode(writer);
+    var writer = new ByteWriter(estimateSize());
+    encode(writer);
+    return writer.toByteArray();
+  }
+
+  /** Returns a length that the encoding rarely exceeds. */
+  public int estimateSize() {
+    return Segments.estimateSize(entries) + 64;
+  }
+
+  public void encode(ByteWriter writer) {
+    getDot().encode(writer.writeByte(Formats.VERSION));
     clearedDots.encode(writer.writeVarLong(getTimestampMillis()));
     writer.writeList(clearedPrefixes, (prefix, output) -> output.writeBytes(prefix));
     writer.writeVarInt(entries.size());
@@ -58,12 +68,15 @@ public final class Delta {
       writer.writeVarInt(entry.keyLength()).writeVarInt(entry.valueLength());
       writer.writeRaw(entry.bytes(), entry.offset(), entry.getLength());
     }
-    return writer.toByteArray();
   }
 
   /** Decodes {@code bytes}, which the delta retains. */
   public static Delta fromBytes(byte[] bytes) {
-    var reader = new ByteReader(bytes);
+    return decode(new ByteReader(bytes));
+  }
+
+  /** Decodes the rest of {@code reader}, whose array the delta retains. */
+  public static Delta decode(ByteReader reader) {
     Formats.checkVersion("delta", reader);
     var stamp = new Stamp(Dot.decode(reader), reader.readVarLong());
     VersionVector clearedDots = VersionVector.decode(reader);
@@ -74,7 +87,7 @@ public final class Delta {
       int keyLength = reader.readVarInt();
       int valueLength = reader.readVarInt();
       int offset = reader.skip(keyLength + valueLength);
-      entries.add(Entry.wrap(bytes, offset, keyLength, valueLength, stamp, ordinal));
+      entries.add(Entry.wrap(reader.array(), offset, keyLength, valueLength, stamp, ordinal));
     }
     Formats.checkSorted("delta", entries);
     Formats.checkEnd("delta", reader);

@@ -87,7 +87,7 @@ final class DeltaBuilder {
     long growth = addedSize - removedSize;
     if (growth > 0
         && record.getSizeBytes() + growth > Limits.MAX_RECORD_BYTES
-        && record.getSummary(reader).dataSize() + growth > Limits.MAX_RECORD_BYTES) {
+        && record.getSummary().dataSize() + growth > Limits.MAX_RECORD_BYTES) {
       throw createSizeError();
     }
   }
@@ -99,7 +99,7 @@ final class DeltaBuilder {
           case EXISTS -> record.isPresent() ? null : "require=exists, but the record is absent";
           case ABSENT -> record.isPresent() ? "require=absent, but the record exists" : null;
           case UNCHANGED ->
-              context != null && context.getIdDigest() == record.getSummary(reader).idDigest()
+              context != null && context.getIdDigest() == record.getSummary().idDigest()
                   ? null
                   : "require=unchanged, but the record changed since the context was read";
         };

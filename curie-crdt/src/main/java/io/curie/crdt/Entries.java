@@ -19,15 +19,6 @@ final class Entries {
     return kept;
   }
 
-  /**
-   * Returns {@code entries} without some or all {@linkplain Segment#getPlainEntries plain} ones.
-   */
-  static List<Entry> omitPlain(List<Entry> entries) {
-    return entries instanceof Segment segment
-        ? segment.select(~segment.getPlainEntries())
-        : entries;
-  }
-
   /** Returns whether the lists have equal sizes and {@code relation} holds at each index. */
   static boolean isPairwise(
       List<Entry> left, List<Entry> right, BiPredicate<Entry, Entry> relation) {

@@ -91,6 +91,10 @@ record Entry(
             bytes, offset, offset + length, other.bytes, other.offset, other.offset + length);
   }
 
+  boolean hasSameId(Entry other) {
+    return ordinal == other.ordinal && getDot().equals(other.getDot());
+  }
+
   boolean hasSameValue(Entry other) {
     return Arrays.equals(
         bytes,

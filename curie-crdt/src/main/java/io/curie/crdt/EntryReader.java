@@ -2,101 +2,151 @@ package io.curie.crdt;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches the sorted entries of one record, and decodes only the segments that it visits. It lasts
- * for one operation and is not thread-safe.
+ * Searches the sorted entries of one record, and parses only the segments that it visits. A
+ * <em>position</em> is a segment's index times {@link Segment#MAX_ENTRY_COUNT}, plus an index in
+ * that segment. Thread-safe: a race only repeats work.
  */
 final class EntryReader {
-  private static final byte[][] NO_SEGMENTS = {};
+  static final EntryReader EMPTY = new EntryReader(new byte[0][], VersionVector.EMPTY);
+
+  /** A power of two that covers a frequently written record with its concurrent values. */
+  private static final int PARSED_SEGMENT_COUNT = 8;
 
   private final VersionVector actors;
   private final byte[][] segments;
 
-  /** The entries of a record without {@code segments}. */
-  private final List<Entry> inlineEntries;
+  /** Recently parsed segments, each at its index modulo the array's length. */
+  private final @Nullable Segment[] parsedSegments;
 
-  private final Map<Integer, List<Entry>> decodedSegments;
-
-  /** The first entry of each segment that a search has visited. */
-  private @Nullable Entry @Nullable [] firstEntries;
-
-  EntryReader(List<Entry> entries) {
-    actors = VersionVector.EMPTY;
-    segments = NO_SEGMENTS;
-    inlineEntries = entries;
-    decodedSegments = Map.of();
+  EntryReader(Segment segment) {
+    this(new byte[][] {segment.getBytes()}, segment.getActors(), new Segment[] {segment});
   }
 
   EntryReader(byte[][] segments, VersionVector actors) {
-    this.actors = actors;
+    this(segments, actors, new Segment[PARSED_SEGMENT_COUNT]);
+  }
+
+  private EntryReader(byte[][] segments, VersionVector actors, @Nullable Segment[] parsedSegments) {
     this.segments = segments;
-    inlineEntries = List.of();
-    decodedSegments = new HashMap<>();
+    this.actors = actors;
+    this.parsedSegments = parsedSegments;
   }
 
-  /** Returns the entries of one segment; the list must not be modified. */
-  List<Entry> getSegment(int index) {
-    return segments.length == 0
-        ? inlineEntries
-        : decodedSegments.computeIfAbsent(index, i -> new Segment(segments[i], 0, actors));
+  static int getSegmentIndex(int position) {
+    return position / Segment.MAX_ENTRY_COUNT;
   }
 
-  /** Returns the first entry of a segment without decoding the others. */
-  Entry getFirstEntry(int index) {
-    if (firstEntries == null) {
-      firstEntries = new Entry[segments.length];
+  static int getEntryIndex(int position) {
+    return position % Segment.MAX_ENTRY_COUNT;
+  }
+
+  /**
+   * Returns a reader of a later version of the record, which reuses what this one has parsed.
+   * {@code newActors} must differ from the present ones only in its counters.
+   */
+  EntryReader replaceSegments(byte[][] newSegments, VersionVector newActors) {
+    return new EntryReader(newSegments, newActors, parsedSegments.clone());
+  }
+
+  VersionVector getActors() {
+    return actors;
+  }
+
+  int getSegmentCount() {
+    return segments.length;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The versions of a record share unchanged arrays.
+  Segment getSegment(int index) {
+    int slot = index & (parsedSegments.length - 1);
+    Segment segment = parsedSegments[slot];
+    if (segment == null || segment.getBytes() != segments[index]) {
+      segment = new Segment(segments[index], 0, actors);
+      parsedSegments[slot] = segment;
     }
-    Entry first = firstEntries[index];
-    if (first == null) {
-      first = Segment.getFirstEntry(segments[index], actors);
-      firstEntries[index] = first;
-    }
-    return first;
+    return segment;
   }
 
-  /** Returns the first segment that has a key of at least {@code key}, or else the last one. */
-  int findSegment(byte[] key) {
+  /** Like {@link Segment#getPlainEntries}, without those whose field may span two segments. */
+  long getPlainEntries(int segmentIndex) {
+    Segment segment = getSegment(segmentIndex);
+    return segment.getPlainEntries()
+        & (segmentIndex == 0 ? -1 : ~1L)
+        & (segmentIndex == segments.length - 1 ? -1 : ~(1L << (segment.size() - 1)));
+  }
+
+  /** Returns the position after the last entry. */
+  int getEndPosition() {
+    return segments.length * Segment.MAX_ENTRY_COUNT;
+  }
+
+  /** Returns the position of the first entry whose key is at least the given one. */
+  int findPosition(byte[] key, int offset, int length) {
+    if (segments.length == 0) {
+      return 0;
+    }
     int low = 0;
     int high = segments.length - 1;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
-      if (getFirstEntry(middle).compareKey(key) < 0) {
+      if (Segment.compareFirstKey(segments[middle], key, offset, length) < 0) {
         low = middle;
       } else {
         high = middle - 1;
       }
     }
-    boolean isBetweenSegments =
-        low + 1 < segments.length && findLowerBound(getSegment(low), key) == getSegment(low).size();
-    return isBetweenSegments ? low + 1 : low;
+    return getPosition(low, getSegment(low).findLowerBound(key, offset, length));
+  }
+
+  int getNextPosition(int position) {
+    return getPosition(getSegmentIndex(position), getEntryIndex(position) + 1);
+  }
+
+  /** {@code position} must not be 0. */
+  int getPreviousPosition(int position) {
+    return getEntryIndex(position) > 0
+        ? position - 1
+        : position - Segment.MAX_ENTRY_COUNT + getSegment(getSegmentIndex(position) - 1).size() - 1;
+  }
+
+  Entry getEntry(int position) {
+    return getSegment(getSegmentIndex(position)).get(getEntryIndex(position));
+  }
+
+  /** Returns whether {@code position} has an entry, and its key has the given prefix. */
+  boolean startsWith(int position, byte[] prefix, int offset, int length) {
+    return position < getEndPosition()
+        && getSegment(getSegmentIndex(position))
+            .startsWith(getEntryIndex(position), prefix, offset, length);
+  }
+
+  /** The existence key is the lowest of all keys. */
+  boolean hasExistenceEntry() {
+    return startsWith(0, EntryKey.EXISTENCE_KEY, 0, EntryKey.EXISTENCE_KEY.length);
   }
 
   /** Returns all entries; the list must not be modified. */
   List<Entry> listAll() {
-    return segments.length == 0
-        ? inlineEntries
+    return segments.length == 1
+        ? getSegment(0)
         : Segments.decodeSegments(Arrays.asList(segments), actors);
   }
 
-  /** Like {@link #listAll}, but omits most elements of large sets. */
+  /** Like {@link #listAll}, but omits most plain entries and most elements of large sets. */
   List<Entry> listOutline() {
-    if (segments.length == 0) {
-      return inlineEntries;
-    }
     List<Entry> entries = new ArrayList<>();
     int index = 0;
     while (index < segments.length) {
-      entries.addAll(getSegment(index++));
-      Entry last = entries.getLast();
-      if (last.getKind() == EntryKey.ELEMENT) {
+      entries.addAll(getSegment(index).select(~getPlainEntries(index)));
+      if (++index < segments.length && entries.getLast().getKind() == EntryKey.ELEMENT) {
+        Entry last = entries.getLast();
         byte[] setEnd = EntryKey.getSuccessor(last.copyPrefix(last.pathLength() + 1));
-        index = Math.max(index, findSegment(setEnd));
+        index = Math.max(index, getSegmentIndex(findPosition(setEnd, 0, setEnd.length)));
       }
     }
     return entries;
@@ -105,20 +155,37 @@ final class EntryReader {
   /** Returns the entries whose key starts with {@code prefix}, without orphan floors. */
   List<Entry> list(byte[] prefix) {
     List<Entry> entries = new ArrayList<>();
-    scan(prefix, entry -> entry.startsWith(prefix) && entries.add(entry));
+    Entry previous = null;
+    for (int position = findPosition(prefix, 0, prefix.length);
+        startsWith(position, prefix, 0, prefix.length);
+        position = getNextPosition(position)) {
+      Entry entry = getEntry(position);
+      if (!entry.isOrphanAfter(previous)) {
+        entries.add(entry);
+      }
+      previous = entry;
+    }
     return entries;
   }
 
-  /**
-   * Returns the entry of {@code path} if it is known to be {@linkplain Segment#getPlainEntries
-   * plain}.
-   */
-  @Nullable Entry findPlain(byte[] path) {
-    if (!(inlineEntries instanceof Segment segment)) {
+  /** Returns the displayed entry of {@code path} if it is a top-level field of only registers. */
+  @Nullable Entry findTopLevelRegister(byte[] path) {
+    if (EntryKey.skipName(path, 0) != path.length) {
       return null;
     }
-    long plain = segment.findMatches(path, 0, path.length) & segment.getPlainEntries();
-    return plain == 0 ? null : segment.get(Long.numberOfTrailingZeros(plain));
+    Entry displayed = null;
+    for (int position = findPosition(path, 0, path.length);
+        startsWith(position, path, 0, path.length);
+        position = getNextPosition(position)) {
+      Entry entry = getEntry(position);
+      if (entry.getKindAt(path.length) != EntryKey.REGISTER) {
+        return null;
+      }
+      if (displayed == null || entry.stamp().compareTo(displayed.stamp()) > 0) {
+        displayed = entry;
+      }
+    }
+    return displayed;
   }
 
   /** Returns the first entry of {@link #list}, or null if there is none. */
@@ -134,37 +201,22 @@ final class EntryReader {
    * @return the entry that ended the scan, or null if it reached the record's end
    */
   @Nullable Entry scan(byte[] fromKey, Predicate<Entry> visitor) {
-    int segmentIndex = findSegment(fromKey);
-    int startIndex = findLowerBound(getSegment(segmentIndex), fromKey);
     Entry previous = null;
-    do {
-      List<Entry> entries = getSegment(segmentIndex);
-      for (int index = startIndex; index < entries.size(); index++) {
-        Entry entry = entries.get(index);
-        if (!entry.isOrphanAfter(previous) && !visitor.test(entry)) {
-          return entry;
-        }
-        previous = entry;
+    for (int position = findPosition(fromKey, 0, fromKey.length);
+        position < getEndPosition();
+        position = getNextPosition(position)) {
+      Entry entry = getEntry(position);
+      if (!entry.isOrphanAfter(previous) && !visitor.test(entry)) {
+        return entry;
       }
-      startIndex = 0;
-    } while (++segmentIndex < segments.length);
+      previous = entry;
+    }
     return null;
   }
 
-  private static int findLowerBound(List<Entry> entries, byte[] key) {
-    if (entries instanceof Segment segment) {
-      return segment.findLowerBound(key, 0, key.length);
-    }
-    int low = 0;
-    int high = entries.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (entries.get(middle).compareKey(key) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+  private int getPosition(int segmentIndex, int entryIndex) {
+    return entryIndex < getSegment(segmentIndex).size()
+        ? segmentIndex * Segment.MAX_ENTRY_COUNT + entryIndex
+        : (segmentIndex + 1) * Segment.MAX_ENTRY_COUNT;
   }
 }

@@ -16,8 +16,10 @@ import java.util.Set;
  * @param pathLength the length of the field's path, which is a prefix of each entry's key
  */
 record Field(List<Entry> entries, int pathLength) {
-  private static final Comparator<Entry> BY_STAMP = Comparator.comparing(Entry::stamp);
-  private static final Comparator<Entry> BY_DESCENDING_STAMP = BY_STAMP.reversed();
+  private static final Comparator<Entry> BY_STAMP =
+      (left, right) -> left.stamp().compareTo(right.stamp());
+  private static final Comparator<Entry> BY_DESCENDING_STAMP =
+      (left, right) -> right.stamp().compareTo(left.stamp());
 
   /** Returns the displayed kind; a map without a marker has the kind CHILD. */
   int getKind() {
@@ -41,7 +43,49 @@ record Field(List<Entry> entries, int pathLength) {
 
   /** Returns the first of {@link #listValues}. */
   Field getDisplayedValue() {
-    return isSingleValued() ? this : listValues().getFirst();
+    if (isSingleValued()) {
+      return this;
+    }
+    return getKind() == EntryKey.REGISTER
+        ? new Field(List.of(Collections.max(entries, BY_STAMP)), pathLength)
+        : listValues().getFirst();
+  }
+
+  /** Returns whether a displayed descendant of this single-valued map has several values. */
+  boolean hasNestedConflict() {
+    for (Field child : listChildren()) {
+      if (!child.isSingleValued() && child.listDistinctValues().size() > 1) {
+        return true;
+      }
+      if (child.isMap() && child.getDisplayedValue().hasNestedConflict()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns {@link #listValues} without those that equal an earlier one. */
+  List<Field> listDistinctValues() {
+    List<Field> distinct = new ArrayList<>();
+    for (Field value : listValues()) {
+      boolean isDuplicate = false;
+      for (Field other : distinct) {
+        isDuplicate |= value.hasSameValue(other);
+      }
+      if (!isDuplicate) {
+        distinct.add(value);
+      }
+    }
+    return distinct;
+  }
+
+  private boolean hasSameValue(Field other) {
+    if (getKind() != other.getKind()) {
+      return false;
+    }
+    return getKind() == EntryKey.REGISTER
+        ? entries.getFirst().hasSameValue(other.entries.getFirst())
+        : Arrays.equals(Renderer.encodeValue(this), Renderer.encodeValue(other));
   }
 
   boolean isSingleValued() {
@@ -62,7 +106,7 @@ record Field(List<Entry> entries, int pathLength) {
    * counter, then registers, and within a type the highest stamp first. Each whole-object write is
    * one map, which also has the leaves that were written individually.
    */
-  List<Field> listValues() {
+  private List<Field> listValues() {
     List<Field> values = new ArrayList<>();
     if (getKind() != EntryKey.REGISTER) {
       addContainerValues(values);
@@ -109,6 +153,9 @@ record Field(List<Entry> entries, int pathLength) {
 
   /** Returns the whole-object writes to ancestors of {@code path} that are not displayed. */
   static Set<Dot> findHiddenDots(EntryReader reader, byte[] path) {
+    if (EntryKey.skipName(path, 0) == path.length) {
+      return Set.of();
+    }
     Set<Dot> hiddenDots = new HashSet<>();
     for (int length = EntryKey.skipName(path, 0);
         length < path.length;
@@ -124,7 +171,7 @@ record Field(List<Entry> entries, int pathLength) {
 
   /** A floor records a removal, which holds even if the object that came with it is hidden. */
   static boolean isHidden(Entry entry, Set<Dot> hiddenDots) {
-    return hiddenDots.contains(entry.getDot()) && !entry.isFloor();
+    return !hiddenDots.isEmpty() && hiddenDots.contains(entry.getDot()) && !entry.isFloor();
   }
 
   static List<Entry> removeHidden(List<Entry> entries, Set<Dot> hiddenDots) {

@@ -21,14 +21,15 @@ final class FieldTerms {
   /** Returns the first {@code limit} distinct terms in {@code range}, in ascending order. */
   static List<byte[]> list(EntryReader reader, byte[] path, TermRange range, int limit) {
     List<byte[]> terms = new ArrayList<>(1);
-    Entry plain = reader.findPlain(path);
-    if (plain != null && plain.readValue().readByte() == ValueCodec.STRING) {
-      byte[] term = TermCodec.encodeStoredString(plain.readValue());
+    Entry register = reader.findTopLevelRegister(path);
+    if (register != null && register.readValue().readByte() == ValueCodec.STRING) {
+      byte[] term = TermCodec.encodeStoredString(register.readValue());
       if (range.contains(term)) {
         terms.add(term);
       }
       return terms;
     }
+
     Set<Dot> hiddenDots = Field.findHiddenDots(reader, path);
     Entry first =
         reader.scan(path, entry -> entry.startsWith(path) && Field.isHidden(entry, hiddenDots));

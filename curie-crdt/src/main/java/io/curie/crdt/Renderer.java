@@ -8,38 +8,68 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Converts entries without orphan floors to an encoded {@link io.curie.protocol.RecordBody}. */
+/** Converts a record's entries to one encoded {@link io.curie.protocol.RecordBody}. */
 final class Renderer {
-  private Renderer() {}
+  private final RecordBodyWriter writer;
 
-  static byte[] render(
-      List<Entry> entries, boolean hasConflicts, boolean isDeleted, List<String> siteNames) {
-    RecordBodyWriter writer;
-    if (entries instanceof Segment segment) {
-      writer = new RecordBodyWriter(segment.getBytes().length + (hasConflicts ? 512 : 0));
-      writeFields(segment, writer);
-    } else {
-      writer = new RecordBodyWriter(Segments.estimateSize(entries));
-      writeMembers(new Field(entries, 0), writer);
-    }
-    writer.endFields();
-    if (hasConflicts) {
-      for (List<Field> values : listConflicts(entries)) {
-        writer.beginConflict(values.getFirst().getPath());
-        for (Field value : values) {
-          Stamp stamp = value.getStamp();
-          writer.beginCandidate(
-              getSiteName(siteNames, Actor.getSite(stamp.dot().actor())), stamp.timestampMillis());
-          writeValue(value, writer);
+  /** The distinct values of each displayed field that has several. */
+  private final List<List<Field>> conflicts = new ArrayList<>();
+
+  private boolean collectsConflicts;
+
+  Renderer(int expectedBytes, boolean hasConflicts) {
+    writer = new RecordBodyWriter(Math.max(256, hasConflicts ? 2 * expectedBytes : expectedBytes));
+    collectsConflicts = hasConflicts;
+  }
+
+  /** Returns bytes that are equal for single-valued fields that display the same value. */
+  static byte[] encodeValue(Field value) {
+    var renderer = new Renderer(0, false);
+    renderer.writer.writeName("");
+    renderer.writeValue(value);
+    return renderer.finish(false, List.of());
+  }
+
+  /** Copies the plain entries, and decodes only the runs between them. */
+  void writeAllFields(EntryReader reader, boolean hasOrphanFloors) {
+    List<Entry> run = new ArrayList<>();
+    for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount(); segmentIndex++) {
+      Segment segment = reader.getSegment(segmentIndex);
+      long plain = reader.getPlainEntries(segmentIndex);
+      for (int index = 0; index < segment.size(); index++) {
+        if ((plain >>> index & 1) == 0) {
+          run.add(segment.get(index));
+        } else {
+          run = writeRun(run, hasOrphanFloors);
+          writePlainEntry(segment, index);
         }
-        writer.endConflict();
       }
+    }
+    writeRun(run, hasOrphanFloors);
+  }
+
+  void writeFields(EntryReader reader, List<FieldPath> paths) {
+    writeMembers(new Field(selectFields(reader, paths), 0));
+  }
+
+  byte[] finish(boolean isDeleted, List<String> siteNames) {
+    writer.endFields();
+    collectsConflicts = false;
+    for (List<Field> values : conflicts) {
+      writer.beginConflict(values.getFirst().getPath());
+      for (Field value : values) {
+        Stamp stamp = value.getStamp();
+        writer.beginCandidate(
+            getSiteName(siteNames, Actor.getSite(stamp.dot().actor())), stamp.timestampMillis());
+        writeValue(value);
+      }
+      writer.endConflict();
     }
     return writer.finish(isDeleted);
   }
 
   /** Returns the displayed entries of {@code paths} and their descendants. */
-  static List<Entry> selectFields(EntryReader reader, List<FieldPath> paths) {
+  private static List<Entry> selectFields(EntryReader reader, List<FieldPath> paths) {
     List<byte[]> prefixes = new ArrayList<>(paths.size());
     paths.forEach(path -> prefixes.add(EntryKey.encodePath(path)));
     prefixes.sort(Arrays::compareUnsigned);
@@ -55,80 +85,35 @@ final class Renderer {
     return selected;
   }
 
-  /** Returns the distinct values of each displayed field that has several. */
-  static List<List<Field>> listConflicts(List<Entry> entries) {
-    List<List<Field>> conflicts = new ArrayList<>();
-    collectConflicts(new Field(Entries.omitPlain(entries), 0), conflicts);
-    return conflicts;
-  }
-
-  private static void collectConflicts(Field map, List<List<Field>> conflicts) {
-    for (Field child : map.listChildren()) {
-      Field displayed = child;
-      if (!child.isSingleValued()) {
-        List<Field> values = removeDuplicates(child.listValues());
-        if (values.size() > 1) {
-          conflicts.add(values);
-        }
-        displayed = values.getFirst();
-      }
-      if (displayed.isMap()) {
-        collectConflicts(displayed, conflicts);
-      }
+  /** Writes the fields of {@code run}, and returns an empty list for the next run. */
+  private List<Entry> writeRun(List<Entry> run, boolean hasOrphanFloors) {
+    if (run.isEmpty()) {
+      return run;
     }
+    writeMembers(new Field(hasOrphanFloors ? Entries.removeOrphanFloors(run, _ -> true) : run, 0));
+    return new ArrayList<>();
   }
 
-  private static List<Field> removeDuplicates(List<Field> values) {
-    List<Field> distinct = new ArrayList<>();
-    for (Field value : values) {
-      boolean isDuplicate = false;
-      for (Field other : distinct) {
-        isDuplicate |= isSameValue(value, other);
-      }
-      if (!isDuplicate) {
-        distinct.add(value);
-      }
+  private void writePlainEntry(Segment segment, int index) {
+    int nameOffset = segment.getKeyOffset(index) + EntryKey.SHORT_NAME_OFFSET;
+    int valueOffset = segment.getKeyOffset(index) + segment.getKeyLength(index);
+    writer.writeName(segment.getBytes(), nameOffset, valueOffset - 1 - nameOffset);
+    writer.writeEncodedValue(
+        segment.getBytes(), valueOffset, segment.getEndOffset(index) - valueOffset);
+  }
+
+  private Field selectDisplayedValue(Field field) {
+    if (!collectsConflicts || field.isSingleValued()) {
+      return field.getDisplayedValue();
     }
-    return distinct;
-  }
-
-  private static boolean isSameValue(Field left, Field right) {
-    if (left.getKind() != right.getKind()) {
-      return false;
+    List<Field> values = field.listDistinctValues();
+    if (values.size() > 1) {
+      conflicts.add(values);
     }
-    return left.getKind() == EntryKey.REGISTER
-        ? left.entries().getFirst().hasSameValue(right.entries().getFirst())
-        : Arrays.equals(encode(left), encode(right));
+    return values.getFirst();
   }
 
-  private static byte[] encode(Field value) {
-    var writer = new RecordBodyWriter(Segments.estimateSize(value.entries()));
-    writer.writeName("");
-    writeValue(value, writer);
-    writer.endFields();
-    return writer.finish(false);
-  }
-
-  /** Copies the plain entries of a whole record, and decodes only the runs between them. */
-  private static void writeFields(Segment segment, RecordBodyWriter writer) {
-    int index = 0;
-    while (index < segment.size()) {
-      int runLength = Long.numberOfTrailingZeros(segment.getPlainEntries() >>> index);
-      if (runLength > 0) {
-        int end = Math.min(segment.size(), index + runLength);
-        writeMembers(new Field(segment.subList(index, end), 0), writer);
-        index = end;
-      } else {
-        int nameOffset = segment.getKeyOffset(index) + EntryKey.SHORT_NAME_OFFSET;
-        int valueOffset = segment.getKeyOffset(index) + segment.getKeyLength(index);
-        int valueLength = segment.getEndOffset(index++) - valueOffset;
-        writer.writeName(segment.getBytes(), nameOffset, valueOffset - 1 - nameOffset);
-        writer.writeEncodedValue(segment.getBytes(), valueOffset, valueLength);
-      }
-    }
-  }
-
-  private static void writeMembers(Field map, RecordBodyWriter writer) {
+  private void writeMembers(Field map) {
     for (Field child : map.listChildren()) {
       Entry first = child.entries().getFirst();
       int nameStart = map.pathLength() + 1;
@@ -136,24 +121,24 @@ final class Renderer {
           new ByteReader(first.bytes(), first.offset() + nameStart, child.pathLength() - nameStart);
       int nameLength = name.readVarInt();
       writer.writeName(first.bytes(), name.position(), nameLength);
-      writeValue(child.getDisplayedValue(), writer);
+      writeValue(selectDisplayedValue(child));
     }
   }
 
-  private static void writeValue(Field value, RecordBodyWriter writer) {
+  private void writeValue(Field value) {
     switch (value.getKind()) {
-      case EntryKey.REGISTER -> writeStoredValue(value.entries().getFirst(), writer);
+      case EntryKey.REGISTER -> writeStoredValue(value.entries().getFirst());
       case EntryKey.COUNTER -> writer.writeCounter(Counters.getValue(value.entries()));
-      case EntryKey.ELEMENT -> writeElements(value.entries(), writer);
+      case EntryKey.ELEMENT -> writeElements(value.entries());
       default -> {
         writer.beginObject();
-        writeMembers(value, writer);
+        writeMembers(value);
         writer.end();
       }
     }
   }
 
-  private static void writeElements(List<Entry> entries, RecordBodyWriter writer) {
+  private void writeElements(List<Entry> entries) {
     writer.beginSet();
     var string = new ByteWriter();
     for (int index = 0; index < entries.size(); index++) {
@@ -163,7 +148,7 @@ final class Renderer {
         continue;
       }
       if (entry.valueLength() > 0) {
-        writeStoredValue(entry, writer);
+        writeStoredValue(entry);
       } else {
         string.truncate(0);
         TermCodec.transcodeString(entry.readKeySuffix(), string);
@@ -173,7 +158,7 @@ final class Renderer {
     writer.end();
   }
 
-  private static void writeStoredValue(Entry entry, RecordBodyWriter writer) {
+  private void writeStoredValue(Entry entry) {
     writer.writeEncodedValue(
         entry.bytes(), entry.offset() + entry.keyLength(), entry.valueLength());
   }

@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A view of an encoded segment: a short, sorted sequence of entries. It locates the entries in one
@@ -40,52 +40,63 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   // The columns of the layout table.
-  private static final int ID_OFFSET = 0;
-  private static final int KEY_OFFSET = 1;
-  private static final int KEY_LENGTH = 2;
-  private static final int END_OFFSET = 3;
-  private static final int STAMP_INDEX = 4;
-  private static final int ORDINAL = 5;
-  private static final int COLUMN_COUNT = 6;
+  private static final int KEY_OFFSET = 0;
+  private static final int VALUE_OFFSET = 1;
+  private static final int END_OFFSET = 2;
+
+  /** The ordinal in the upper three bytes, then the stamp index, then a bit for "has id". */
+  private static final int ID = 3;
+
+  private static final int COLUMN_COUNT = 4;
 
   private final byte[] bytes;
   private final VersionVector actors;
+  private final int actorBits;
   private final int dotWidth;
   private final int stampsOffset;
   private final int[] layout;
 
-  /** Filled on access. A race between threads only repeats work, because entries are immutable. */
-  private final @Nullable Entry[] entries;
-
-  private final long plainEntries;
+  /** Computed on access; all bits are set before that. */
+  private volatile long plainEntries = -1;
 
   /** Opens the segment from {@code offset} to the end of {@code bytes}. */
   Segment(byte[] bytes, int offset, VersionVector actors) {
-    this(bytes, offset, actors, MAX_ENTRY_COUNT);
-  }
-
-  private Segment(byte[] bytes, int offset, VersionVector actors, int entryLimit) {
     var header = new ByteReader(bytes, offset, bytes.length - offset);
     int entryCount = header.readByte();
     int stampCount = header.readByte();
     this.bytes = bytes;
     this.actors = actors;
+    actorBits = getActorBits(actors);
     dotWidth = header.readByte();
     stampsOffset = bytes.length - stampCount * (dotWidth + TIMESTAMP_BYTES);
     if (Math.clamp(entryCount, 1, MAX_ENTRY_COUNT) != entryCount
         || Math.clamp(dotWidth, 1, Long.BYTES) != dotWidth
-        || stampCount == 0
+        || Math.clamp(stampCount, 1, entryCount) != stampCount
         || stampsOffset < header.position()) {
       throw new MalformedDataException("segment has an invalid header");
     }
-    entries = new Entry[Math.min(entryCount, entryLimit)];
-    layout = new int[entries.length * COLUMN_COUNT];
+    layout = new int[entryCount * COLUMN_COUNT];
     locateEntries(header.position(), stampCount);
-    plainEntries = findPlainEntries();
   }
 
-  static Entry getFirstEntry(byte[] segment, VersionVector actors) {
-    return new Segment(segment, 0, actors, 1).getFirst();
+  /** Compares the first key of the encoded {@code segment} with the given one. */
+  static int compareFirstKey(byte[] segment, byte[] key, int offset, int length) {
+    var reader = new ByteReader(segment);
+    reader.skip(HEADER_BYTES);
+    int keyLength = reader.readVarInt() / 2;
+    reader.readVarInt();
+    if (reader.readByte() % 4 == EXTENDED_ORDINAL) {
+      reader.readVarInt();
+    }
+    int start = reader.skip(keyLength);
+    return Arrays.compareUnsigned(segment, start, start + keyLength, key, offset, offset + length);
+  }
+
+  /** Returns the length of an id with {@code ordinal}. */
+  static int getIdLength(int ordinal) {
+    return ordinal < EXTENDED_ORDINAL
+        ? 1
+        : 1 + ByteWriter.getVarLongLength(ordinal - EXTENDED_ORDINAL);
   }
 
   /** Returns the width of the actor index in the low bits of a stored dot. */
@@ -109,7 +120,6 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
         valueLength = reader.readVarInt();
         position = reader.position();
       }
-      layout[row + ID_OFFSET] = position;
       ordinal++;
       if ((header & 1) == 1) {
         int id = bytes[position++] & 0xFF;
@@ -129,11 +139,10 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
         throw new MalformedDataException("entry of a segment has an invalid header");
       }
       layout[row + KEY_OFFSET] = position;
-      layout[row + KEY_LENGTH] = header / 2;
+      layout[row + VALUE_OFFSET] = position + header / 2;
       position += header / 2 + valueLength;
       layout[row + END_OFFSET] = position;
-      layout[row + STAMP_INDEX] = stampIndex;
-      layout[row + ORDINAL] = ordinal;
+      layout[row + ID] = ordinal << Byte.SIZE | stampIndex << 1 | (header & 1);
     }
   }
 
@@ -164,7 +173,12 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
    * are the only entry of their field. Most entries are plain, and no merge rule concerns them.
    */
   long getPlainEntries() {
-    return plainEntries;
+    long plain = plainEntries;
+    if (plain == -1) {
+      plain = findPlainEntries();
+      plainEntries = plain;
+    }
+    return plain;
   }
 
   /** Returns the entries whose indexes are in the bit set {@code indexes}. */
@@ -179,21 +193,19 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
 
   @Override
   public int size() {
-    return entries.length;
+    return layout.length / COLUMN_COUNT;
   }
 
   @Override
   public Entry get(int index) {
-    Entry entry = entries[index];
-    if (entry == null) {
-      int keyOffset = getCell(index, KEY_OFFSET);
-      int keyLength = getCell(index, KEY_LENGTH);
-      int valueLength = getEndOffset(index) - keyOffset - keyLength;
-      entry =
-          Entry.wrap(bytes, keyOffset, keyLength, valueLength, getStamp(index), getOrdinal(index));
-      entries[index] = entry;
-    }
-    return entry;
+    int stampIndex = getStampIndex(index);
+    return Entry.wrap(
+        bytes,
+        getKeyOffset(index),
+        getKeyLength(index),
+        getEndOffset(index) - getCell(index, VALUE_OFFSET),
+        new Stamp(new Dot(getActor(stampIndex), getSequence(stampIndex)), getTimestamp(stampIndex)),
+        getOrdinal(index));
   }
 
   /** Returns the index of the first entry whose key is at least the given one. */
@@ -203,7 +215,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
     while (low < high) {
       int middle = (low + high) >>> 1;
       int start = getCell(middle, KEY_OFFSET);
-      int end = start + getCell(middle, KEY_LENGTH);
+      int end = getCell(middle, VALUE_OFFSET);
       if (Arrays.compareUnsigned(bytes, start, end, key, offset, offset + length) < 0) {
         low = middle + 1;
       } else {
@@ -242,7 +254,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   }
 
   int getKeyLength(int index) {
-    return getCell(index, KEY_LENGTH);
+    return getCell(index, VALUE_OFFSET) - getCell(index, KEY_OFFSET);
   }
 
   byte[] getBytes() {
@@ -255,19 +267,21 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
 
   /** Returns the offset of the entry's id, or -1 if it has none. */
   int getIdOffset(int index) {
-    return getCell(index, ID_OFFSET) < getCell(index, KEY_OFFSET) ? getCell(index, ID_OFFSET) : -1;
+    return (getCell(index, ID) & 1) == 0
+        ? -1
+        : getKeyOffset(index) - getIdLength(getOrdinal(index));
   }
 
   int getOrdinal(int index) {
-    return getCell(index, ORDINAL);
+    return getCell(index, ID) >>> Byte.SIZE;
   }
 
   int getStampIndex(int index) {
-    return getCell(index, STAMP_INDEX);
+    return (getCell(index, ID) & 0xFF) >>> 1;
   }
 
   int getActor(int stampIndex) {
-    long actorIndex = getPackedDot(stampIndex) & ((1L << getActorBits(actors)) - 1);
+    long actorIndex = getPackedDot(stampIndex) & ((1L << actorBits) - 1);
     if (actorIndex >= actors.size()) {
       throw new MalformedDataException("stamp has the unknown actorIndex=" + actorIndex);
     }
@@ -275,14 +289,14 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
   }
 
   long getSequence(int stampIndex) {
-    return getPackedDot(stampIndex) >>> getActorBits(actors);
+    return getPackedDot(stampIndex) >>> actorBits;
   }
 
   long getTimestamp(int stampIndex) {
     return readUnsigned(getStampEnd(stampIndex), TIMESTAMP_BYTES);
   }
 
-  private boolean startsWith(int index, byte[] prefix, int offset, int length) {
+  boolean startsWith(int index, byte[] prefix, int offset, int length) {
     int start = getKeyOffset(index);
     // Neighboring keys tend to differ late, so the last byte is compared first.
     return length <= getKeyLength(index)
@@ -290,17 +304,7 @@ final class Segment extends AbstractList<Entry> implements RandomAccess {
         && Arrays.equals(bytes, start, start + length, prefix, offset, offset + length);
   }
 
-  private Stamp getStamp(int index) {
-    int stampIndex = getStampIndex(index);
-    Entry previous =
-        index > 0 && getStampIndex(index - 1) == stampIndex ? entries[index - 1] : null;
-    return previous != null
-        ? previous.stamp()
-        : new Stamp(
-            new Dot(getActor(stampIndex), getSequence(stampIndex)), getTimestamp(stampIndex));
-  }
-
-  private long getPackedDot(int stampIndex) {
+  long getPackedDot(int stampIndex) {
     return readUnsigned(getStampEnd(stampIndex) - TIMESTAMP_BYTES, dotWidth);
   }
 

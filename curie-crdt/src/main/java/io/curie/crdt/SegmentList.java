@@ -1,13 +1,18 @@
 package io.curie.crdt;
 
-import java.util.ArrayList;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.MalformedDataException;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
 /**
  * The entries of a record that exceeds one segment. Immutable: applying a delta rewrites only the
  * segments that it touches and shares the others.
+ *
+ * <pre>
+ * segment list = summary vector(oldest sequences) list(bytes(segment))
+ * </pre>
  *
  * @param byteCount the total length of {@code segments}
  * @param oldestSequences for each actor with an entry, a lower bound of its entries' sequences. It
@@ -15,93 +20,52 @@ import java.util.List;
  */
 record SegmentList(
     byte[][] segments, Summary summary, int byteCount, VersionVector oldestSequences) {
-  /** A segment with fewer entries is merged with its successor when it is next rewritten. */
-  private static final int MIN_ENTRY_COUNT = Segment.MAX_ENTRY_COUNT / 4;
-
   /** The segments that take the position of those in [start, end). */
-  private record Replacement(int start, int end, List<byte[]> segments) {}
+  record Replacement(int start, int end, List<byte[]> segments) {}
 
-  /** Returns the list of {@code segments}, which encode {@code entries}. */
-  static SegmentList of(List<byte[]> segments, List<Entry> entries) {
+  static SegmentList of(List<Entry> entries, VersionVector actors) {
     VersionVector oldest = VersionVector.EMPTY;
     for (Entry entry : entries) {
       oldest = oldest.withAtMost(entry.getDot().actor(), entry.getDot().sequence());
     }
-    return new SegmentList(
-        segments.toArray(new byte[0][]), Summary.of(entries), getByteCount(segments), oldest);
+    return of(Segments.encodeSegments(entries, actors), Summary.of(entries), oldest);
+  }
+
+  static SegmentList decode(ByteReader reader) {
+    Summary summary = Summary.decode(reader);
+    VersionVector oldest = VersionVector.decode(reader);
+    List<byte[]> segments = reader.readList(ByteReader::readBytes);
+    if (segments.isEmpty()) {
+      throw new MalformedDataException("segmented record has no segment");
+    }
+    return of(segments, summary, oldest);
+  }
+
+  void encode(ByteWriter writer) {
+    summary.encode(writer);
+    oldestSequences.encode(writer);
+    writer.writeList(Arrays.asList(segments), (segment, output) -> output.writeBytes(segment));
+  }
+
+  int getEntryCount() {
+    return summary.visibleCount() + summary.orphanCount();
+  }
+
+  /** Returns whether one segment would hold the entries, with room to grow. */
+  boolean isSmall() {
+    return segments.length < 2
+        || (getEntryCount() <= Segment.MAX_ENTRY_COUNT * 3 / 4
+            && byteCount <= Segments.MAX_BYTES * 3 / 4);
   }
 
   /** Returns the list after {@code delta}, or this list if nothing changes. */
-  SegmentList apply(Delta delta, VersionVector actors) {
-    var reader = new EntryReader(segments, actors);
-    BitSet touched = findTouchedSegments(delta, reader);
-    List<Replacement> replacements = new ArrayList<>();
-    Summary newSummary = summary;
-    List<Entry> added = delta.getEntries();
-
-    for (int end = touched.length(); end > 0; ) {
-      int start = touched.previousClearBit(end - 1) + 1;
-      int firstAdded = added.size();
-      while (firstAdded > 0
-          && (start == 0
-              || added.get(firstAdded - 1).compareKey(reader.getSegment(start - 1).getLast())
-                  > 0)) {
-        firstAdded--;
-      }
-      List<Entry> before = new ArrayList<>();
-      for (int index = start; index < end; index++) {
-        before.addAll(reader.getSegment(index));
-      }
-      List<Entry> after = delta.applyTo(before, added.subList(firstAdded, added.size()));
-      if (after.size() != before.size() || firstAdded < added.size()) {
-        newSummary =
-            newSummary.replace(
-                summarizeWithNeighbors(before, start, end, reader),
-                summarizeWithNeighbors(after, start, end, reader));
-        replacements.add(new Replacement(start, end, Segments.encodeSegments(after, actors)));
-      }
-      added = added.subList(0, firstAdded);
-      end = touched.previousSetBit(start - 1) + 1;
+  SegmentList apply(Delta delta, EntryReader reader) {
+    var edit = new SegmentListEdit(delta, reader);
+    List<Replacement> replacements = edit.listReplacements();
+    if (replacements.isEmpty()) {
+      return this;
     }
-    return replacements.isEmpty()
-        ? this
-        : replace(replacements.reversed(), newSummary, delta.getDot());
-  }
 
-  private BitSet findTouchedSegments(Delta delta, EntryReader reader) {
-    List<byte[]> prefixes = new ArrayList<>(delta.getClearedPrefixes());
-    delta.getEntries().forEach(entry -> prefixes.add(entry.copyPrefix(entry.keyLength())));
-    var touched = new BitSet();
-    for (byte[] prefix : prefixes) {
-      int start = reader.findSegment(prefix);
-      int end = start + 1;
-      while (end < segments.length && reader.getFirstEntry(end).startsWith(prefix)) {
-        end++;
-      }
-      boolean shouldMerge =
-          end < segments.length
-              && reader.getSegment(end - 1).size() < MIN_ENTRY_COUNT
-              && segments[end - 1].length + segments[end].length <= Segments.MAX_BYTES;
-      touched.set(start, shouldMerge ? end + 1 : end);
-    }
-    return touched;
-  }
-
-  private Summary summarizeWithNeighbors(
-      List<Entry> entries, int start, int end, EntryReader reader) {
-    List<Entry> range = new ArrayList<>(entries.size() + 2);
-    if (start > 0) {
-      range.add(reader.getSegment(start - 1).getLast());
-    }
-    range.addAll(entries);
-    if (end < segments.length) {
-      range.add(reader.getFirstEntry(end));
-    }
-    return Summary.of(range);
-  }
-
-  /** Copies the array once for all of the ascending {@code replacements}. */
-  private SegmentList replace(List<Replacement> replacements, Summary newSummary, Dot dot) {
     int newLength = segments.length;
     int newByteCount = byteCount;
     for (Replacement replacement : replacements) {
@@ -109,6 +73,20 @@ record SegmentList(
       newLength += replacement.segments.size() - removed.size();
       newByteCount += getByteCount(replacement.segments) - getByteCount(removed);
     }
+    return new SegmentList(
+        replace(replacements, newLength),
+        edit.updateSummary(summary),
+        newByteCount,
+        oldestSequences.withAtMost(delta.getDot().actor(), delta.getDot().sequence()));
+  }
+
+  private static SegmentList of(List<byte[]> segments, Summary summary, VersionVector oldest) {
+    return new SegmentList(
+        segments.toArray(new byte[0][]), summary, getByteCount(segments), oldest);
+  }
+
+  /** Copies the array once for all of the ascending {@code replacements}. */
+  private byte[][] replace(List<Replacement> replacements, int newLength) {
     byte[][] result = new byte[newLength][];
     int sourceIndex = 0;
     int resultIndex = 0;
@@ -121,8 +99,7 @@ record SegmentList(
       sourceIndex = replacement.end;
     }
     System.arraycopy(segments, sourceIndex, result, resultIndex, segments.length - sourceIndex);
-    return new SegmentList(
-        result, newSummary, newByteCount, oldestSequences.withAtMost(dot.actor(), dot.sequence()));
+    return result;
   }
 
   private static int getByteCount(List<byte[]> segments) {

@@ -1,81 +1,101 @@
 package io.curie.crdt;
 
 import io.curie.protocol.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Encodes one {@link Segment} from entries in ascending order. */
+/**
+ * Encodes one {@link Segment} from entries in ascending order. It first collects them, so that it
+ * copies their bytes once, into an array of the final size.
+ */
 final class SegmentWriter {
-  private final ByteWriter writer;
-  private final VersionVector actors;
-  private final int headerOffset;
-  private final long[] packedDots;
-  private final long[] timestamps;
+  /**
+   * Entries whose bytes are adjacent in {@code bytes}, from the first one's key on. Only the first
+   * has a new predecessor; in the others only stamp indexes can change.
+   *
+   * @param source has the other entries at [{@code start}, {@code end})
+   */
+  private record Run(
+      byte[] bytes,
+      int offset,
+      int length,
+      int keyLength,
+      int valueLength,
+      int stampIndex,
+      int ordinal,
+      boolean hasId,
+      @Nullable Segment source,
+      int start,
+      int end) {
+    int getHeader() {
+      return 2 * keyLength + (hasId ? 1 : 0);
+    }
+  }
 
-  /** By a stamp's index in the source of a splice, one more than its index here, or 0. */
+  private final VersionVector actors;
+  private final List<Run> runs = new ArrayList<>();
+
+  /** Each stamp's packed dot, then its timestamp. */
+  private final long[] stamps;
+
+  /** By a stamp's index in the source of the copies, one more than its index here, or 0. */
   private final byte[] copiedStamps = new byte[Segment.MAX_ENTRY_COUNT];
 
-  private int entryCount;
+  private final int entryCount;
+
+  /** A bit set of the stamps that {@link #append} added. */
+  private long appendedStamps;
+
   private int stampCount;
+  private int entryBytes;
   private int lastStampIndex = -1;
   private int lastOrdinal;
 
-  /** Starts a segment of at most {@code capacity} entries at the end of {@code writer}. */
-  private SegmentWriter(ByteWriter writer, VersionVector actors, int capacity) {
-    this.writer = writer;
+  /** Starts a segment that will have exactly {@code entryCount} entries. */
+  SegmentWriter(VersionVector actors, int entryCount) {
     this.actors = actors;
-    headerOffset = writer.size();
-    packedDots = new long[capacity];
-    timestamps = new long[capacity];
-    writer.writeFixed(0, Segment.HEADER_BYTES);
+    this.entryCount = entryCount;
+    stamps = new long[2 * entryCount];
   }
 
-  static void write(List<Entry> entries, VersionVector actors, ByteWriter writer) {
-    var segment = new SegmentWriter(writer, actors, entries.size());
-    entries.forEach(segment::append);
-    segment.finish();
+  /** Returns {@code prefix}, followed by {@code entries} as a segment. */
+  static byte[] encode(ByteWriter prefix, List<Entry> entries, VersionVector actors) {
+    var writer = new SegmentWriter(actors, entries.size());
+    entries.forEach(writer::append);
+    return writer.finish(prefix);
+  }
+
+  void append(Entry entry) {
+    long packedDot = packDot(entry.getDot().actor(), entry.getDot().sequence());
+    int stampIndex = stampCount - 1;
+    while (stampIndex >= 0 && stamps[2 * stampIndex] != packedDot) {
+      stampIndex--;
+    }
+    if (stampIndex < 0) {
+      stampIndex = addStamp(packedDot, entry.stamp().timestampMillis());
+      appendedStamps |= 1L << stampIndex;
+    }
+    addRun(
+        new Run(
+            entry.bytes(),
+            entry.offset(),
+            entry.getLength(),
+            entry.keyLength(),
+            entry.valueLength(),
+            stampIndex,
+            entry.ordinal(),
+            needsId(stampIndex, entry.ordinal()),
+            null,
+            0,
+            0));
   }
 
   /**
-   * Writes {@code source} with some entries replaced, and copies the others without decoding them.
-   *
-   * @param removed a bit set of the indexes to omit, which includes each key of {@code inserted}
+   * Appends the entries of {@code source} at [{@code start}, {@code end}) that are not in the bit
+   * set {@code removed}, without decoding them. All calls must have the same {@code source}.
    */
-  static void splice(
-      Segment source, long removed, List<Entry> inserted, VersionVector actors, ByteWriter writer) {
-    var segment = new SegmentWriter(writer, actors, source.size() + inserted.size());
-    int start = 0;
-    for (Entry entry : inserted) {
-      int end = source.findLowerBound(entry.bytes(), entry.offset(), entry.keyLength());
-      segment.copyExcept(source, start, end, removed);
-      segment.append(entry);
-      start = end;
-    }
-    segment.copyExcept(source, start, source.size(), removed);
-    segment.finish();
-  }
-
-  private void append(Entry entry) {
-    Dot dot = entry.getDot();
-    int stampIndex = addStamp(dot.actor(), dot.sequence(), entry.stamp().timestampMillis());
-    writeHeader(entry.keyLength(), entry.valueLength(), stampIndex, entry.ordinal());
-    writer.writeRaw(entry.bytes(), entry.offset(), entry.getLength());
-  }
-
-  private void writeHeader(int keyLength, int valueLength, int stampIndex, int ordinal) {
-    boolean hasId = stampIndex != lastStampIndex || ordinal != lastOrdinal + 1;
-    writer.writeVarInt(2 * keyLength + (hasId ? 1 : 0)).writeVarInt(valueLength);
-    if (hasId) {
-      writer.writeByte(4 * stampIndex + Math.min(ordinal, Segment.EXTENDED_ORDINAL));
-      if (ordinal >= Segment.EXTENDED_ORDINAL) {
-        writer.writeVarInt(ordinal - Segment.EXTENDED_ORDINAL);
-      }
-    }
-    lastStampIndex = stampIndex;
-    lastOrdinal = ordinal;
-    entryCount++;
-  }
-
-  private void copyExcept(Segment source, int start, int end, long removed) {
+  void copyExcept(Segment source, int start, int end, long removed) {
     int index = start;
     while (index < end) {
       int runEnd = Math.min(end, index + Long.numberOfTrailingZeros(removed >>> index));
@@ -86,62 +106,117 @@ final class SegmentWriter {
     }
   }
 
-  /** Only the first entry has a new predecessor; in the others only stamp indexes can change. */
+  /** Returns {@code prefix}, followed by the segment. */
+  byte[] finish(ByteWriter prefix) {
+    long usedBits = 0;
+    for (int index = 0; index < stampCount; index++) {
+      usedBits |= stamps[2 * index];
+    }
+    int dotWidth = Long.BYTES - Long.numberOfLeadingZeros(usedBits) / Byte.SIZE;
+    int stampBytes = stampCount * (dotWidth + Segment.TIMESTAMP_BYTES);
+
+    var output = new ByteWriter(prefix.size() + Segment.HEADER_BYTES + entryBytes + stampBytes);
+    output.writeRaw(prefix.array(), 0, prefix.size());
+    output.writeByte(entryCount).writeByte(stampCount).writeByte(dotWidth);
+    for (Run run : runs) {
+      writeRun(run, output);
+    }
+    for (int index = 0; index < stampCount; index++) {
+      output.writeFixed(stamps[2 * index], dotWidth);
+      output.writeFixed(stamps[2 * index + 1], Segment.TIMESTAMP_BYTES);
+    }
+    return output.array();
+  }
+
   private void copyRun(Segment source, int start, int end) {
     int offset = source.getKeyOffset(start);
     int keyLength = source.getKeyLength(start);
-    int valueLength = source.getEndOffset(start) - offset - keyLength;
-    writeHeader(keyLength, valueLength, copyStamp(source, start), source.getOrdinal(start));
-    int shift = writer.size() - offset;
-    writer.writeRaw(source.getBytes(), offset, source.getEndOffset(end - 1) - offset);
-    byte[] output = writer.array();
+    int stampIndex = copyStamp(source, start);
+    addRun(
+        new Run(
+            source.getBytes(),
+            offset,
+            source.getEndOffset(end - 1) - offset,
+            keyLength,
+            source.getEndOffset(start) - offset - keyLength,
+            stampIndex,
+            source.getOrdinal(start),
+            needsId(stampIndex, source.getOrdinal(start)),
+            source,
+            start + 1,
+            end));
     for (int index = start + 1; index < end; index++) {
-      int idOffset = source.getIdOffset(index);
-      if (idOffset >= 0) {
-        lastStampIndex = copyStamp(source, index);
-        output[idOffset + shift] = (byte) (4 * lastStampIndex + (output[idOffset + shift] & 3));
-      }
+      lastStampIndex = copyStamp(source, index);
     }
     lastOrdinal = source.getOrdinal(end - 1);
-    entryCount += end - start - 1;
+  }
+
+  private boolean needsId(int stampIndex, int ordinal) {
+    return stampIndex != lastStampIndex || ordinal != lastOrdinal + 1;
+  }
+
+  private void addRun(Run run) {
+    runs.add(run);
+    entryBytes +=
+        ByteWriter.getVarLongLength(run.getHeader())
+            + ByteWriter.getVarLongLength(run.valueLength)
+            + (run.hasId ? Segment.getIdLength(run.ordinal) : 0)
+            + run.length;
+    lastStampIndex = run.stampIndex;
+    lastOrdinal = run.ordinal;
+  }
+
+  private void writeRun(Run run, ByteWriter output) {
+    output.writeVarInt(run.getHeader()).writeVarInt(run.valueLength);
+    if (run.hasId) {
+      output.writeByte(4 * run.stampIndex + Math.min(run.ordinal, Segment.EXTENDED_ORDINAL));
+      if (run.ordinal >= Segment.EXTENDED_ORDINAL) {
+        output.writeVarInt(run.ordinal - Segment.EXTENDED_ORDINAL);
+      }
+    }
+
+    int shift = output.size() - run.offset;
+    byte[] bytes = output.writeRaw(run.bytes, run.offset, run.length).array();
+    Segment source = run.source;
+    for (int index = run.start; source != null && index < run.end; index++) {
+      int idOffset = source.getIdOffset(index);
+      if (idOffset >= 0) {
+        bytes[idOffset + shift] = (byte) (4 * copyStamp(source, index) + (run.bytes[idOffset] & 3));
+      }
+    }
   }
 
   /** Returns the index that the stamp of one of {@code source}'s entries has in this segment. */
   private int copyStamp(Segment source, int entryIndex) {
-    int stamp = source.getStampIndex(entryIndex);
-    if (copiedStamps[stamp] == 0) {
-      int index =
-          addStamp(source.getActor(stamp), source.getSequence(stamp), source.getTimestamp(stamp));
-      copiedStamps[stamp] = (byte) (index + 1);
+    int sourceIndex = source.getStampIndex(entryIndex);
+    if (copiedStamps[sourceIndex] == 0) {
+      copiedStamps[sourceIndex] = (byte) (findOrAddStamp(source, sourceIndex) + 1);
     }
-    return copiedStamps[stamp] - 1;
+    return copiedStamps[sourceIndex] - 1;
   }
 
-  /** Returns the index of the stamp, which it adds if it is new. */
-  private int addStamp(int actor, long sequence, long timestampMillis) {
-    long packedDot = sequence << Segment.getActorBits(actors) | actors.indexOf(actor);
-    for (int index = 0; index < stampCount; index++) {
-      if (packedDots[index] == packedDot) {
-        return index;
+  /** The stamps of {@code source} are distinct, so only an appended one can be equal. */
+  private int findOrAddStamp(Segment source, int sourceIndex) {
+    long packedDot =
+        source.getActors().size() == actors.size()
+            ? source.getPackedDot(sourceIndex)
+            : packDot(source.getActor(sourceIndex), source.getSequence(sourceIndex));
+    for (long remaining = appendedStamps; remaining != 0; remaining &= remaining - 1) {
+      int stampIndex = Long.numberOfTrailingZeros(remaining);
+      if (stamps[2 * stampIndex] == packedDot) {
+        return stampIndex;
       }
     }
-    packedDots[stampCount] = packedDot;
-    timestamps[stampCount] = timestampMillis;
-    return stampCount++;
+    return addStamp(packedDot, source.getTimestamp(sourceIndex));
   }
 
-  private void finish() {
-    long usedBits = 0;
-    for (int index = 0; index < stampCount; index++) {
-      usedBits |= packedDots[index];
-    }
-    int dotWidth = Long.BYTES - Long.numberOfLeadingZeros(usedBits) / Byte.SIZE;
-    for (int index = 0; index < stampCount; index++) {
-      writer.writeFixed(packedDots[index], dotWidth);
-      writer.writeFixed(timestamps[index], Segment.TIMESTAMP_BYTES);
-    }
-    writer.array()[headerOffset] = (byte) entryCount;
-    writer.array()[headerOffset + 1] = (byte) stampCount;
-    writer.array()[headerOffset + 2] = (byte) dotWidth;
+  private long packDot(int actor, long sequence) {
+    return sequence << Segment.getActorBits(actors) | actors.indexOf(actor);
+  }
+
+  private int addStamp(long packedDot, long timestampMillis) {
+    stamps[2 * stampCount] = packedDot;
+    stamps[2 * stampCount + 1] = timestampMillis;
+    return stampCount++;
   }
 }

@@ -32,10 +32,7 @@ final class Segments {
     int start = 0;
     while (start < entries.size()) {
       int end = isSplit ? findSplitIndex(entries, start) : entries.size();
-      List<Entry> part = entries.subList(start, end);
-      var writer = new ByteWriter(estimateSize(part));
-      SegmentWriter.write(part, actors, writer);
-      segments.add(writer.toByteArray());
+      segments.add(SegmentWriter.encode(new ByteWriter(0), entries.subList(start, end), actors));
       start = end;
     }
     return segments;

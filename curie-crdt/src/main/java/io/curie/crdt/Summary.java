@@ -1,5 +1,7 @@
 package io.curie.crdt;
 
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import java.util.List;
 
 /**
@@ -29,7 +31,9 @@ record Summary(
     int conflictCount = 0;
     long idDigest = 0;
     Entry previous = null;
+    List<Entry> decoded = entries;
     if (entries instanceof Segment segment) {
+      decoded = segment.select(~segment.getPlainEntries());
       for (long plain = segment.getPlainEntries(); plain != 0; plain &= plain - 1) {
         int index = Long.numberOfTrailingZeros(plain);
         int stamp = segment.getStampIndex(index);
@@ -38,7 +42,7 @@ record Summary(
             hashId(segment.getActor(stamp), segment.getSequence(stamp), segment.getOrdinal(index));
       }
     }
-    for (Entry entry : Entries.omitPlain(entries)) {
+    for (Entry entry : decoded) {
       dataSize += entry.getDataSize();
       totalCount += entry.isTotal() ? 1 : 0;
       if (previous != null && isOverlap(previous, entry)) {
@@ -55,6 +59,23 @@ record Summary(
     int visibleCount = entries.size() - orphanCount;
     return new Summary(
         dataSize, visibleCount, totalCount, orphanCount, overlapCount, conflictCount, idDigest);
+  }
+
+  static Summary decode(ByteReader reader) {
+    return new Summary(
+        reader.readVarLong(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readLong());
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeVarLong(dataSize).writeVarInt(visibleCount).writeVarInt(totalCount);
+    writer.writeVarInt(orphanCount).writeVarInt(overlapCount).writeVarInt(conflictCount);
+    writer.writeLong(idDigest);
   }
 
   /** Returns the summary after a range changed; both ranges include the unchanged neighbors. */

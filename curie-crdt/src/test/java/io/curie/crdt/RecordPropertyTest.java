@@ -103,7 +103,7 @@ final class RecordPropertyTest {
     RecordBody expected = history.getExpectedBody(replica);
     CrdtRecord record = replica.record;
     assertThat(record.isPresent()).isEqualTo(expected != null);
-    assertThat(record.getSummary(record.openReader()))
+    assertThat(record.getSummary())
         .as("incrementally maintained summary")
         .isEqualTo(Summary.of(record.openReader().listAll()));
     if (expected == null) {

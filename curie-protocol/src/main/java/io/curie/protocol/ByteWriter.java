@@ -29,6 +29,11 @@ public final class ByteWriter {
     buffer = new byte[initialCapacity];
   }
 
+  /** Returns how many bytes {@link #writeVarLong} writes for {@code value}. */
+  public static int getVarLongLength(long value) {
+    return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+  }
+
   public int size() {
     return size;
   }
@@ -71,7 +76,7 @@ public final class ByteWriter {
 
   /** Writes {@code value} as unsigned, in 1 to 10 bytes. */
   public ByteWriter writeVarLong(long value) {
-    reserve(10);
+    reserve(getVarLongLength(value));
     long remaining = value;
     while ((remaining & ~0x7FL) != 0) {
       buffer[size++] = (byte) (remaining | 0x80);

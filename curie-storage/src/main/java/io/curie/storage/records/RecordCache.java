@@ -1,32 +1,36 @@
 package io.curie.storage.records;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.storage.ValueCache;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recently used records. An ordinary record is cached as bytes. A large one is cached as an object,
- * so that an update shares its unchanged segments instead of copying them.
+ * Recently used records. Most are cached as bytes, which cost the garbage collector nothing. A
+ * segmented record can be cached as an object, so that an update shares its unchanged segments
+ * instead of copying them.
  */
 final class RecordCache {
   private static final int MAX_COPIED_BYTES = 16 << 10;
   private static final int EXPECTED_ENTRY_BYTES = 256;
 
-  private final ValueCache ordinaryRecords;
-  private final Cache<RecordKey, CrdtRecord> largeRecords;
+  /** The heap that an object may need beyond its encoding, for its parsed segments. */
+  private static final int OBJECT_OVERHEAD_BYTES = 8 << 10;
+
+  private final ValueCache encodedRecords;
+
+  /** In order of access. No key is also in {@link #encodedRecords}. */
+  private final SequencedMap<RecordKey, CrdtRecord> objects = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final long maxObjectBytes;
+  private long objectBytes;
 
   RecordCache(long capacityBytes) {
-    long largeBytes = capacityBytes / 8;
-    ordinaryRecords = new ValueCache(capacityBytes - largeBytes, EXPECTED_ENTRY_BYTES);
-    largeRecords =
-        CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(largeBytes)
-            .weigher((RecordKey _, CrdtRecord record) -> record.getSizeBytes())
-            .build();
+    maxObjectBytes = capacityBytes / 8;
+    encodedRecords = new ValueCache(capacityBytes - maxObjectBytes, EXPECTED_ENTRY_BYTES);
   }
 
   static boolean isLarge(CrdtRecord record) {
@@ -34,22 +38,40 @@ final class RecordCache {
   }
 
   @Nullable CrdtRecord get(RecordKey key) {
-    byte[] bytes = ordinaryRecords.get(key.toBytes());
-    return bytes == null ? largeRecords.getIfPresent(key) : CrdtRecord.fromBytes(bytes);
+    CrdtRecord record = objects.get(key);
+    if (record != null) {
+      return record;
+    }
+    byte[] bytes = encodedRecords.get(key.toBytes());
+    return bytes == null ? null : CrdtRecord.fromBytes(bytes);
   }
 
-  void put(RecordKey key, CrdtRecord record) {
-    if (isLarge(record)) {
-      ordinaryRecords.remove(key.toBytes());
-      largeRecords.put(key, record);
-    } else {
-      ordinaryRecords.put(key.toBytes(), record.toBytes());
-      largeRecords.invalidate(key);
+  void putBytes(RecordKey key, byte[] bytes) {
+    removeObject(key);
+    encodedRecords.put(key.toBytes(), bytes);
+  }
+
+  void putObject(RecordKey key, CrdtRecord record) {
+    CrdtRecord previous = objects.put(key, record);
+    if (previous == null) {
+      encodedRecords.remove(key.toBytes());
+    }
+    objectBytes += getHeapBytes(record) - getHeapBytes(previous);
+    while (objectBytes > maxObjectBytes) {
+      objectBytes -= getHeapBytes(Objects.requireNonNull(objects.pollFirstEntry()).getValue());
     }
   }
 
   void remove(RecordKey key) {
-    ordinaryRecords.remove(key.toBytes());
-    largeRecords.invalidate(key);
+    encodedRecords.remove(key.toBytes());
+    removeObject(key);
+  }
+
+  private void removeObject(RecordKey key) {
+    objectBytes -= getHeapBytes(objects.remove(key));
+  }
+
+  private static int getHeapBytes(@Nullable CrdtRecord record) {
+    return record == null ? 0 : record.getSizeBytes() + OBJECT_OVERHEAD_BYTES;
   }
 }

@@ -50,26 +50,34 @@ public final class RecordStore {
     CrdtRecord record = cache.get(key);
     if (record == null) {
       record = read(store, partition, key);
-      cache.put(key, record);
+      if (RecordCache.isLarge(record)) {
+        cache.putObject(key, record);
+      } else {
+        cache.putBytes(key, record.toBytes());
+      }
     }
     return record;
   }
 
   /**
    * Replaces {@code before}, which must be what {@link #get} returns, with {@code after}. A large
-   * record is encoded only when it is checkpointed, on the checkpoint's thread.
+   * record, or an edited segmented one, is encoded only on the thread of its checkpoint.
    */
   public void put(int partition, RecordKey key, CrdtRecord before, CrdtRecord after) {
     byte[] storeKey = RecordKeys.encode(partition, key);
-    if (RecordCache.isLarge(after)) {
+    if (RecordCache.isLarge(after) || (before.isSegmented() && after.isSegmented())) {
       store.putDeferred(
           StoreTable.RECORDS, storeKey, after::toBytes, after.getSizeBytes(), before.isEmpty());
-    } else if (!after.isEmpty()) {
-      store.put(StoreTable.RECORDS, storeKey, after.toBytes(), before.isEmpty());
-    } else if (!before.isEmpty()) {
-      store.delete(StoreTable.RECORDS, storeKey);
+      cache.putObject(key, after);
+    } else {
+      byte[] bytes = after.toBytes();
+      if (!after.isEmpty()) {
+        store.put(StoreTable.RECORDS, storeKey, bytes, before.isEmpty());
+      } else if (!before.isEmpty()) {
+        store.delete(StoreTable.RECORDS, storeKey);
+      }
+      cache.putBytes(key, bytes);
     }
-    cache.put(key, after);
     updateDerivedData(storeKey, before, after);
   }
 
