@@ -24,7 +24,7 @@ public final class SequenceLog {
     long firstSequence;
     int entryCount;
     long byteCount;
-    @Nullable List<byte[]> entries;
+    @Nullable PackedEntries entries;
     boolean isDirty;
     boolean isStored;
 
@@ -107,13 +107,19 @@ public final class SequenceLog {
     return Long.MAX_VALUE;
   }
 
-  /** Returns the entry at {@code sequence}, which the log must hold. */
+  /** Returns a copy of the entry at {@code sequence}, which the log must hold. */
   public byte[] get(long sequence) {
+    ByteReader entry = read(sequence);
+    return entry.readRaw(entry.remaining());
+  }
+
+  /** Like {@link #get}, without a copy. The bytes are valid until {@link #truncateSuffix}. */
+  public ByteReader read(long sequence) {
     Chunk chunk = lastChunk;
     if (chunk == null || sequence < chunk.firstSequence) {
       chunk = Objects.requireNonNull(chunks.floorEntry(sequence), "entry is truncated").getValue();
     }
-    return loadEntries(chunk).get(Math.toIntExact(sequence - chunk.firstSequence));
+    return loadEntries(chunk).read(Math.toIntExact(sequence - chunk.firstSequence));
   }
 
   /** Appends {@code entry}. Its {@code sequence} must exceed {@link #getLastSequence}. */
@@ -125,11 +131,11 @@ public final class SequenceLog {
     Chunk chunk = lastChunk;
     if (chunk == null
         || chunk.entries == null
-        || chunk.byteCount >= chunkBytes
+        || chunk.entries.getRetainedBytes() >= chunkBytes
         || sequence != chunk.getLastSequence() + 1) {
       chunk = new Chunk(sequence);
       chunk.firstSequence = sequence;
-      chunk.entries = new ArrayList<>();
+      chunk.entries = new PackedEntries();
       chunks.put(sequence, chunk);
       lastChunk = chunk;
     }
@@ -186,9 +192,7 @@ public final class SequenceLog {
   public void save() {
     for (Chunk chunk : chunks.values()) {
       if (chunk.isDirty) {
-        var writer = new ByteWriter(Math.toIntExact(chunk.byteCount + 4L * chunk.entryCount + 16));
-        writer.writeList(loadEntries(chunk), (entry, output) -> output.writeBytes(entry));
-        store.put(StoreTable.STREAMS, getKey(chunk), writer.toByteArray());
+        store.put(StoreTable.STREAMS, getKey(chunk), loadEntries(chunk).toBytes());
         chunk.isDirty = false;
         chunk.isStored = true;
       }
@@ -222,12 +226,8 @@ public final class SequenceLog {
       }
       return;
     }
-    List<byte[]> removed = loadEntries(chunk).subList(fromIndex, toIndex);
-    for (byte[] entry : removed) {
-      recordChange(chunk, -entry.length);
-    }
-    chunk.entryCount -= removed.size();
-    removed.clear();
+    recordChange(chunk, -loadEntries(chunk).remove(fromIndex, toIndex));
+    chunk.entryCount -= toIndex - fromIndex;
   }
 
   private void recordChange(Chunk chunk, long addedBytes) {
@@ -237,10 +237,10 @@ public final class SequenceLog {
     isDirty = true;
   }
 
-  private List<byte[]> loadEntries(Chunk chunk) {
+  private PackedEntries loadEntries(Chunk chunk) {
     if (chunk.entries == null) {
       byte[] row = Objects.requireNonNull(store.get(StoreTable.STREAMS, getKey(chunk)), "chunk");
-      chunk.entries = new ByteReader(row).readList(ByteReader::readBytes);
+      chunk.entries = PackedEntries.fromBytes(row);
       releaseLoadedChunk(chunk);
     }
     return chunk.entries;

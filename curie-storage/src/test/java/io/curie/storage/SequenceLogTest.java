@@ -68,11 +68,11 @@ final class SequenceLogTest {
     }
     log.save();
 
-    byte[] first = log.get(1);
-    assertThat(log.get(1)).isSameAs(first);
+    byte[] first = log.read(1).array();
+    assertThat(log.read(1).array()).isSameAs(first);
     log.get(2);
 
-    assertThat(log.get(1)).isNotSameAs(first).isEqualTo(first);
+    assertThat(log.read(1).array()).isNotSameAs(first).isEqualTo(first);
   }
 
   private static void verifyContents(

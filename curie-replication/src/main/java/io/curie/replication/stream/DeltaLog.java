@@ -81,7 +81,7 @@ public final class DeltaLog {
     for (long index = skippedCount; index >= 0 && index < run.entries().size(); index++) {
       byte[] entry = run.entries().get((int) index);
       log.append(run.firstSequence() + index, entry);
-      unappliedCounts[getBucket(StreamEntry.readKey(entry))]++;
+      unappliedCounts[getBucket(StreamEntry.readKey(new ByteReader(entry)))]++;
       unappliedCount++;
     }
   }
@@ -105,7 +105,7 @@ public final class DeltaLog {
       SequenceLog log = each.getValue();
       long sequence = log.getNextSequence(appliedSequences.get(each.getKey()));
       for (; sequence != Long.MAX_VALUE; sequence = log.getNextSequence(sequence)) {
-        if (StreamEntry.readKey(log.get(sequence)).equals(key)) {
+        if (StreamEntry.readKey(log.read(sequence)).equals(key)) {
           return true;
         }
       }
@@ -143,8 +143,8 @@ public final class DeltaLog {
       long sequence = appliedSequences.get(actor);
       long stagedSequence = log.getContiguousEnd(sequence);
       while (sequence < stagedSequence
-          && StreamEntry.readEpoch(log.get(sequence + 1)) <= epochs.getCounter(index)) {
-        StreamEntry entry = StreamEntry.fromBytes(log.get(++sequence));
+          && StreamEntry.readEpoch(log.read(sequence + 1)) <= epochs.getCounter(index)) {
+        StreamEntry entry = StreamEntry.decode(log.read(++sequence));
         admitted.add(entry);
         if (sequence > uncounted.get(actor)) {
           unappliedCounts[getBucket(entry.key())]--;
@@ -199,7 +199,7 @@ public final class DeltaLog {
         (actor, log) -> {
           long sequence = log.getNextSequence(after.get(actor));
           for (; sequence <= through.get(actor); sequence = log.getNextSequence(sequence)) {
-            visitor.accept(StreamEntry.readKey(log.get(sequence)), new Dot(actor, sequence));
+            visitor.accept(StreamEntry.readKey(log.read(sequence)), new Dot(actor, sequence));
           }
         });
   }
@@ -233,7 +233,7 @@ public final class DeltaLog {
   }
 
   long getEpoch(int actor, long sequence) {
-    return StreamEntry.readEpoch(getLog(actor).get(sequence));
+    return StreamEntry.readEpoch(getLog(actor).read(sequence));
   }
 
   /** Returns about {@code maxBytes} of applied or staged entries, or null if the first is gone. */

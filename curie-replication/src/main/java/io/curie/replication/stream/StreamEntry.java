@@ -14,27 +14,22 @@ import io.curie.protocol.ByteWriter;
  */
 public record StreamEntry(long epoch, long rank, RecordKey key, Delta delta) {
   byte[] toBytes() {
-    byte[] deltaBytes = delta.toBytes();
-    var writer = new ByteWriter(deltaBytes.length + key.toBytes().length + 32);
+    var writer = new ByteWriter(delta.estimateSize() + key.toBytes().length + 32);
     key.encode(writer.writeVarLong(epoch).writeVarLong(rank));
-    return writer.writeRaw(deltaBytes).toByteArray();
+    delta.encode(writer);
+    return writer.toByteArray();
   }
 
-  static StreamEntry fromBytes(byte[] bytes) {
-    var reader = new ByteReader(bytes);
+  static StreamEntry decode(ByteReader reader) {
     return new StreamEntry(
-        reader.readVarLong(),
-        reader.readVarLong(),
-        RecordKey.decode(reader),
-        Delta.fromBytes(reader.readRaw(reader.remaining())));
+        reader.readVarLong(), reader.readVarLong(), RecordKey.decode(reader), Delta.decode(reader));
   }
 
-  static long readEpoch(byte[] bytes) {
-    return new ByteReader(bytes).readVarLong();
+  static long readEpoch(ByteReader reader) {
+    return reader.readVarLong();
   }
 
-  static RecordKey readKey(byte[] bytes) {
-    var reader = new ByteReader(bytes);
+  static RecordKey readKey(ByteReader reader) {
     reader.readVarLong();
     reader.readVarLong();
     return RecordKey.decode(reader);

@@ -1,5 +1,6 @@
 package io.curie.replication.stream;
 
+import io.curie.protocol.ByteReader;
 import io.curie.replication.runtime.Environment;
 import io.curie.replication.stream.StreamMessage.Batch;
 import io.curie.replication.stream.StreamMessage.Status;
@@ -174,7 +175,7 @@ final class StreamReceiver {
     }
     if (run.getLastSequence() > proposedSequence) {
       byte[] firstNewEntry = run.entries().get((int) (proposedSequence + 1 - run.firstSequence()));
-      if (StreamEntry.readEpoch(firstNewEntry) <= getSealedEpoch()) {
+      if (StreamEntry.readEpoch(new ByteReader(firstNewEntry)) <= getSealedEpoch()) {
         // Only a site that was rolled back writes in a sealed epoch, which may be admitted already.
         return false;
       }

@@ -5,9 +5,9 @@ import io.curie.protocol.ByteWriter;
 import io.curie.storage.StoreCorruptedException;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The in-memory part of one key range of a {@link PostingTree}: a summary of its postings, and the
@@ -31,7 +31,11 @@ final class Leaf {
   private int flags;
   private int[] counts;
   private byte[] sortedChanges = NO_CHANGES;
-  private @Nullable ByteWriter unsortedChanges;
+
+  /** A bare array, which saves a cache miss for each change. It is reused after a sort. */
+  private byte[] unsortedChanges = NO_CHANGES;
+
+  private int unsortedBytes;
   private long firstChangePosition = NO_POSITION;
 
   /** The number of snapshots that the tree had opened when it last owned this leaf alone. */
@@ -126,15 +130,17 @@ final class Leaf {
     if (firstChangePosition == NO_POSITION) {
       firstChangePosition = position;
     }
-    if (unsortedChanges == null) {
-      unsortedChanges = new ByteWriter(128);
+    byte[] entry = change.encode();
+    if (entry.length > unsortedChanges.length - unsortedBytes) {
+      unsortedChanges = Arrays.copyOf(unsortedChanges, 2 * (unsortedBytes + entry.length) + 64);
     }
-    change.encode(unsortedChanges);
+    System.arraycopy(entry, 0, unsortedChanges, unsortedBytes, entry.length);
+    unsortedBytes += entry.length;
     addToSummary(change.getPartition(), change.flags());
   }
 
   int getUnsortedBytes() {
-    return unsortedChanges == null ? 0 : unsortedChanges.size();
+    return unsortedBytes;
   }
 
   int getSortedBytes() {
@@ -143,11 +149,11 @@ final class Leaf {
 
   /** Returns the net effect of all changes, as a block. */
   byte[] sortChanges() {
-    if (unsortedChanges == null) {
+    if (unsortedBytes == 0) {
       return sortedChanges;
     }
-    byte[] recent = encodeNetEffect(unsortedChanges);
-    unsortedChanges = null;
+    byte[] recent = encodeNetEffect();
+    unsortedBytes = 0;
     sortedChanges =
         sortedChanges.length == 0
             ? recent
@@ -166,16 +172,16 @@ final class Leaf {
     flags |= postingFlags;
   }
 
-  private static byte[] encodeNetEffect(ByteWriter unsorted) {
+  private byte[] encodeNetEffect() {
     List<Posting> changes = new ArrayList<>();
-    for (var reader = new BlockReader(unsorted.array(), unsorted.size());
+    for (var reader = new BlockReader(unsortedChanges, unsortedBytes);
         reader.isValid();
         reader.advance()) {
       changes.add(reader.toPosting());
     }
     // The sort is stable, so the changes of one posting still alternate, and cancel in pairs.
     changes.sort(null);
-    var block = new BlockWriter(unsorted.size());
+    var block = new BlockWriter(unsortedBytes);
     int index = 0;
     while (index < changes.size()) {
       Posting change = changes.get(index++);

@@ -41,9 +41,11 @@ record Posting(byte[] key, int termLength, int flags) implements Comparable<Post
     return new Posting(key, termLength, flags | REMOVAL);
   }
 
-  /** Appends an entry that {@link BlockReader} decodes without its predecessor. */
-  void encode(ByteWriter writer) {
+  /** Returns an entry that {@link BlockReader} decodes without its predecessor. */
+  byte[] encode() {
+    var writer = new ByteWriter(key.length + 8);
     BlockWriter.writeEntry(key, 0, key.length, termLength, flags, writer);
+    return writer.toByteArray();
   }
 
   @Override

@@ -52,7 +52,7 @@ final class PostingLog {
   }
 
   void append(Posting change) {
-    change.encode(openChunk);
+    openChunk.writeRaw(change.encode());
     if (openChunk.size() >= CHUNK_BYTES) {
       flush();
     }
