@@ -2,8 +2,6 @@ package io.curie.bench;
 
 import io.curie.bench.workload.WorkloadOptions;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -40,13 +38,6 @@ public final class BenchOptions {
       paramLabel = "NAME",
       description = "An empty table (default: a new one).")
   String table = "bench_" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
-
-  @Option(
-      names = "--routed-fields",
-      paramLabel = "FIELD",
-      split = ",",
-      description = "The table's routed fields; patient_id suits sites of ten or more shards.")
-  List<String> routedFields = new ArrayList<>();
 
   @Option(
       names = "--clients-per-site",

@@ -13,7 +13,6 @@ import io.curie.bench.workload.LargeSetWorkload;
 import io.curie.bench.workload.MassDeleteWorkload;
 import io.curie.bench.workload.RegistryWorkload;
 import io.curie.bench.workload.WorkloadOptions;
-import io.curie.protocol.FieldPath;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,8 +56,7 @@ public final class Benchmark {
             options.seed,
             options.sessionsPerSite,
             options.traceFile == null ? SAMPLED_HITS_PER_PAGE : Integer.MAX_VALUE,
-            Duration.ofSeconds(options.timeoutSeconds),
-            FieldPath.parseAll(options.routedFields));
+            Duration.ofSeconds(options.timeoutSeconds));
     Consumer<PhaseResult> resultListener =
         result -> {
           report.phases().add(result);

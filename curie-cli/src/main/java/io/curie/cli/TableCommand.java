@@ -2,7 +2,6 @@ package io.curie.cli;
 
 import io.curie.cli.api.ApiRequest;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,19 +23,9 @@ final class TableCommand {
         description = "Refuse overwrites without a context. Default: keep the table's setting.")
     private @Nullable Boolean requireContext;
 
-    @Option(
-        names = "--routed-fields",
-        paramLabel = "FIELD",
-        split = ",",
-        description =
-            "Selective fields whose lookups ask only the partitions that hold the value. They cannot change later.")
-    private @Nullable List<String> routedFields;
-
     @Override
     void run() throws IOException {
-      printResponse(
-          ApiRequest.createTable(table, requireContext)
-              .withParameter("routed_fields", routedFields));
+      printResponse(ApiRequest.createTable(table, requireContext));
     }
   }
 

@@ -19,7 +19,6 @@ import io.curie.cli.transfer.Progress;
 import io.curie.client.CurieClient;
 import io.curie.client.CurieRecord;
 import io.curie.client.Table;
-import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -102,15 +101,14 @@ final class TransferTest {
     Path file = directory.resolve("source." + format);
     Map<String, RecordContent> expected = readTable("source");
     execute("export source " + file).assertSuccess();
-    execute("table create " + format + " --require-context --routed-fields status").assertSuccess();
+    execute("table create " + format + " --require-context").assertSuccess();
 
     assertThat(execute("import " + format + " " + file).getLines())
         .containsExactly(expected.size() + " created, 0 updated, 0 unchanged, 0 rejected");
     assertThat(execute("import " + format + " " + file).getLines())
         .containsExactly("0 created, 0 updated, " + expected.size() + " unchanged, 0 rejected");
     assertThat(readTable(format)).isEqualTo(expected);
-    assertThat(client.listTables())
-        .contains(new Response.TableInfo(format, true, List.of(FieldPath.of("status"))));
+    assertThat(client.listTables()).contains(new Response.TableInfo(format, true));
 
     CurieRecord copy = client.getTable(format).get("typed").orElseThrow();
     assertThat(copy.getConflicts()).hasSize(3);

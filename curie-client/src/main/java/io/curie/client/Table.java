@@ -41,26 +41,12 @@ public final class Table {
     return client.await(() -> createAsync(requireContext));
   }
 
-  /**
-   * Declares the table with {@code routedFields}: a lookup by one of them asks only the partitions
-   * that may hold the value, and writing one costs a second write. The first declaration fixes
-   * them.
-   */
-  public Response.Done create(boolean requireContext, List<String> routedFields) {
-    return client.await(() -> createAsync(requireContext, routedFields));
-  }
-
   public CompletableFuture<Response.Done> createAsync() {
-    return submitDeclaration(null, List.of());
+    return submitDeclaration(null);
   }
 
   public CompletableFuture<Response.Done> createAsync(boolean requireContext) {
-    return createAsync(requireContext, List.of());
-  }
-
-  public CompletableFuture<Response.Done> createAsync(
-      boolean requireContext, List<String> routedFields) {
-    return submitDeclaration(requireContext, routedFields);
+    return submitDeclaration(requireContext);
   }
 
   /** Reads the whole record. */
@@ -221,12 +207,9 @@ public final class Table {
     return new CurieRecord(this, record);
   }
 
-  private CompletableFuture<Response.Done> submitDeclaration(
-      @Nullable Boolean requireContext, List<String> routedFields) {
+  private CompletableFuture<Response.Done> submitDeclaration(@Nullable Boolean requireContext) {
     return client.submit(
-        new Request.PutTable(name, requireContext, FieldPath.parseAll(routedFields)),
-        Response.Done.class,
-        done -> done);
+        new Request.PutTable(name, requireContext), Response.Done.class, done -> done);
   }
 
   private CompletableFuture<byte[]> submitWrite(Request.RecordWrite write) {

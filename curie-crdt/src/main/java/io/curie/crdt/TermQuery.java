@@ -31,10 +31,7 @@ public final class TermQuery {
     if (rangesByField.isEmpty()) {
       return List.of(TermCodec.ALL);
     }
-    byte[] prefix = {};
-    for (List<TermRange> equality : rangesByField.subList(0, rangesByField.size() - 1)) {
-      prefix = EntryKey.concatenate(prefix, equality.getFirst().from());
-    }
+    byte[] prefix = getPrefix(rangesByField.size() - 1);
     List<TermRange> ranges = new ArrayList<>();
     for (TermRange range : rangesByField.getLast()) {
       ranges.add(
@@ -43,6 +40,15 @@ public final class TermQuery {
               EntryKey.concatenate(prefix, range.toExclusive())));
     }
     return ranges;
+  }
+
+  /** Returns the start of all matching terms. The first {@code fieldCount} fields need equality. */
+  public byte[] getPrefix(int fieldCount) {
+    byte[] prefix = {};
+    for (List<TermRange> equality : rangesByField.subList(0, fieldCount)) {
+      prefix = EntryKey.concatenate(prefix, equality.getFirst().from());
+    }
+    return prefix;
   }
 
   public boolean matches(CrdtRecord record) {

@@ -228,22 +228,10 @@ public sealed interface Request {
    * Declares a table for all sites, idempotently; returns {@link Response.Done}.
    *
    * @param requireContext null keeps the setting of an existing table; a new one has false
-   * @param routedFields fields whose values are tracked in a directory, so that a lookup by one
-   *     asks only the partitions that may hold it. The table's first declaration fixes them.
    */
-  record PutTable(String table, @Nullable Boolean requireContext, List<FieldPath> routedFields)
-      implements TableRequest {
+  record PutTable(String table, @Nullable Boolean requireContext) implements TableRequest {
     public PutTable {
       Limits.checkName("table", table);
-      routedFields = routedFields.stream().distinct().sorted().toList();
-      if (routedFields.size() > Limits.MAX_INDEX_FIELD_COUNT) {
-        throw CurieException.invalidRequest(
-            "routed_fields has more than " + Limits.MAX_INDEX_FIELD_COUNT + " fields");
-      }
-    }
-
-    public PutTable(String table, boolean requireContext) {
-      this(table, requireContext, List.of());
     }
   }
 

@@ -213,16 +213,10 @@ final class RequestCodec {
         12,
         PutTable.class,
         (request, out) ->
-            Codecs.writePaths(
-                request.routedFields(),
-                out.writeString(request.table())
-                    .writeNullable(
-                        request.requireContext(), (flag, writer) -> writer.writeBoolean(flag))),
-        in ->
-            new PutTable(
-                Utf8.readString(in),
-                in.readNullable(ByteReader::readBoolean),
-                Codecs.readPaths(in)));
+            out.writeString(request.table())
+                .writeNullable(
+                    request.requireContext(), (flag, writer) -> writer.writeBoolean(flag)),
+        in -> new PutTable(Utf8.readString(in), in.readNullable(ByteReader::readBoolean)));
     CODEC.register(
         13,
         GetTable.class,

@@ -110,8 +110,7 @@ public sealed interface Response
       implements Response {}
 
   /** A table's definition. */
-  record TableInfo(String name, boolean requireContext, List<FieldPath> routedFields)
-      implements Response {}
+  record TableInfo(String name, boolean requireContext) implements Response {}
 
   /** All tables, sorted by name. */
   record Tables(List<TableInfo> tables) implements Response {}

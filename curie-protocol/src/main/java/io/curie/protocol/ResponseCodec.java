@@ -182,11 +182,10 @@ final class ResponseCodec {
 
   private static void writeTable(TableInfo table, ByteWriter writer) {
     writer.writeString(table.name()).writeBoolean(table.requireContext());
-    Codecs.writePaths(table.routedFields(), writer);
   }
 
   private static TableInfo readTable(ByteReader reader) {
-    return new TableInfo(reader.readString(), reader.readBoolean(), Codecs.readPaths(reader));
+    return new TableInfo(reader.readString(), reader.readBoolean());
   }
 
   private static void writeIndex(IndexInfo index, ByteWriter writer) {

@@ -78,6 +78,15 @@ public record Where(Map<FieldPath, Condition> conditions) {
     return resolved;
   }
 
+  /** Returns the number of leading fields that this filter restricts to one value. */
+  public int countFixedFields() {
+    int fieldCount = 0;
+    for (Condition condition : conditions.values()) {
+      fieldCount += condition instanceof Condition.Equal ? 1 : 0;
+    }
+    return fieldCount;
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeVarInt(conditions.size());
     conditions.forEach(

@@ -56,8 +56,8 @@ final class Samples {
             FIELDS),
         new Request.Count(
             "cases", "by_status", Where.ALL.andIn("status", List.of("open", 2)), FIELDS.get(1)),
-        new Request.PutTable("cases", null, List.of()),
-        new Request.PutTable("cases", true, List.of(FieldPath.of("patient_id"))),
+        new Request.PutTable("cases", null),
+        new Request.PutTable("cases", true),
         new Request.GetTable("cases"),
         new Request.ListTables(),
         new Request.PutIndex("cases", "by_status", FIELDS),
@@ -71,7 +71,7 @@ final class Samples {
   static List<Response> createResponses() {
     var record = new RecordData("a", createBody(), OPAQUE, new byte[] {9});
     var failure = new Response.Failure(ErrorCode.NO_QUORUM, "message");
-    var table = new Response.TableInfo("cases", true, List.of(FieldPath.of("patient_id")));
+    var table = new Response.TableInfo("cases", true);
     var index = new Response.IndexInfo("by_status", FIELDS, true);
     Map<String, Long> asOfMillis = Map.of("site1", 1_800_000_000_000L);
     return List.of(

@@ -48,13 +48,13 @@ final class Schema {
   private Schema() {}
 
   /** Starts the nodes, and waits until every site has the table and its index. */
-  static void createTable(SimulatedCluster cluster, boolean isStatusRouted) {
+  static void createTable(SimulatedCluster cluster) {
     if (!cluster.startNodes()) {
       throw new Violation("liveness", "the nodes did not become ready");
     }
     for (Request request :
         List.of(
-            new Request.PutTable(TABLE, false, isStatusRouted ? List.of(STATUS) : List.of()),
+            new Request.PutTable(TABLE, false),
             new Request.PutIndex(TABLE, INDEX, List.of(STATUS)))) {
       if (cluster.call(0, request) instanceof Response.Failure failure) {
         throw new Violation("availability", request + " failed with " + failure);

@@ -53,7 +53,7 @@ final class Simulation {
 
   void start() {
     cluster.log(() -> cluster.getSettings().toString());
-    Schema.createTable(cluster, random.nextBoolean(0.2));
+    Schema.createTable(cluster);
     for (int site = 0; site < cluster.getSettings().siteCount(); site++) {
       startFeed(site);
     }

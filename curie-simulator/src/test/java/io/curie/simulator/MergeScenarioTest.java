@@ -101,7 +101,7 @@ final class MergeScenarioTest {
     sites.isolate(0);
     sites.call(0, new Request.PutTable("visits", true));
     sites.runSeconds(5);
-    sites.call(1, new Request.PutTable("visits", requireContext, List.of()));
+    sites.call(1, new Request.PutTable("visits", requireContext));
     sites.heal();
     sites.awaitQuiescence();
     assertRequireContext(sites, true);
@@ -138,7 +138,7 @@ final class MergeScenarioTest {
   private static void assertRequireContext(ScriptedCluster sites, boolean expected) {
     for (int site = 0; site < 2; site++) {
       assertThat(sites.call(site, new Request.GetTable("visits")))
-          .isEqualTo(new Response.TableInfo("visits", expected, List.of()));
+          .isEqualTo(new Response.TableInfo("visits", expected));
     }
   }
 }

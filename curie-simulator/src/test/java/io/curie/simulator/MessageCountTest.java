@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 final class MessageCountTest {
   private static final int PARTITIONS_PER_NODE = 4;
   private static final int REQUESTS_PER_NODE = 200;
+  private static final int RARE_TERM_SPAN = 60;
   private static final Duration WINDOW = Duration.ofSeconds(1);
 
   /** Messages within one window. */
@@ -51,13 +52,13 @@ final class MessageCountTest {
   }
 
   @Test
-  void messagesPerIdleNodeAndPerRecordRequestDoNotGrowWithTheSite() {
+  void messagesPerIdleNodeAndPerRequestDoNotGrowWithTheSite() {
     List<Map<String, Double>> results =
         Arrays.stream(System.getProperty("nodeCounts", "3,12,24").split(","))
             .map(nodeCount -> measureSite(Integer.parseInt(nodeCount)))
             .toList();
     // In the smallest site, a request often arrives at a replica, which saves its forwarding.
-    for (String name : List.of("idle", "get", "update")) {
+    for (String name : List.of("idle", "get", "update", "lookup", "page")) {
       assertThat(results.getLast().get(name)).as(name).isLessThan(1.2 * results.get(1).get(name));
     }
   }
@@ -66,32 +67,32 @@ final class MessageCountTest {
     var settings =
         ClusterSettings.of(2, nodeCount, PARTITIONS_PER_NODE * nodeCount, 1, Tuning.DEFAULT);
     var cluster = new SimulatedCluster(1, settings);
-    Schema.createTable(cluster, false);
+    Schema.createTable(cluster);
     cluster.getEvents().runFor(WINDOW);
     int requestCount = REQUESTS_PER_NODE * nodeCount;
-    Update update = Update.builder().set("status", "open").build();
     Where where = Where.equal("status", "open");
     Map<String, IntFunction<Request>> workloads = new LinkedHashMap<>();
     workloads.put(
-        "update", index -> new Request.UpdateRecord(Schema.TABLE, "k" + index, update, null));
+        "update",
+        index -> new Request.UpdateRecord(Schema.TABLE, "k" + index, createUpdate(index), null));
     workloads.put("get", index -> new Request.Get(Schema.TABLE, "k" + index, null));
-    workloads.put(
-        "page",
-        _ -> new Request.Query(Schema.TABLE, Schema.INDEX, where, Order.ANY, 20, null, null));
+    workloads.put("page", _ -> createQuery("open"));
     workloads.put("count", _ -> new Request.Count(Schema.TABLE, Schema.INDEX, where, null));
+    workloads.put("lookup", index -> createQuery("unique" + (index / 4 * 4 + 1)));
+    workloads.put("rare_page", index -> createQuery("rare" + index / RARE_TERM_SPAN));
 
     Map<String, Double> results = new HashMap<>();
     Counts idle = countMessages(cluster);
     results.put("idle", printCounts(nodeCount, "idle", idle, Map.of(), nodeCount));
     workloads.forEach(
         (name, factory) -> {
-          int count = name.equals("count") ? REQUESTS_PER_NODE : requestCount;
-          for (int index = 0; index < count; index++) {
-            Request request = factory.apply(index);
+          // The first window lets the gateways learn, and fills the term directories.
+          for (int index = 0; index < 2 * requestCount; index++) {
+            Request request = factory.apply(index % requestCount);
             cluster
                 .getEvents()
                 .schedule(
-                    WINDOW.toNanos() * index / count,
+                    WINDOW.toNanos() * index / requestCount,
                     () ->
                         cluster.submit(
                             0,
@@ -99,11 +100,29 @@ final class MessageCountTest {
                             response ->
                                 assertThat(response).isNotInstanceOf(Response.Failure.class)));
           }
+          cluster.getEvents().runFor(WINDOW);
           results.put(
-              name, printCounts(nodeCount, name, countMessages(cluster), idle.sentByType, count));
+              name,
+              printCounts(nodeCount, name, countMessages(cluster), idle.sentByType, requestCount));
           cluster.getEvents().runFor(WINDOW.multipliedBy(2));
         });
     return results;
+  }
+
+  /** Half of the records share a term, a quarter has one each, and the rest have terms of 15. */
+  private static Update createUpdate(int index) {
+    String status =
+        switch (index % 4) {
+          case 1 -> "unique" + index;
+          case 3 -> "rare" + index / RARE_TERM_SPAN;
+          default -> "open";
+        };
+    return Update.builder().set("status", status).build();
+  }
+
+  private static Request createQuery(String status) {
+    return new Request.Query(
+        Schema.TABLE, Schema.INDEX, Where.equal("status", status), Order.ANY, 20, null, null);
   }
 
   private static Counts countMessages(SimulatedCluster cluster) {

@@ -30,7 +30,7 @@ final class RoutingTest {
   @BeforeEach
   void createTable() {
     assertThat(cluster.startNodes()).isTrue();
-    call(0, new Request.PutTable(TABLE, false, PATIENT), Response.Done.class);
+    call(0, new Request.PutTable(TABLE, false), Response.Done.class);
     call(0, new Request.PutIndex(TABLE, "by_patient", PATIENT), Response.Done.class);
     runSeconds(3);
   }
@@ -78,7 +78,7 @@ final class RoutingTest {
   }
 
   @Test
-  void versionCarriesAWriteAndItsDirectoryEntryToAnotherSite() {
+  void versionCarriesAWriteToAnotherSite() {
     byte[] feedCursor =
         call(1, new Request.ReadChanges(TABLE, 10, null, 0), Response.ChangePage.class).cursor();
     cluster.getNetwork().cut((from, to) -> from.site() != to.site());
@@ -98,21 +98,47 @@ final class RoutingTest {
   }
 
   @Test
-  void concurrentDeclarationWithoutRoutingDisablesIt() {
-    cluster.getNetwork().cut((from, to) -> from.site() != to.site());
-    call(0, new Request.PutTable("visits", false, PATIENT), Response.Done.class);
-    call(0, new Request.PutIndex("visits", "by_patient", PATIENT), Response.Done.class);
-    call(1, new Request.PutTable("visits", false), Response.Done.class);
-    Update update = Update.builder().set("patient", 7).build();
-    call(1, new Request.UpdateRecord("visits", "visit", update, null), Response.Written.class);
+  void lookupsAndCountsMissNothingOlderThanASecondWhileNodesCrash() {
+    int patientCount = 240;
+    int[] checkedCount = {0};
+    for (int patient = 0; patient < patientCount; patient++) {
+      if (patient % 60 == 20) {
+        cluster.getNodes(0).get(random.nextInt(7)).crash();
+      } else if (patient % 60 == 40) {
+        assertThat(cluster.startNodes()).isTrue();
+      }
+      write(0, "case" + patient, Update.builder().set("patient", patient));
+      int expectedPatient = patient;
+      cluster
+          .getEvents()
+          .schedule(
+              Duration.ofSeconds(1).toNanos(),
+              () -> {
+                for (int round = 0; round < 10; round++) {
+                  cluster.submit(
+                      0,
+                      createLookup(TABLE, expectedPatient, 10, null),
+                      response -> {
+                        if (response instanceof Response.QueryPage page) {
+                          assertThat(page.keys()).containsExactly("case" + expectedPatient);
+                          checkedCount[0]++;
+                        }
+                      });
+                }
+                cluster.submit(
+                    0,
+                    new Request.Count(TABLE, "by_patient", Where.ALL, null),
+                    response -> {
+                      if (response instanceof Response.Counts counts) {
+                        assertThat(counts.count()).isGreaterThan(expectedPatient);
+                      }
+                    });
+              });
+      cluster.getEvents().runFor(Duration.ofMillis(50));
+    }
+    runSeconds(3);
 
-    cluster.getNetwork().heal();
-    runSeconds(5);
-
-    assertThat(call(0, new Request.GetTable("visits"), Response.TableInfo.class).routedFields())
-        .isEmpty();
-    assertThat(call(0, createLookup("visits", 7, 10, null), Response.QueryPage.class).keys())
-        .containsExactly("visit");
+    assertThat(checkedCount[0]).isGreaterThan(8 * patientCount);
   }
 
   private void startWriteChain(List<String> keys, int step) {

@@ -56,12 +56,7 @@ public final class Run implements AutoCloseable {
    * @param timeout for index builds and for convergence
    */
   public record Settings(
-      String table,
-      long seed,
-      int sessionsPerSite,
-      int checkedHitsPerPage,
-      Duration timeout,
-      List<FieldPath> routedFields) {}
+      String table, long seed, int sessionsPerSite, int checkedHitsPerPage, Duration timeout) {}
 
   private final Testbed testbed;
   private final Settings settings;
@@ -112,7 +107,7 @@ public final class Run implements AutoCloseable {
     }
     for (String table : List.of(getTable(), getProbeTable())) {
       for (int site = 0; site < getSiteCount(); site++) {
-        call(site, new Request.PutTable(table, false, settings.routedFields()));
+        call(site, new Request.PutTable(table, false));
         if (scanTable(site, table).hasNext()) {
           throw new IllegalArgumentException("table " + table + " is not empty");
         }

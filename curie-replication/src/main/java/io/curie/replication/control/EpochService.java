@@ -1,5 +1,6 @@
 package io.curie.replication.control;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 public interface EpochService {
   /** Returns the newest epoch known to be published, or null before the first one is known. */
   @Nullable Epoch getLatestEpoch();
+
+  /** Returns {@link Epoch#asOfMillis} of an epoch that all later reads include; it may be empty. */
+  default List<Long> getAsOfMillis() {
+    Epoch epoch = getLatestEpoch();
+    return epoch == null ? List.of() : epoch.asOfMillis();
+  }
 
   /**
    * Calls {@code callback} with a published epoch that is at least as new as every epoch that any

@@ -7,13 +7,19 @@ import io.curie.replication.request.call.ReplicaRequest;
 import io.curie.replication.request.catalog.CatalogExecutor;
 import io.curie.replication.request.query.ChangeExecutor;
 import io.curie.replication.request.query.QueryExecutor;
+import io.curie.replication.request.query.SiteCounter;
 import io.curie.replication.request.record.RecordExecutor;
+import io.curie.replication.request.routing.TermDirectory;
+import io.curie.replication.request.routing.TermExecutor;
 import java.util.function.Consumer;
 
 /** Hands each {@link ReplicaRequest} to the part of this shard that executes it. */
 record ReplicaExecutor(
     RecordExecutor records,
     QueryExecutor queries,
+    SiteCounter counter,
+    TermDirectory termDirectory,
+    TermExecutor terms,
     ChangeExecutor changes,
     CatalogExecutor catalog,
     ShardVerifier verifier,
@@ -26,6 +32,9 @@ record ReplicaExecutor(
       case ReplicaRequest.CheckRecords check -> records.checkRecords(check, callback);
       case ReplicaRequest.ReadPage read -> queries.readPage(read, callback);
       case ReplicaRequest.CountMatches count -> queries.countMatches(count, callback);
+      case ReplicaRequest.CountSite count -> counter.countSite(count, callback);
+      case ReplicaRequest.FindRoute find -> callback.accept(termDirectory.findRoute(find));
+      case ReplicaRequest.ReadTerms read -> terms.readTerms(read, callback);
       case ReplicaRequest.ReadChanges read -> changes.readChanges(read, callback);
       case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, callback);
       case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, callback);

@@ -17,10 +17,8 @@ import io.curie.replication.request.catalog.Catalog;
 import io.curie.replication.request.catalog.CatalogCache;
 import io.curie.replication.request.query.ChangeFeedRead;
 import io.curie.replication.request.query.QueryService;
-import io.curie.replication.request.query.TermDirectory;
 import io.curie.replication.request.record.GetService;
 import io.curie.replication.request.record.MultiGet;
-import io.curie.replication.request.record.RecordExecutor;
 import io.curie.replication.request.record.WriteService;
 import io.curie.replication.request.replica.RecordRenderer;
 import io.curie.replication.request.replica.Tokens;
@@ -48,16 +46,15 @@ final class RequestDispatcher {
       SiteDirectory directory,
       RecordRenderer renderer,
       CatalogCache catalogs,
-      RecordExecutor localExecutor) {
+      ReplicaExecutor localExecutor) {
     this.siteClient = siteClient;
     this.epochs = epochs;
     this.directory = directory;
     this.catalogs = catalogs;
     tokens = renderer.tokens();
-    gets = new GetService(siteClient, localExecutor);
-    var termDirectory = new TermDirectory(siteClient, catalogs, tokens);
-    writes = new WriteService(siteClient, renderer.contextAuthenticator(), termDirectory);
-    queries = new QueryService(siteClient, epochs, tokens, termDirectory);
+    gets = new GetService(siteClient, localExecutor.records());
+    writes = new WriteService(siteClient, renderer.contextAuthenticator());
+    queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
     catalogService = new CatalogService(siteClient, catalogs, writes);
     credentials = new CredentialService(catalogService);
     maintenance = new MaintenanceService(siteClient, directory);
@@ -70,11 +67,13 @@ final class RequestDispatcher {
         || MaintenanceService.serves(request.operation());
   }
 
-  void dispatch(Request request, Consumer<Response> callback) {
+  /** A query or count may miss the last second's changes if it {@code allowsStaleness}. */
+  void dispatch(Request request, boolean allowsStaleness, Consumer<Response> callback) {
     try {
       switch (request) {
         case Request.PutTable put -> catalogService.putTable(put, callback);
-        case Request.TableRequest tableRequest -> resolveTable(tableRequest, callback);
+        case Request.TableRequest tableRequest ->
+            resolveTable(tableRequest, allowsStaleness, callback);
         case Request.ListTables _ ->
             catalogService.withCurrentCatalog(
                 callback, catalog -> callback.accept(describeTables(catalog)));
@@ -99,15 +98,17 @@ final class RequestDispatcher {
     }
   }
 
-  private void resolveTable(Request.TableRequest request, Consumer<Response> callback) {
+  private void resolveTable(
+      Request.TableRequest request, boolean allowsStaleness, Consumer<Response> callback) {
     if (request.table().equals(Limits.SYSTEM_TABLE)) {
       throw CurieException.invalidRequest("table " + Limits.SYSTEM_TABLE + " is reserved");
     }
     Catalog cached = catalogs.get();
     if (canUseCached(cached, request)) {
-      execute(cached, request, callback);
+      execute(cached, request, allowsStaleness, callback);
     } else {
-      catalogService.withCurrentCatalog(callback, catalog -> execute(catalog, request, callback));
+      catalogService.withCurrentCatalog(
+          callback, catalog -> execute(catalog, request, allowsStaleness, callback));
     }
   }
 
@@ -122,7 +123,11 @@ final class RequestDispatcher {
     };
   }
 
-  private void execute(Catalog catalog, Request.TableRequest request, Consumer<Response> callback) {
+  private void execute(
+      Catalog catalog,
+      Request.TableRequest request,
+      boolean allowsStaleness,
+      Consumer<Response> callback) {
     Catalog.Table table = catalog.findTable(request.table());
     if (table == null) {
       throw new CurieException(
@@ -132,9 +137,9 @@ final class RequestDispatcher {
       case Request.Get get -> gets.getRecord(get, callback);
       case Request.RecordWrite write -> writes.write(table, write, callback);
       case Request.Query query ->
-          queries.query(table, getIndex(catalog, table, query.index()), query, callback);
+          queries.query(getIndex(catalog, table, query.index()), query, allowsStaleness, callback);
       case Request.Count count ->
-          queries.count(table, getIndex(catalog, table, count.index()), count, callback);
+          queries.count(getIndex(catalog, table, count.index()), count, allowsStaleness, callback);
       case Request.Bulk bulk -> writes.writeBulk(table, bulk, callback);
       case Request.MultiGet get -> new MultiGet(siteClient, epochs, get, callback).startAttempt();
       case Request.Scan scan -> queries.scan(scan, callback);
@@ -170,7 +175,7 @@ final class RequestDispatcher {
   }
 
   private static Response.TableInfo describeTable(Catalog.Table table) {
-    return new Response.TableInfo(table.name(), table.requiresContext(), table.routedFields());
+    return new Response.TableInfo(table.name(), table.requiresContext());
   }
 
   private static Response describeTables(Catalog catalog) {

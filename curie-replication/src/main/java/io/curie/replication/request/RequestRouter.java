@@ -28,11 +28,14 @@ import io.curie.replication.request.catalog.CatalogExecutor;
 import io.curie.replication.request.catalog.IndexBuilder;
 import io.curie.replication.request.query.ChangeExecutor;
 import io.curie.replication.request.query.QueryExecutor;
+import io.curie.replication.request.query.SiteCounter;
 import io.curie.replication.request.record.RecordExecutor;
 import io.curie.replication.request.replica.ReadBatcher;
 import io.curie.replication.request.replica.RecordRenderer;
 import io.curie.replication.request.replica.ReplicaMonitor;
 import io.curie.replication.request.replica.Tokens;
+import io.curie.replication.request.routing.TermDirectory;
+import io.curie.replication.request.routing.TermExecutor;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.replication.runtime.Environment;
@@ -119,14 +122,15 @@ public final class RequestRouter {
         new ReplicaExecutor(
             new RecordExecutor(partitions, monitor, readBatcher, renderer, limits),
             new QueryExecutor(environment, readBatcher, renderer, records, catalogs, limits),
+            new SiteCounter(siteClient, epochs),
+            new TermDirectory(siteClient, epochs),
+            new TermExecutor(environment, readBatcher, records.getIndexes()),
             new ChangeExecutor(readBatcher, renderer, limits, environment.random()),
             new CatalogExecutor(readBatcher, siteNames, catalogs, indexBuilder),
             new ShardVerifier(scheduler, readBatcher, store, records.getIndexes()),
             new MaintenanceExecutor(maintenance, readBatcher));
-    callServer = new CallServer(environment, executor::execute);
-    dispatcher =
-        new RequestDispatcher(
-            siteClient, epochs, directory, renderer, catalogs, executor.records());
+    callServer = new CallServer(environment, this::execute);
+    dispatcher = new RequestDispatcher(siteClient, epochs, directory, renderer, catalogs, executor);
   }
 
   /** Starts the periodic refresh of the catalog. */
@@ -221,7 +225,7 @@ public final class RequestRouter {
 
   private void dispatch(Request request, Consumer<Response> callback) {
     if (!(request instanceof Request.After(List<byte[]> versions, Request operation))) {
-      dispatcher.dispatch(request, callback);
+      dispatcher.dispatch(request, /* allowsStaleness= */ true, callback);
       return;
     }
     VersionVector required = VersionVector.EMPTY;
@@ -237,7 +241,7 @@ public final class RequestRouter {
         required,
         isCovered -> {
           if (isCovered) {
-            dispatcher.dispatch(operation, callback);
+            dispatcher.dispatch(operation, /* allowsStaleness= */ false, callback);
           } else {
             callback.accept(SITE_BEHIND);
           }

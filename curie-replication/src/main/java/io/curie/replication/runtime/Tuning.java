@@ -50,6 +50,11 @@ public record Tuning(
   /** Lets a response hold two of the largest records. */
   private static final long MIN_REQUEST_BYTES = 5L * Limits.MAX_RECORD_BYTES;
 
+  /** Returns the size of the term directory's filter, which needs about two bytes per term. */
+  public long getTermFilterBytes() {
+    return checkpointBytes / 4;
+  }
+
   /** Returns the bounds of a shard that has {@code heapBytes} of heap. */
   public static Tuning forHeap(long heapBytes, Duration scrubPeriod) {
     long checkpointBytes = Math.min(heapBytes / 10, MAX_CHECKPOINT_BYTES);

@@ -60,7 +60,10 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   double duplicateProbability;
   double leadershipLossProbability;
   VersionVector remoteEpochs = VersionVector.EMPTY;
+
+  /** The calls other than periodic polls. */
   int callCount;
+
   int endOfEpochReadCount;
 
   private final SiteLayout layout;
@@ -300,7 +303,8 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
     @Override
     public void send(Address destination, Message message) {
       if (message instanceof RequestMessage.Call call
-          && !(call.request() instanceof ReplicaRequest.ReadCatalog)) {
+          && !(call.request() instanceof ReplicaRequest.ReadCatalog)
+          && !(call.request() instanceof ReplicaRequest.ReadTerms)) {
         callCount++;
       }
       var writer = new ByteWriter();

@@ -170,7 +170,7 @@ final class WriteTest {
   void declarationWithoutRequireContextKeepsTheSetting() {
     for (boolean requireContext : List.of(true, false)) {
       site.execute(new Request.PutTable(TABLE, requireContext), Response.Done.class);
-      site.execute(new Request.PutTable(TABLE, null, List.of()), Response.Done.class);
+      site.execute(new Request.PutTable(TABLE, null), Response.Done.class);
 
       assertThat(
               site.execute(new Request.GetTable(TABLE), Response.TableInfo.class).requireContext())
@@ -183,7 +183,7 @@ final class WriteTest {
     for (int index = 0; index < 20; index++) {
       String table = "table" + index;
       List<Response> strict = site.submit(0, new Request.PutTable(table, true));
-      List<Response> plain = site.submit(1, new Request.PutTable(table, null, List.of()));
+      List<Response> plain = site.submit(1, new Request.PutTable(table, null));
       site.runUntil(() -> strict.size() + plain.size() == 2);
 
       assertThat(List.of(strict, plain)).containsOnly(List.of(new Response.Done()));

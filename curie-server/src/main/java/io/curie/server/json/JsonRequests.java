@@ -92,10 +92,8 @@ public final class JsonRequests {
   }
 
   public static Request.PutTable parseTableDefinition(String table, Value body) {
-    var object = new JsonObject("body", body, List.of("require_context", "routed_fields"));
-    List<FieldPath> routedFields = object.findPaths("routed_fields");
-    return new Request.PutTable(
-        table, object.findFlag("require_context"), routedFields == null ? List.of() : routedFields);
+    var object = new JsonObject("body", body, List.of("require_context"));
+    return new Request.PutTable(table, object.findFlag("require_context"));
   }
 
   public static Request.PutIndex parseIndexDefinition(String table, String index, Value body) {

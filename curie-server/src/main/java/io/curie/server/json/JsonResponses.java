@@ -95,8 +95,6 @@ public final class JsonResponses {
       case Response.TableInfo table -> {
         json.writeStringField("name", table.name());
         json.writeBooleanField("require_context", table.requireContext());
-        writeArray(
-            "routed_fields", table.routedFields(), path -> json.writeString(path.toString()));
       }
       case Response.Tables tables -> writeArray("tables", tables.tables(), this::writeObject);
       case Response.IndexInfo index -> {

@@ -4,7 +4,6 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermQuery;
 import io.curie.crdt.TermRange;
-import io.curie.protocol.Condition;
 import io.curie.protocol.Where;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayDeque;
@@ -19,7 +18,7 @@ import java.util.List;
  */
 final class IndexReader implements AutoCloseable {
   /** The postings of records with too many or too long terms, which must be tested one by one. */
-  private static final TermRange OVERFLOW_RANGE =
+  static final TermRange OVERFLOW_RANGE =
       new TermRange(IndexTerms.OVERFLOW_TERM, new byte[] {(byte) 0xFF});
 
   private final IndexLayout layout;
@@ -41,11 +40,7 @@ final class IndexReader implements AutoCloseable {
     this.partitions = (BitSet) partitions.clone();
     query = layout.getTerms().createQuery(where);
     whereFieldCount = where.conditions().size();
-    int equalityCount = 0;
-    for (Condition condition : where.conditions().values()) {
-      equalityCount += condition instanceof Condition.Equal ? 1 : 0;
-    }
-    fixedFieldCount = equalityCount;
+    fixedFieldCount = where.countFixedFields();
     view = tree.getView();
   }
 

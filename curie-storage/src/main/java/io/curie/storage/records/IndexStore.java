@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +34,12 @@ public final class IndexStore {
   /** A small buffer collects few changes per block, so its blocks are smaller. */
   private static final int MIN_BLOCKS_PER_BUFFER = 32;
 
+  private static final int BUFFER_BYTES_PER_TERM_LOG_ENTRY = 128;
+
   private final Store store;
   private final long bufferBytes;
   private final ValueCache blockCache;
+  private final TermLog termLog;
   private final List<IndexWriter> writers = new ArrayList<>();
   private int nextIndexId = FIRST_INDEX_ID;
 
@@ -46,6 +50,7 @@ public final class IndexStore {
     this.store = store;
     bufferBytes = Math.min(memoryBytes / 2, MAX_BUFFER_BYTES);
     blockCache = new ValueCache(memoryBytes - bufferBytes, MAX_BLOCK_BYTES / 4);
+    termLog = new TermLog((int) Math.max(1, bufferBytes / BUFFER_BYTES_PER_TERM_LOG_ENTRY));
     byte[] state = store.get(StoreTable.METADATA, STATE_KEY);
     if (state != null) {
       var reader = new ByteReader(state);
@@ -67,7 +72,7 @@ public final class IndexStore {
   public void setDefinitions(Collection<IndexDefinition> definitions) {
     for (IndexWriter writer : List.copyOf(writers)) {
       if (!definitions.contains(writer.getLayout().getDefinition())) {
-        writer.getTree().drop();
+        writer.drop();
         writers.remove(writer);
       }
     }
@@ -124,6 +129,21 @@ public final class IndexStore {
   public IndexQuery createQuery(IndexDefinition definition, Where where, BitSet partitions) {
     IndexWriter writer = getReadyWriter(definition);
     return new IndexQuery(writer.getLayout(), writer.getTree(), where, partitions);
+  }
+
+  public TermLog getTermLog() {
+    return termLog;
+  }
+
+  /**
+   * Passes on the {@link TermEntry}s of a bounded number of postings, from {@code position}, which
+   * is empty at first. From now on, the {@link TermLog} has the additions to {@code prefix}.
+   *
+   * @return the position of the next step, or null at the end
+   * @throws IllegalStateException if the index is not {@linkplain #isReady ready}
+   */
+  public byte @Nullable [] scanTerms(IndexPrefix prefix, byte[] position, LongConsumer consumer) {
+    return getReadyWriter(prefix.index()).scanTerms(prefix, position, consumer);
   }
 
   /**
@@ -210,7 +230,7 @@ public final class IndexStore {
     byte[] idPrefix = new ByteWriter().writeVarInt(layout.getId()).toByteArray();
     int blockBytes = Math.clamp(bufferBytes / MIN_BLOCKS_PER_BUFFER, 64, MAX_BLOCK_BYTES);
     var tree = new PostingTree(store, blockCache, idPrefix, blockBytes);
-    return new IndexWriter(layout, store, tree, buildPosition);
+    return new IndexWriter(layout, store, tree, termLog, buildPosition);
   }
 
   private void divideBuffer() {

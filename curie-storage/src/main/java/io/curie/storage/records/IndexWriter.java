@@ -2,12 +2,15 @@ package io.curie.storage.records;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
+import io.curie.crdt.TermRange;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +21,19 @@ final class IndexWriter {
   private final IndexLayout layout;
   private final Store store;
   private final PostingTree tree;
+  private final TermLog termLog;
+  private final List<IndexPrefix> loggedPrefixes = new ArrayList<>();
 
   /** The lowest store key that is not indexed yet, or null when the build is complete. */
   private byte @Nullable [] buildPosition;
 
-  IndexWriter(IndexLayout layout, Store store, PostingTree tree, byte @Nullable [] buildPosition) {
+  IndexWriter(
+      IndexLayout layout,
+      Store store,
+      PostingTree tree,
+      TermLog termLog,
+      byte @Nullable [] buildPosition) {
+    this.termLog = termLog;
     this.layout = layout;
     this.store = store;
     this.tree = tree;
@@ -75,6 +86,30 @@ final class IndexWriter {
     }
   }
 
+  /** See {@link IndexStore#scanTerms}. */
+  byte @Nullable [] scanTerms(IndexPrefix prefix, byte[] position, LongConsumer consumer) {
+    if (!loggedPrefixes.contains(prefix)) {
+      loggedPrefixes.add(prefix);
+    }
+    var budget = new StepBudget();
+    var range = new TermRange(position, IndexReader.OVERFLOW_RANGE.toExclusive());
+    var cursor = new AscendingCursor(tree.getView().withoutCache(), range, budget);
+    for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
+      if (budget.isExhausted() && StoreKeys.isBelow(position, posting.key())) {
+        return posting.key();
+      }
+      consumer.accept(prefix.createEntry(posting));
+    }
+    return null;
+  }
+
+  void drop() {
+    tree.drop();
+    if (!loggedPrefixes.isEmpty()) {
+      termLog.clear(); // Its readers would not notice that these prefixes are no longer logged.
+    }
+  }
+
   private byte[] getNextTableStart(byte[] storeKey) {
     int partition = StoreKeys.readPartition(storeKey, 0);
     byte[] start = layout.encodeRecordPrefix(partition);
@@ -90,6 +125,9 @@ final class IndexWriter {
     for (Posting posting : after) {
       if (Collections.binarySearch(before, posting) < 0) {
         tree.applyChange(posting);
+        for (IndexPrefix prefix : loggedPrefixes) {
+          termLog.append(prefix.createEntry(posting));
+        }
       }
     }
   }

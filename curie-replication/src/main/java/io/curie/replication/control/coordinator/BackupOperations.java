@@ -170,7 +170,7 @@ final class BackupOperations {
     return pin != null && PinPlanner.answersRequest(pin, pinRequestId) ? pin : null;
   }
 
-  /** Covers what a backup's rows depend on: their partitions, and the keys of routing entries. */
+  /** Identifies the cluster and its partition count, on which a backup's rows depend. */
   private String getClusterFingerprint() {
     ClusterConfig cluster = environment.cluster();
     return Long.toHexString(

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * The placement rules and a site's first layout. The replica slots form three rows with one column
@@ -57,6 +56,11 @@ public final class Placement {
     return editor.buildVersion(1);
   }
 
+  /** Returns {@code nodes} in the order in which they take the slots. */
+  public static List<Node> sortByZone(List<Node> nodes) {
+    return nodes.stream().sorted(Comparator.comparing(Node::zone)).toList();
+  }
+
   static int getControlGroupSize(int nodeCount) {
     return nodeCount >= LARGE_CONTROL_GROUP_SIZE ? LARGE_CONTROL_GROUP_SIZE : REPLICA_COUNT;
   }
@@ -89,11 +93,9 @@ public final class Placement {
     int partitionCount = cluster.partitionCount();
     int[] slotCounts = countSlots(nodes, partitionCount);
     List<Integer> slots = new ArrayList<>();
-    IntStream.range(0, nodes.size())
-        .boxed()
-        .sorted(Comparator.comparing(index -> nodes.get(index).zone()))
-        .forEach(
-            index -> slots.addAll(Collections.nCopies(slotCounts[index], nodes.get(index).id())));
+    for (Node node : sortByZone(nodes)) {
+      slots.addAll(Collections.nCopies(slotCounts[nodes.indexOf(node)], node.id()));
+    }
     List<List<Integer>> replicas = new ArrayList<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       List<Integer> column = new ArrayList<>();

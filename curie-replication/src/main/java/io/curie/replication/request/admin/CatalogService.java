@@ -25,8 +25,7 @@ import java.util.function.Consumer;
 
 /** Reads and changes the definitions in the catalog. */
 public final class CatalogService {
-  private static final Catalog.Table SYSTEM_TABLE =
-      new Catalog.Table(Limits.SYSTEM_TABLE, false, List.of());
+  private static final Catalog.Table SYSTEM_TABLE = new Catalog.Table(Limits.SYSTEM_TABLE, false);
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(2);
 
   private final SiteClient siteClient;
@@ -59,30 +58,18 @@ public final class CatalogService {
   }
 
   public void putTable(Request.PutTable request, Consumer<Response> callback) {
-    withCurrentCatalog(callback, catalog -> putTable(catalog, request, callback));
-  }
-
-  private void putTable(Catalog catalog, Request.PutTable request, Consumer<Response> callback) {
-    boolean requiresContext = Boolean.TRUE.equals(request.requireContext());
-    var table = new Catalog.Table(request.table(), requiresContext, request.routedFields());
-    Runnable declare = () -> declareTable(table, request.requireContext() == null, callback);
-    Catalog.Table existing = catalog.findTable(table.name());
-    if (existing == null) {
-      String key = Catalog.getRoutingKey(table.name(), table.routedFields());
-      write(
-          createPut(key, Catalog.toDefinition(table.routedFields()), Requirement.NONE),
-          callback,
-          declare);
-    } else if (!existing.routedFields().containsAll(table.routedFields())) {
-      throw CurieException.invalidRequest(
-          "routed_fields cannot be added to an existing table, which routes "
-              + existing.routedFields());
-    } else if (request.requireContext() == null) {
-      // Writing the current setting again could overwrite a concurrent change from another site.
-      syncAndRespond(callback);
-    } else {
-      declare.run();
-    }
+    var table = new Catalog.Table(request.table(), Boolean.TRUE.equals(request.requireContext()));
+    boolean isDefault = request.requireContext() == null;
+    withCurrentCatalog(
+        callback,
+        catalog -> {
+          if (isDefault && catalog.findTable(table.name()) != null) {
+            // Writing the setting again could overwrite a concurrent change from another site.
+            syncAndRespond(callback);
+          } else {
+            declareTable(table, isDefault, callback);
+          }
+        });
   }
 
   /**
@@ -145,25 +132,20 @@ public final class CatalogService {
   }
 
   private void writeAndSync(Request.RecordWrite request, Consumer<Response> callback) {
-    write(request, callback, () -> syncAndRespond(callback));
-  }
-
-  private void syncAndRespond(Consumer<Response> callback) {
-    syncAllShards(/* awaitsBuild= */ true, _ -> callback.accept(new Response.Done()));
-  }
-
-  private void write(
-      Request.RecordWrite request, Consumer<Response> onFailure, Runnable onSuccess) {
     writes.write(
         SYSTEM_TABLE,
         request,
         result -> {
           if (result instanceof Failure) {
-            onFailure.accept(result);
+            callback.accept(result);
           } else {
-            onSuccess.run();
+            syncAndRespond(callback);
           }
         });
+  }
+
+  private void syncAndRespond(Consumer<Response> callback) {
+    syncAllShards(/* awaitsBuild= */ true, _ -> callback.accept(new Response.Done()));
   }
 
   /** Calls back with the indexes that some shard is building. Shards that fail are left out. */

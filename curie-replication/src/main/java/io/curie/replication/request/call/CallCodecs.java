@@ -29,6 +29,10 @@ public final class CallCodecs {
     return reader.readNullable(input -> input.readList(FieldPath::decode));
   }
 
+  static ByteWriter writeLongs(List<Long> values, ByteWriter writer) {
+    return writer.writeList(values, (value, output) -> output.writeLong(value));
+  }
+
   static void writeOrder(HitOrder order, ByteWriter writer) {
     writer.writeByte(
         switch (order) {

@@ -13,8 +13,10 @@ import io.curie.replication.catchup.BackupPage;
 import io.curie.replication.request.catalog.Catalog;
 import io.curie.storage.records.IndexDefinition;
 import io.curie.storage.records.IndexHit;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link ReplicaRequest}. */
@@ -56,8 +58,7 @@ public interface ReplicaReply {
               reader.readList(Row::decode),
               reader.readNullable(IndexHit::decode),
               reader.readBoolean());
-      case 11 ->
-          new Counts(reader.readVarLong(), reader.readList(Group::decode), reader.readBoolean());
+      case 11 -> Counts.decodeFields(reader);
       case 12 ->
           new Changes(
               reader.readList(Changes::decodeChange),
@@ -66,6 +67,23 @@ public interface ReplicaReply {
       case 13 -> new Definitions(reader.readNullable(Value::decode));
       case 14 -> new CatalogSynced(reader.readList(IndexDefinition::decode));
       case 15 -> ShardReport.decode(reader);
+      case 16 ->
+          new SiteCounts(
+              Counts.decodeFields(reader),
+              reader.readList(ByteReader::readLong),
+              reader.readSignedVarLong());
+      case 17 ->
+          new Route(
+              CallCodecs.readPartitions(reader),
+              reader.readList(ByteReader::readLong),
+              reader.readBoolean());
+      case 18 ->
+          new Terms(
+              reader.readList(ByteReader::readLong),
+              reader.readLong(),
+              reader.readBoolean(),
+              reader.readNullable(ByteReader::readBytes),
+              reader.readBoolean());
       case 20 -> new BackedUp(BackupPage.decode(reader));
       case 21 -> new Confirmed();
       case 22 -> new ErasedKeys(reader.readList(RecordKey::decode));
@@ -232,6 +250,12 @@ public interface ReplicaReply {
 
   /** The count of matching records, and the groups if the request asks for them. */
   record Counts(long total, List<Group> groups, boolean isIndexing) implements ReplicaReply {
+    public static Counts of(long total, Map<byte[], Long> countsByTerm, boolean isIndexing) {
+      List<Group> groups = new ArrayList<>(countsByTerm.size());
+      countsByTerm.forEach((term, count) -> groups.add(new Group(term, count)));
+      return new Counts(total, groups, isIndexing);
+    }
+
     @Override
     public long getSizeBytes() {
       return groups.stream().mapToLong(group -> ROW_OVERHEAD_BYTES + group.term().length).sum();
@@ -239,8 +263,77 @@ public interface ReplicaReply {
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(11).writeVarLong(total).writeList(groups, Group::encode);
-      writer.writeBoolean(isIndexing);
+      encodeFields(writer.writeByte(11));
+    }
+
+    private ByteWriter encodeFields(ByteWriter writer) {
+      return writer.writeVarLong(total).writeList(groups, Group::encode).writeBoolean(isIndexing);
+    }
+
+    private static Counts decodeFields(ByteReader reader) {
+      return new Counts(reader.readVarLong(), reader.readList(Group::decode), reader.readBoolean());
+    }
+  }
+
+  /**
+   * The sum of the shards' counts.
+   *
+   * @param asOfMillis per site, the time up to which its writes are included
+   * @param validNanos for how much longer it may serve new requests
+   */
+  record SiteCounts(Counts counts, List<Long> asOfMillis, long validNanos) implements ReplicaReply {
+    @Override
+    public long getSizeBytes() {
+      return counts.getSizeBytes();
+    }
+
+    public SiteCounts withValidNanos(long newValidNanos) {
+      return new SiteCounts(counts, asOfMillis, newValidNanos);
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      CallCodecs.writeLongs(asOfMillis, counts.encodeFields(writer.writeByte(16)))
+          .writeSignedVarLong(validNanos);
+    }
+  }
+
+  /**
+   * The partitions that a query must ask.
+   *
+   * @param asOfMillis per site, the time up to which its writes have no match in other partitions
+   * @param isIndexing whether the postings of other partitions lag behind their records
+   */
+  record Route(BitSet partitions, List<Long> asOfMillis, boolean isIndexing)
+      implements ReplicaReply {
+    @Override
+    public void encode(ByteWriter writer) {
+      CallCodecs.writePartitions(partitions, writer.writeByte(17));
+      CallCodecs.writeLongs(asOfMillis, writer).writeBoolean(isIndexing);
+    }
+  }
+
+  /**
+   * Term entries from a shard's log, up to {@code logPosition}, and from a step of a scan.
+   *
+   * @param hasGap whether entries are missing, so that all scans must start again
+   * @param scanPosition where the scan continues, or null at its end
+   */
+  record Terms(
+      List<Long> entries,
+      long logPosition,
+      boolean hasGap,
+      byte @Nullable [] scanPosition,
+      boolean isIndexing)
+      implements ReplicaReply {
+    @Override
+    public void encode(ByteWriter writer) {
+      CallCodecs.writeLongs(entries, writer.writeByte(18))
+          .writeLong(logPosition)
+          .writeBoolean(hasGap);
+      writer
+          .writeNullable(scanPosition, (position, output) -> output.writeBytes(position))
+          .writeBoolean(isIndexing);
     }
   }
 

@@ -6,11 +6,10 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.MalformedDataException;
-import io.curie.protocol.Where;
 import io.curie.replication.catchup.CatchUpMessage.RowChunk;
 import io.curie.replication.partition.WriteCommand;
-import io.curie.storage.records.IndexDefinition;
 import io.curie.storage.records.IndexHit;
+import io.curie.storage.records.IndexPrefix;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +41,7 @@ public sealed interface ReplicaRequest {
               reader.readVarInt(),
               reader.readBoolean(),
               CallCodecs.readFields(reader));
-      case 5 ->
-          new CountMatches(
-              CallCodecs.readPartitions(reader),
-              IndexDefinition.decode(reader),
-              Where.decode(reader),
-              reader.readVarInt() - 1);
+      case 5 -> new CountMatches(CallCodecs.readPartitions(reader), CountQuery.decode(reader));
       case 6 ->
           new ReadChanges(
               CallCodecs.readPartitions(reader),
@@ -57,6 +51,14 @@ public sealed interface ReplicaRequest {
       case 7 -> new ReadCatalog(reader.readLong());
       case 8 -> new SyncCatalog(reader.readBoolean());
       case 9 -> new VerifyShard(CallCodecs.readPartitions(reader));
+      case 10 -> new CountSite(CountQuery.decode(reader));
+      case 11 -> new FindRoute(IndexPrefix.decode(reader), reader.readVarLong());
+      case 12 ->
+          new ReadTerms(
+              CallCodecs.readPartitions(reader),
+              CallCodecs.readPartitions(reader),
+              reader.readLong(),
+              reader.readNullable(ReadTerms.Scan::decode));
       case 20 ->
           new ReadBackupPage(
               reader.readVarInt(),
@@ -143,16 +145,55 @@ public sealed interface ReplicaRequest {
     }
   }
 
-  /**
-   * Counts, by the index's field {@code groupFieldIndex} unless -1; {@link ReplicaReply.Counts}.
-   */
-  record CountMatches(BitSet partitions, IndexDefinition index, Where where, int groupFieldIndex)
-      implements ReplicaRequest {
+  /** Counts in {@code partitions}; {@link ReplicaReply.Counts}. */
+  record CountMatches(BitSet partitions, CountQuery query) implements ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
-      index.encode(CallCodecs.writePartitions(partitions, writer.writeByte(5)));
-      where.encode(writer);
-      writer.writeVarInt(groupFieldIndex + 1);
+      query.encode(CallCodecs.writePartitions(partitions, writer.writeByte(5)));
+    }
+  }
+
+  /** Asks for a recent count of the whole site; {@link ReplicaReply.SiteCounts}. */
+  record CountSite(CountQuery query) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      query.encode(writer.writeByte(10));
+    }
+  }
+
+  /** Looks a term up in the shard's term directory; {@link ReplicaReply.Route}. */
+  record FindRoute(IndexPrefix prefix, long hash) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      prefix.encode(writer.writeByte(11));
+      writer.writeVarLong(hash);
+    }
+  }
+
+  /**
+   * Reads the terms in {@code slices} that {@code partitions} have gained since {@code
+   * logPosition}, and those of one step of {@code scan}; {@link ReplicaReply.Terms}.
+   */
+  record ReadTerms(BitSet partitions, BitSet slices, long logPosition, @Nullable Scan scan)
+      implements ReplicaRequest {
+    /** A scan of all postings of an index. {@code position} is empty at its start. */
+    public record Scan(IndexPrefix prefix, byte[] position) {
+      void encode(ByteWriter writer) {
+        prefix.encode(writer);
+        writer.writeBytes(position);
+      }
+
+      static Scan decode(ByteReader reader) {
+        return new Scan(IndexPrefix.decode(reader), reader.readBytes());
+      }
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      CallCodecs.writePartitions(partitions, writer.writeByte(12));
+      CallCodecs.writePartitions(slices, writer)
+          .writeLong(logPosition)
+          .writeNullable(scan, Scan::encode);
     }
   }
 

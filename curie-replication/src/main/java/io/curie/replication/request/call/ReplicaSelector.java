@@ -3,25 +3,30 @@ package io.curie.replication.request.call;
 import io.curie.protocol.Topology;
 import io.curie.replication.control.SiteDirectory;
 import io.curie.replication.control.SiteLayout;
+import io.curie.replication.control.layout.Placement;
 import io.curie.replication.group.GroupHost;
 import io.curie.replication.partition.Partition;
 import io.curie.replication.partition.Partitions;
 import io.curie.replication.runtime.Address;
+import io.curie.replication.runtime.ClusterConfig;
 import io.curie.replication.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the shards to call. Every method needs the directory to have a layout. */
+/** Chooses the shards to call. Every other method needs {@link #hasLayout} to be true. */
 public final class ReplicaSelector {
   /** The partitions that one call asks {@code shard} about. */
   public record Assignment(Address shard, BitSet partitions) {}
 
   private static final int UNKNOWN_NODE = -1;
+  private static final double MAX_ROW_COVER_RATIO = 1.25;
 
   private final Environment environment;
   private final SiteDirectory directory;
@@ -30,6 +35,10 @@ public final class ReplicaSelector {
   private final int[] leaderHints;
   private final Map<Address, BitSet> partitionsByShard = new HashMap<>();
   private BitSet localPartitions = new BitSet();
+
+  /** The shards that this one reads from while none of them fails. */
+  private List<Assignment> cover = List.of();
+
   private @Nullable SiteLayout indexedLayout;
 
   public ReplicaSelector(
@@ -40,6 +49,10 @@ public final class ReplicaSelector {
     this.calls = calls;
     leaderHints = new int[environment.cluster().partitionCount()];
     Arrays.fill(leaderHints, UNKNOWN_NODE);
+  }
+
+  public boolean hasLayout() {
+    return directory.hasLayout();
   }
 
   /** Returns the likeliest leader of {@code partition}, or else a replica that may know it. */
@@ -81,22 +94,37 @@ public final class ReplicaSelector {
     indexLayout();
     List<Assignment> assignments = new ArrayList<>();
     BitSet uncovered = (BitSet) requested.clone();
-    Assignment local = assign(environment.address(), uncovered, excluded);
-    if (!local.partitions().isEmpty()) {
-      assignments.add(local);
-      uncovered.andNot(local.partitions());
+    addAssignment(assign(environment.address(), uncovered, excluded), assignments, uncovered);
+    // A random start spreads the reads that need only a part of the cover.
+    int start =
+        uncovered.isEmpty() || cover.isEmpty() ? 0 : environment.random().nextInt(cover.size());
+    for (int offset = 0;
+        offset < cover.size() && !uncovered.isEmpty() && assignments.size() < maxShardCount;
+        offset++) {
+      Assignment member = cover.get((start + offset) % cover.size());
+      if (member.partitions().intersects(uncovered) && !calls.isSuspected(member.shard())) {
+        var subset = (BitSet) member.partitions().clone();
+        subset.and(uncovered);
+        addAssignment(assign(member.shard(), subset, excluded), assignments, uncovered);
+      }
     }
     while (!uncovered.isEmpty() && assignments.size() < maxShardCount) {
-      // A random start spreads the load over the covers of equal size.
       int partition = uncovered.nextSetBit(environment.random().nextInt(uncovered.length()));
       Assignment best = assignBestReplica(partition, uncovered, excluded);
       uncovered.clear(partition);
       if (best != null) {
-        assignments.add(best);
-        uncovered.andNot(best.partitions());
+        addAssignment(best, assignments, uncovered);
       }
     }
     return assignments;
+  }
+
+  private static void addAssignment(
+      Assignment assignment, List<Assignment> assignments, BitSet uncovered) {
+    if (!assignment.partitions().isEmpty()) {
+      assignments.add(assignment);
+      uncovered.andNot(assignment.partitions());
+    }
   }
 
   /** Returns this shard's view of the site, for clients that route by themselves. */
@@ -146,14 +174,24 @@ public final class ReplicaSelector {
     return partitionsByShard.getOrDefault(shard, new BitSet());
   }
 
-  /** Returns about how many shards a read of all partitions asks. */
-  public int estimateCoverSize() {
-    int nodeCount = directory.getLayout().nodes().size();
-    return Math.ceilDiv(nodeCount, countReplicas(0)) * environment.cluster().shardCount();
+  /** Returns how many shards a read of all partitions asks. */
+  public int getCoverSize() {
+    indexLayout();
+    return cover.size();
+  }
+
+  public int getNodeCount() {
+    return directory.getLayout().nodes().size();
   }
 
   public int countReplicas(int partition) {
     return getReplicaNodes(partition).size();
+  }
+
+  BitSet getAllPartitions() {
+    var all = new BitSet();
+    all.set(0, leaderHints.length);
+    return all;
   }
 
   /** Returns every shard of the site. */
@@ -221,6 +259,36 @@ public final class ReplicaSelector {
     localPartitions = (BitSet) getPartitions(environment.address()).clone();
     localPartitions.andNot(
         listLeavingPartitions().getOrDefault(environment.address(), new BitSet()));
+    cover = List.of();
+    List<Assignment> greedyCover = selectReplicas(getAllPartitions(), Map.of(), Integer.MAX_VALUE);
+    List<Assignment> rowCover = createRowCover(layout);
+    // Many moves can scatter a row over most of the nodes.
+    cover = rowCover.size() <= MAX_ROW_COVER_RATIO * greedyCover.size() ? rowCover : greedyCover;
+  }
+
+  /**
+   * Covers the partitions with this node's row of the placement, which is its zone if there are
+   * three. The nodes of a row then read only from each other, so their messages share packets.
+   */
+  private List<Assignment> createRowCover(SiteLayout layout) {
+    int ownNode = environment.address().node();
+    List<Integer> nodeIds =
+        Placement.sortByZone(layout.nodes()).stream().map(ClusterConfig.Node::id).toList();
+    int row = Math.max(0, nodeIds.indexOf(ownNode)) * Placement.REPLICA_COUNT / nodeIds.size();
+    Map<Address, BitSet> partitionsByMember = new LinkedHashMap<>();
+    for (int partition = 0; partition < leaderHints.length; partition++) {
+      List<Integer> replicas =
+          getReplicaNodes(partition).stream()
+              .sorted(Comparator.comparingInt(nodeIds::indexOf))
+              .toList();
+      int node = replicas.contains(ownNode) ? ownNode : replicas.get(row % replicas.size());
+      partitionsByMember
+          .computeIfAbsent(getShard(node, partition), _ -> new BitSet())
+          .set(partition);
+    }
+    return partitionsByMember.entrySet().stream()
+        .map(entry -> new Assignment(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   /** Returns the nodes that hold the partition's data, which a joining replica may not do yet. */

@@ -1,7 +1,6 @@
 package io.curie.replication.request.call;
 
 import io.curie.protocol.ErrorCode;
-import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +71,7 @@ public final class ReplyBudget {
     }
 
     /** Returns a callback that ends this reservation and then calls {@code callback}. */
-    public Consumer<Response> releaseBefore(Consumer<Response> callback) {
+    public <T> Consumer<T> releaseBefore(Consumer<T> callback) {
       return response -> {
         resize(0);
         if (equals(exempt)) {

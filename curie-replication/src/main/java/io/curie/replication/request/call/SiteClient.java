@@ -24,6 +24,9 @@ public record SiteClient(
 
   private static final int MAX_RETRY_DELAY_FACTOR = 5;
 
+  /** The age of a route or a shared count. A query may miss the changes of the last second. */
+  public static final Duration MAX_STALENESS = Duration.ofMillis(900);
+
   public long getDeadlineNanos(Duration timeout) {
     return environment.clock().getMonotonicNanos() + timeout.toNanos();
   }
@@ -90,8 +93,6 @@ public record SiteClient(
   }
 
   public BitSet getAllPartitions() {
-    var partitions = new BitSet();
-    partitions.set(0, environment.cluster().partitionCount());
-    return partitions;
+    return selector.getAllPartitions();
   }
 }

@@ -5,7 +5,6 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
-import io.curie.replication.request.query.TermDirectory;
 import io.curie.storage.records.IndexDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,25 +22,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * table/NAME        [requiresContext]
- * routing/TABLE/ID  [field, ...]
  * index/TABLE/NAME  [field, ...]
  * credential/NAME   [role, [table, ...], tokenHash]
  * </pre>
- *
- * <p>A table's first declaration also writes a routing record, which is never changed. Concurrent
- * first declarations may leave several, and a gateway may have written under any of them, so only
- * the fields that all of them name are routed.
  */
 public final class Catalog {
-  /** A table's definition. See {@link TermDirectory} for {@code routedFields}. */
-  public record Table(String name, boolean requiresContext, List<FieldPath> routedFields) {}
+  /** A table's definition. */
+  public record Table(String name, boolean requiresContext) {}
 
   public static final Catalog EMPTY = new Catalog(Value.from(Map.of()));
 
   public static final String DEFINITION_FIELD = "definition";
 
   private final long digest;
-  private final Map<String, List<FieldPath>> routedFieldsByTable = new HashMap<>();
   private final Map<String, Table> tables = new LinkedHashMap<>();
   private final Map<String, Map<String, IndexDefinition>> indexesByTable = new HashMap<>();
   private final List<IndexDefinition> indexes = new ArrayList<>();
@@ -71,15 +64,7 @@ public final class Catalog {
 
   private void addDefinition(String[] key, List<Value> items) {
     switch (key[0]) {
-      case "routing" ->
-          routedFieldsByTable.merge(
-              key[1],
-              FieldPath.parseAll(toStrings(items)),
-              (first, second) -> first.stream().filter(second::contains).toList());
-      case "table" -> { // Its key sorts after those of the routing records.
-        List<FieldPath> routedFields = routedFieldsByTable.getOrDefault(key[1], List.of());
-        tables.put(key[1], new Table(key[1], items.getFirst().asBoolean(), routedFields));
-      }
+      case "table" -> tables.put(key[1], new Table(key[1], items.getFirst().asBoolean()));
       case "index" -> {
         var index = new IndexDefinition(key[1], key[2], FieldPath.parseAll(toStrings(items)));
         indexes.add(index);
@@ -133,10 +118,6 @@ public final class Catalog {
 
   public static String getTableKey(String name) {
     return "table/" + name;
-  }
-
-  public static String getRoutingKey(String table, List<FieldPath> routedFields) {
-    return "routing/" + table + "/" + Long.toHexString(computeDigest(toDefinition(routedFields)));
   }
 
   public static String getIndexKey(String table, String name) {

@@ -30,8 +30,6 @@ public final class CatalogCache {
   /** Bounds the load that requests for unknown names put on the system partition. */
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(5);
 
-  private static final Duration MAX_FRESH_AGE = Duration.ofSeconds(1);
-
   private static final int MAX_WAITER_COUNT = 1 << 15;
 
   private final SiteClient siteClient;
@@ -41,7 +39,6 @@ public final class CatalogCache {
   private volatile Catalog catalog;
   private List<Consumer<Boolean>> waiters = new ArrayList<>();
   private boolean isRefreshing;
-  private long freshUntilNanos;
 
   public CatalogCache(
       SiteClient siteClient, SiteDirectory directory, Store store, IndexBuilder indexBuilder) {
@@ -85,23 +82,12 @@ public final class CatalogCache {
     }
   }
 
-  /**
-   * Returns whether the copy has every definition that is older than a second. Frequent calls keep
-   * it so while the system table is available.
-   */
-  public boolean checkFreshness() {
-    if (siteClient.hasPassed(freshUntilNanos - MAX_FRESH_AGE.toNanos() / 2)) {
-      startRefresh();
-    }
-    return !siteClient.hasPassed(freshUntilNanos);
-  }
-
   private void startRefresh() {
     if (isRefreshing || !directory.hasLayout()) {
       return;
     }
     isRefreshing = true;
-    long expiryNanos = siteClient.getDeadlineNanos(MAX_FRESH_AGE);
+
     List<Consumer<Boolean>> batch = waiters;
     waiters = new ArrayList<>();
     Scatter.start(
@@ -113,7 +99,7 @@ public final class CatalogCache {
           if (reply.definitions() != null) {
             install(reply.definitions());
           }
-          freshUntilNanos = expiryNanos;
+
           finishRefresh(batch, true);
         },
         _ -> finishRefresh(batch, false));

@@ -7,6 +7,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
 import io.curie.replication.partition.Partition;
+import io.curie.replication.request.call.CountQuery;
 import io.curie.replication.request.call.PageSource;
 import io.curie.replication.request.call.ReplicaReply;
 import io.curie.replication.request.call.ReplicaReply.Row;
@@ -101,23 +102,24 @@ public final class QueryExecutor {
   }
 
   public void countMatches(CountMatches request, Consumer<ReplicaReply> callback) {
+    CountQuery query = request.query();
     awaitIndex(
-        request.index(),
+        query.index(),
         request.partitions(),
         callback,
         replicas -> {
-          IndexQuery query =
-              indexes.createQuery(request.index(), request.where(), request.partitions());
-          IndexCount count = query.startCount(request.groupFieldIndex());
+          IndexCount count =
+              indexes
+                  .createQuery(query.index(), query.where(), request.partitions())
+                  .startCount(query.groupFieldIndex());
           boolean isIndexing = replicas.isIndexing(request.partitions());
-          runSteps(count, callback, _ -> callback.accept(createCounts(count, isIndexing)));
+          runSteps(
+              count,
+              callback,
+              _ ->
+                  callback.accept(
+                      ReplicaReply.Counts.of(count.getTotal(), count.getGroups(), isIndexing)));
         });
-  }
-
-  private static ReplicaReply createCounts(IndexCount count, boolean isIndexing) {
-    List<ReplicaReply.Group> groups = new ArrayList<>(count.getGroups().size());
-    count.getGroups().forEach((term, size) -> groups.add(new ReplicaReply.Group(term, size)));
-    return new ReplicaReply.Counts(count.getTotal(), groups, isIndexing);
   }
 
   /**

@@ -3,35 +3,29 @@ package io.curie.replication.request.query;
 import io.curie.crdt.IndexTerms;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
-import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
-import io.curie.protocol.Response.Failure;
-import io.curie.replication.control.Epoch;
 import io.curie.replication.control.EpochService;
+import io.curie.replication.request.call.CountQuery;
 import io.curie.replication.request.call.PageSource;
 import io.curie.replication.request.call.ReplicaReply;
+import io.curie.replication.request.call.ReplicaReply.Route;
 import io.curie.replication.request.call.ReplicaReply.Row;
-import io.curie.replication.request.call.ReplicaRequest;
 import io.curie.replication.request.call.ReplyBudget.Reservation;
-import io.curie.replication.request.call.Scatter;
-import io.curie.replication.request.call.Scatter.Part;
 import io.curie.replication.request.call.SiteClient;
-import io.curie.replication.request.catalog.Catalog;
 import io.curie.replication.request.replica.Tokens;
+import io.curie.replication.request.routing.TermRouter;
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.storage.records.HitOrder;
 import io.curie.storage.records.IndexDefinition;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +34,8 @@ import org.jspecify.annotations.Nullable;
  * CurieException} for an invalid request, before they start anything.
  */
 public final class QueryService {
-  private static final int MAX_GROUP_COUNT = 100_000;
-  private static final Failure TOO_MANY_GROUPS =
-      new Failure(ErrorCode.TOO_LARGE, "group_by gives more than " + MAX_GROUP_COUNT + " groups");
+  /** A smaller site covers all partitions with two nodes, so routing would save no call. */
+  private static final int MIN_ROUTING_NODE_COUNT = 7;
 
   private interface ResponseFactory {
     Response create(PageRead.Result page, byte @Nullable [] cursor);
@@ -51,24 +44,39 @@ public final class QueryService {
   private final SiteClient siteClient;
   private final EpochService epochs;
   private final Tokens tokens;
-  private final TermDirectory termDirectory;
-  private long asOfEpochNumber = -1;
-  private Map<String, Long> asOfMillis = Map.of();
+  private final SiteCounter counter;
+  private final TermRouter router;
+  private @Nullable List<Long> namedTimes;
+  private Map<String, Long> timesBySiteName = Map.of();
 
   public QueryService(
-      SiteClient siteClient, EpochService epochs, Tokens tokens, TermDirectory termDirectory) {
-    this.termDirectory = termDirectory;
+      SiteClient siteClient, EpochService epochs, Tokens tokens, SiteCounter counter) {
     this.siteClient = siteClient;
     this.epochs = epochs;
     this.tokens = tokens;
+    this.counter = counter;
+    router = new TermRouter(siteClient);
   }
 
   public void query(
-      Catalog.Table table,
       IndexDefinition index,
       Request.Query request,
+      boolean allowsStaleness,
       Consumer<Response> callback) {
     request.where().resolve(index.fields());
+    if (request.cursor() == null
+        && allowsStaleness
+        && isLargeSite()
+        && router.isSelective(index, request.where())) {
+      router.findRoute(
+          index, request.where(), route -> readMatches(index, request, route, callback), callback);
+    } else {
+      readMatches(index, request, createFullRoute(), callback);
+    }
+  }
+
+  private void readMatches(
+      IndexDefinition index, Request.Query request, Route route, Consumer<Response> callback) {
     HitOrder order =
         switch (request.order()) {
           case ANY -> HitOrder.UNORDERED;
@@ -77,31 +85,28 @@ public final class QueryService {
         };
     boolean includesRecords = request.fields() != null;
     var source = new PageSource.Matches(index, request.where(), order);
-    Map<String, Long> asOf = getAsOfMillis();
-    var parameters =
-        new PageRead.Parameters(source, request.limit(), includesRecords, request.fields());
-    // A query's page may be short only at the end.
-    ResponseFactory responseFactory =
-        (page, cursor) ->
-            cursor != null && page.rows().size() < request.limit()
-                ? siteClient.replies().getLimits().createTooLargeFailure()
-                : new Response.QueryPage(
-                    getKeys(page),
-                    includesRecords ? getRecords(page) : null,
-                    cursor,
-                    page.isIndexing(),
-                    asOf);
-    Consumer<PageCursor> reader = cursor -> readPage(parameters, cursor, callback, responseFactory);
-    if (request.cursor() != null) {
-      reader.accept(verifyCursor(source, request.cursor()));
-    } else {
-      termDirectory.findPartitions(
-          table,
-          index,
-          request.where(),
-          partitions -> reader.accept(PageCursor.createInitial(partitions)),
-          callback);
-    }
+    readPage(
+        new PageRead.Parameters(source, request.limit(), includesRecords, request.fields()),
+        request.cursor() == null
+            ? PageCursor.createInitial(route.partitions())
+            : verifyCursor(source, request.cursor()),
+        callback,
+        (page, cursor) -> {
+          if (cursor != null && page.rows().size() < request.limit()) {
+            // A query's page may be short only at the end.
+            return siteClient.replies().getLimits().createTooLargeFailure();
+          }
+          if (request.cursor() == null && isLargeSite()) {
+            router.recordResult(
+                index, request.where(), cursor == null ? page.rows().size() : Long.MAX_VALUE);
+          }
+          return new Response.QueryPage(
+              getKeys(page),
+              includesRecords ? getRecords(page) : null,
+              cursor,
+              page.isIndexing() || route.isIndexing(),
+              nameSites(route.asOfMillis()));
+        });
   }
 
   public void scan(Request.Scan request, Consumer<Response> callback) {
@@ -123,9 +128,9 @@ public final class QueryService {
   }
 
   public void count(
-      Catalog.Table table,
       IndexDefinition index,
       Request.Count request,
+      boolean allowsStaleness,
       Consumer<Response> callback) {
     request.where().resolve(index.fields());
     FieldPath groupBy = request.groupBy();
@@ -134,45 +139,38 @@ public final class QueryService {
       throw CurieException.invalidRequest(
           "group_by must be one of the index's fields " + index.fields());
     }
-    Map<String, Long> asOf = getAsOfMillis();
-    Reservation reservation = siteClient.replies().createReservation();
-    Consumer<Response> respond = reservation.releaseBefore(callback);
-    termDirectory.findPartitions(
-        table,
-        index,
-        request.where(),
-        partitions ->
-            Scatter.start(
-                siteClient,
-                reservation,
-                partitions,
-                ReplicaReply.Counts.class,
-                subset ->
-                    new ReplicaRequest.CountMatches(
-                        subset, index, request.where(), groupFieldIndex),
-                parts -> respond.accept(sumCounts(parts, asOf)),
-                respond),
-        respond);
+    var query = new CountQuery(index, request.where(), groupFieldIndex);
+    Consumer<ReplicaReply> onReply = reply -> callback.accept(createResponse(query, reply));
+    if (!allowsStaleness || !isLargeSite()) {
+      counter.count(query, createFullRoute(), onReply);
+    } else if (router.isSelective(index, request.where())) {
+      router.findRoute(
+          index, request.where(), route -> counter.count(query, route, onReply), callback);
+    } else {
+      counter.countShared(query, onReply);
+    }
   }
 
-  private static Response sumCounts(List<Part<ReplicaReply.Counts>> parts, Map<String, Long> asOf) {
-    long total = 0;
-    boolean isIndexing = false;
-    Map<byte[], Long> countsByTerm = new TreeMap<>(Arrays::compareUnsigned);
-    for (Part<ReplicaReply.Counts> part : parts) {
-      total += part.reply().total();
-      isIndexing |= part.reply().isIndexing();
-      part.reply()
-          .groups()
-          .forEach(each -> countsByTerm.merge(each.term(), each.count(), Long::sum));
+  private Response createResponse(CountQuery query, ReplicaReply reply) {
+    if (!(reply instanceof ReplicaReply.SiteCounts(var counts, List<Long> asOfMillis, _))) {
+      return ((ReplicaReply.Failed) reply).failure();
     }
-    if (countsByTerm.size() > MAX_GROUP_COUNT) {
-      return TOO_MANY_GROUPS;
+    if (isLargeSite()) {
+      router.recordResult(query.index(), query.where(), counts.total());
     }
-    List<Response.Group> groups = new ArrayList<>(countsByTerm.size());
-    countsByTerm.forEach(
-        (term, count) -> groups.add(new Response.Group(IndexTerms.decodeGroup(term), count)));
-    return new Response.Counts(total, groups, isIndexing, asOf);
+    List<Response.Group> groups = new ArrayList<>(counts.groups().size());
+    for (ReplicaReply.Group group : counts.groups()) {
+      groups.add(new Response.Group(IndexTerms.decodeGroup(group.term()), group.count()));
+    }
+    return new Response.Counts(counts.total(), groups, counts.isIndexing(), nameSites(asOfMillis));
+  }
+
+  private boolean isLargeSite() {
+    return siteClient.selector().getNodeCount() >= MIN_ROUTING_NODE_COUNT;
+  }
+
+  private Route createFullRoute() {
+    return new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis(), false);
   }
 
   private void readPage(
@@ -212,23 +210,20 @@ public final class QueryService {
     return scope.toByteArray();
   }
 
-  /** Returns the times of an epoch that is already published, which later reads all include. */
-  private Map<String, Long> getAsOfMillis() {
-    Epoch epoch = epochs.getLatestEpoch();
-    long epochNumber = epoch == null ? 0 : epoch.number();
-    if (epochNumber != asOfEpochNumber) {
+  /** Returns the times of the other sites by name. Consecutive calls mostly have equal times. */
+  private Map<String, Long> nameSites(List<Long> times) {
+    if (!times.equals(namedTimes)) {
       List<ClusterConfig.Site> sites = siteClient.environment().cluster().sites();
-      List<Long> times = epoch == null ? List.of() : epoch.asOfMillis();
       Map<String, Long> timesByName = new LinkedHashMap<>();
       for (int site = 0; site < sites.size(); site++) {
         if (site != siteClient.environment().address().site()) {
           timesByName.put(sites.get(site).name(), site < times.size() ? times.get(site) : 0L);
         }
       }
-      asOfEpochNumber = epochNumber;
-      asOfMillis = Collections.unmodifiableMap(timesByName);
+      namedTimes = times;
+      timesBySiteName = Collections.unmodifiableMap(timesByName);
     }
-    return asOfMillis;
+    return timesBySiteName;
   }
 
   private static List<String> getKeys(PageRead.Result page) {

@@ -17,13 +17,9 @@ import io.curie.protocol.Update;
 import io.curie.replication.partition.WriteCommand;
 import io.curie.replication.request.call.LeaderWrite;
 import io.curie.replication.request.call.ReplicaRequest;
-import io.curie.replication.request.call.ReplicaRequest.PartitionKey;
 import io.curie.replication.request.call.SiteClient;
 import io.curie.replication.request.catalog.Catalog;
-import io.curie.replication.request.query.TermDirectory;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,15 +39,10 @@ public final class WriteService {
 
   private final SiteClient siteClient;
   private final ContextAuthenticator contextAuthenticator;
-  private final TermDirectory termDirectory;
   private final long internalKeyPrefix;
   private long internalKeyCount;
 
-  public WriteService(
-      SiteClient siteClient,
-      ContextAuthenticator contextAuthenticator,
-      TermDirectory termDirectory) {
-    this.termDirectory = termDirectory;
+  public WriteService(SiteClient siteClient, ContextAuthenticator contextAuthenticator) {
     this.siteClient = siteClient;
     this.contextAuthenticator = contextAuthenticator;
     internalKeyPrefix = siteClient.environment().random().nextLong();
@@ -80,13 +71,8 @@ public final class WriteService {
       Consumer<? super Response.WriteResult> callback) {
     var key = RecordKey.of(table.name(), operation.key());
     ReadContext context;
-    List<PartitionKey> entries;
     try {
       context = authenticateContext(table, key, operation);
-      entries =
-          !table.routedFields().isEmpty() && operation instanceof Request.UpdateRecord update
-              ? termDirectory.listEntries(table, update.update())
-              : List.of();
     } catch (CurieException e) {
       callback.accept(Response.Failure.of(e));
       return;
@@ -100,42 +86,7 @@ public final class WriteService {
             clientKey == null ? 0 : clientKey.bodyDigest());
     int partition = siteClient.getPartition(table.name(), operation.key());
     var request = new ReplicaRequest.WriteRecord(partition, command);
-    if (entries.isEmpty()) {
-      new LeaderWrite(siteClient, request, callback).startAttempt();
-    } else {
-      registerAndWrite(entries, request, callback);
-    }
-  }
-
-  /** Starts {@code request} only after its partition is in all of {@code entries}. */
-  private void registerAndWrite(
-      List<PartitionKey> entries,
-      ReplicaRequest.WriteRecord request,
-      Consumer<? super Response.WriteResult> callback) {
-    List<Response.WriteResult> results = new ArrayList<>();
-    Consumer<Response.WriteResult> onRegistered =
-        result -> {
-          results.add(result);
-          if (results.size() < entries.size()) {
-            return;
-          }
-          for (Response.WriteResult each : results) {
-            if (each instanceof Response.Failure(ErrorCode code, _)) {
-              ErrorCode certainCode = code.isOutcomeUnknown() ? ErrorCode.NO_QUORUM : code;
-              callback.accept(
-                  new Response.Failure(certainCode, "cannot register the value of a routed field"));
-              return;
-            }
-          }
-          new LeaderWrite(siteClient, request, callback).startAttempt();
-        };
-    Mutation registration = TermDirectory.createRegistration(request.partition());
-    for (PartitionKey entry : entries) {
-      var command = new WriteCommand(entry.key(), registration, null, createInternalKey(), 0);
-      new LeaderWrite(
-              siteClient, new ReplicaRequest.WriteRecord(entry.partition(), command), onRegistered)
-          .startAttempt();
-    }
+    new LeaderWrite(siteClient, request, callback).startAttempt();
   }
 
   private @Nullable ReadContext authenticateContext(
