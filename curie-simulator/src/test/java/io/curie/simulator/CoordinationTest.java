@@ -61,17 +61,19 @@ final class CoordinationTest {
     }
   }
 
-  @Test
-  void longHistoryIsResentAfterASplit() {
+  @ParameterizedTest(name = "lateRoundCount={0}")
+  @ValueSource(ints = {0, 1})
+  void longHistoryIsResentAfterASplit(int lateRoundCount) {
     startSites(1, 2, Tuning.DEFAULT);
     sites.isolate(0);
     writeEverywhere(5);
     sites.runSeconds(2500);
     // These writes are admitted only after all earlier epochs.
-    writeEverywhere(1);
+    writeEverywhere(lateRoundCount);
     sites.heal();
-    verifyWrites();
+    sites.runSeconds(2);
     assertThat(operators.get(0).getStatus("peers", 0, "lag_ms").asLong()).isLessThan(4000);
+    verifyWrites();
   }
 
   @Test

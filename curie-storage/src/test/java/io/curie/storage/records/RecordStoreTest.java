@@ -13,6 +13,7 @@ import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCorruptedException;
 import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreSnapshot;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,6 +74,34 @@ final class RecordStoreTest {
 
     assertThat(runCheck().isConsistent()).isFalse();
     assertThat(runCheck().getMismatchedKeys()).containsExactly(key);
+  }
+
+  @Test
+  void liveCheckNamesOneMissingAndOneStalePosting() {
+    var key = RecordKey.of(TABLE, "unindexed");
+    byte[] record = records.get(writer.getPartition(KEY), KEY).toBytes();
+    store.put(StoreTable.RECORDS, RecordKeys.encode(writer.getPartition(key), key), record);
+    store.delete(StoreTable.RECORDS, RecordKeys.encode(writer.getPartition(KEY), KEY));
+
+    IndexCheck check = records.getIndexes().startLiveCheck(INDEX, writer.getAllPartitions());
+
+    assertThat(RecordWriter.runTask(check).getMismatchedKeys()).containsExactly(KEY, key);
+  }
+
+  /** The postings equal the records, since both are gone, but the leaves still count them. */
+  @Test
+  void checkFindsWrongCounts() {
+    RecordWriter.flushIndexes(records);
+    store.deletePrefix(StoreTable.RECORDS, new byte[0]);
+    try (StoreSnapshot snapshot = store.openSnapshot();
+        StoreCursor blocks = snapshot.openPrefixCursor(StoreTable.POSTING_BLOCKS, new byte[0])) {
+      while (blocks.next()) {
+        store.put(StoreTable.POSTING_BLOCKS, blocks.getKey(), new byte[0]);
+      }
+    }
+
+    assertThat(runCheck().getMismatchedKeys()).isEmpty();
+    assertThat(runCheck().isConsistent()).isFalse();
   }
 
   @Test
