@@ -55,9 +55,11 @@ public final class Leader implements Role {
     return local.log.getLastIndex();
   }
 
-  /** Returns whether this replica and enough other voters for a majority have disk space. */
+  /** Returns false if full disks, alone or together with unresponsive voters, prevent commits. */
   public boolean hasDiskSpace() {
-    return local.host.canStoreCommands() && isMajority(true, Replicator::hasDiskSpace);
+    return local.host.canStoreCommands()
+        && (isMajority(true, voter -> voter.hasDiskSpace() && voter.isResponsive())
+            || otherVoters.stream().allMatch(Replicator::hasDiskSpace));
   }
 
   public boolean isCaughtUp(int node) {

@@ -129,6 +129,23 @@ final class NodeScenarioTest {
   }
 
   @Test
+  void writesAreRefusedWithOneFullDiskAndOneNodeDown() {
+    nodes.get(0).setDiskFull(true);
+    nodes.get(1).crash();
+    sites.runSeconds(3);
+    for (int key = 0; key < 20; key++) {
+      assertThat(sites.call(0, createUpdate(key, Update.builder().set("status", "open"), null)))
+          .isInstanceOfSatisfying(
+              Response.Failure.class,
+              failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DISK_FULL));
+    }
+    cluster.startNodes();
+    sites.runSeconds(3);
+    sites.update(0, "later", Update.builder().set("status", "open"));
+    assertThat(sites.scan(0)).containsOnlyKeys("later");
+  }
+
+  @Test
   void setAdditionsSurviveNodesThatJoinAndLeave() {
     var clients = new ConcurrentClients(cluster, 0, 40, NodeScenarioTest::createAddition);
     List<SimulatedNode> added = List.of(membership.addNode(0), membership.addNode(0));
