@@ -83,7 +83,7 @@ final class BackupCommand {
     @Override
     void run() throws IOException {
       Manifest manifest =
-          new BackupWriter(connect(), new BackupDirectory(root))
+          new BackupWriter(connect(), new BackupDirectory(root), this::printRemark)
               .createBackup(isFull ? BackupWriter.Mode.FULL : BackupWriter.Mode.INCREMENTAL);
       printResult(manifest.id());
       printRemark("Created the " + describeBackup(manifest) + ".");

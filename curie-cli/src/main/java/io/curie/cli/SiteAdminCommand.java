@@ -183,7 +183,7 @@ final class SiteAdminCommand {
     @Override
     void run() throws IOException {
       Manifest manifest =
-          new BackupWriter(connect(), new BackupDirectory(root))
+          new BackupWriter(connect(), new BackupDirectory(root), this::printRemark)
               .createBackup(BackupWriter.Mode.SALVAGE);
       printResult(manifest.id());
       printRemark(
@@ -236,7 +236,8 @@ final class SiteAdminCommand {
             return !status.path("awaiting_first_sync").asBoolean(true);
           });
       Manifest current =
-          new BackupWriter(api, directory).createBackup(BackupWriter.Mode.INCREMENTAL);
+          new BackupWriter(api, directory, this::printRemark)
+              .createBackup(BackupWriter.Mode.INCREMENTAL);
       if (!current.cluster().equals(manifest.cluster())) {
         throw new IllegalArgumentException(manifest.id() + " is of another cluster");
       }

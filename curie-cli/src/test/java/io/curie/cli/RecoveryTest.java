@@ -126,6 +126,25 @@ final class RecoveryTest {
   }
 
   @Test
+  void backupAfterADamagedOrDeletedAncestorIsFull() throws IOException {
+    writeFiller(200);
+    var saved = new BackupDirectory(backups);
+    String full = execute("backup create " + backups).getLines().getFirst();
+    for (String name : List.of("partition-3.zst", "manifest.json")) {
+      execute("backup create " + backups).assertSuccess();
+      assertThat(saved.readManifest(null).parent()).isEqualTo(full);
+      Files.delete(backups.resolve(full).resolve(name));
+
+      CommandResult result = execute("backup create " + backups);
+
+      full = result.getLines().getFirst();
+      assertThat(result.errors()).contains("cannot be restored", name);
+      assertThat(saved.readManifest(full).parent()).isNull();
+      CommandResult.execute("backup verify " + backups).assertSuccess();
+    }
+  }
+
+  @Test
   void restoredTableKeepsTypesAndConflictsAndSkipsErasedKeys() throws IOException {
     writeFiller(600);
     update(

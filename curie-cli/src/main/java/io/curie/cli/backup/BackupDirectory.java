@@ -7,7 +7,6 @@ import com.google.common.io.MoreFiles;
 import io.curie.cli.api.Json;
 import io.curie.cli.support.Parallel;
 import io.curie.server.PrivateFiles;
-import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +69,19 @@ public record BackupDirectory(Path root) {
     return chain;
   }
 
+  /** Throws if a file of {@code chain} is missing or damaged. */
+  void checkFiles(List<Manifest> chain) throws IOException {
+    for (Manifest manifest : chain) {
+      Parallel.runForRange(
+          manifest.files().size(),
+          THREAD_COUNT,
+          index -> {
+            Manifest.PartitionFile file = manifest.files().get(index);
+            checkFile(getPartitionFile(manifest.id(), file.partition()), file.sha256());
+          });
+    }
+  }
+
   /** Rebuilds every record of a backup from its chain, and throws if anything is damaged. */
   public void verifyBackup(Manifest manifest) throws IOException {
     forEachPartition(
@@ -111,10 +123,7 @@ public record BackupDirectory(Path root) {
     String text = Json.toTree(manifest).toPrettyString() + "\n";
     PrivateFiles.write(
         directory.resolve(MANIFEST_CHECKSUM), Hashing.sha256().hashString(text, UTF_8) + "\n");
-    FileSync.syncPath(directory);
     PrivateFiles.write(directory.resolve(MANIFEST), text);
-    FileSync.syncPath(directory);
-    FileSync.syncPath(root);
   }
 
   static String computeSha256(Path file) throws IOException {

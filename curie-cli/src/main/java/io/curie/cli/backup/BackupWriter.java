@@ -17,6 +17,7 @@ import io.curie.storage.FileSync;
 import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -27,10 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a site's state at the end of one epoch into a directory, while the site serves. */
-public record BackupWriter(ApiClient site, BackupDirectory directory) {
+public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<String> warnings) {
   /** Bounds the files that a restore reads at once, and the backups that one damaged file ruins. */
   private static final int MAX_CHAIN_LENGTH = 32;
 
@@ -51,7 +53,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory) {
     PrivateFiles.createDirectories(directory.root());
     Map<String, Long> arguments =
         Map.of("request_id", ThreadLocalRandom.current().nextLong(1, 1L << 62));
-    try (Closeable _ = () -> site.send(ApiRequest.administer("backup.unpin", arguments));
+    try (Closeable _ = () -> releasePin(arguments);
         var lease = new Lease(site, ApiRequest.administer("backup.pin", arguments))) {
       JsonNode pin = lease.awaitStateOtherThan("waiting");
       if (pin.path("is_rolled_back").asBoolean() && mode != Mode.SALVAGE) {
@@ -108,20 +110,42 @@ public record BackupWriter(ApiClient site, BackupDirectory directory) {
     return manifest;
   }
 
-  /** A parent may come from any site, but must hold nothing that the pinned state has not seen. */
+  /** Returns the latest backup, or null if it cannot be a parent. */
   private @Nullable Manifest findParent(JsonNode pin) throws IOException {
     if (directory.listIds().isEmpty()) {
       return null;
     }
-    Manifest latest = directory.readManifest(null);
+    try {
+      Manifest latest = directory.readManifest(null);
+      List<Manifest> chain = directory.readChain(latest);
+      if (!canBeParent(latest, pin) || chain.size() >= MAX_CHAIN_LENGTH) {
+        return null;
+      }
+      directory.checkFiles(chain);
+      return latest;
+    } catch (InterruptedIOException e) {
+      throw e;
+    } catch (IOException e) {
+      warnings.accept("The latest backup cannot be restored, so this one is full: " + e);
+      return null;
+    }
+  }
+
+  /** A parent may come from any site, but must hold nothing that the pinned state has not seen. */
+  private static boolean canBeParent(Manifest manifest, JsonNode pin) {
     VersionVector vector =
         VersionVector.decode(AdminArguments.openEncoded(pin.path("vector").asText()));
-    boolean isUsable =
-        latest.salvage() == null
-            && latest.cluster().equals(pin.path("cluster").asText())
-            && vector.covers(latest.decodeVector())
-            && directory.readChain(latest).size() < MAX_CHAIN_LENGTH;
-    return isUsable ? latest : null;
+    return manifest.salvage() == null
+        && manifest.cluster().equals(pin.path("cluster").asText())
+        && vector.covers(manifest.decodeVector());
+  }
+
+  private void releasePin(Map<String, Long> arguments) {
+    try {
+      site.send(ApiRequest.administer("backup.unpin", arguments));
+    } catch (IOException e) {
+      warnings.accept("The site keeps the backup's pin for up to 60 s: " + e.getMessage());
+    }
   }
 
   private PartitionFile writePartition(

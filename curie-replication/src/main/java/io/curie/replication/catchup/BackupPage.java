@@ -5,6 +5,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ public record BackupPage(
   public static final int TARGET_BYTES = 256 << 10;
 
   public static long computeDigest(RecordKey key, CrdtRecord record) {
-    return record.getDigest() ^ key.hashCode();
+    return record.getDigest() ^ Arrays.hashCode(key.toBytes());
   }
 
   public void encode(ByteWriter writer) {
