@@ -15,19 +15,25 @@ import java.util.Objects;
 public final class PrivateFiles {
   private PrivateFiles() {}
 
-  /** Creates {@code directory} and its missing parents with mode 0700. */
+  /** Durably creates {@code directory} and its missing parents with mode 0700. */
   public static Path createDirectories(Path directory) throws IOException {
-    return Files.createDirectories(
+    FileSync.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    return directory;
   }
 
   /** Atomically and durably replaces {@code file} by one with mode 0600. */
   public static void write(Path file, String content) throws IOException {
     Path directory = createDirectories(getDirectory(file));
     Path temporaryFile = Files.createTempFile(directory, null, null);
-    Files.writeString(temporaryFile, content, WRITE, SYNC);
-    Files.move(temporaryFile, file, ATOMIC_MOVE);
+    try {
+      Files.writeString(temporaryFile, content, WRITE, SYNC);
+      Files.move(temporaryFile, file, ATOMIC_MOVE);
+    } finally {
+      // A failure must not leave a copy of a secret behind.
+      Files.deleteIfExists(temporaryFile);
+    }
     FileSync.syncPath(directory);
   }
 

@@ -8,6 +8,7 @@ import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.curie.replication.runtime.Scheduler;
 import io.curie.server.json.JsonValues;
+import io.curie.storage.FileSync;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
@@ -92,6 +93,7 @@ public final class AuditLog implements AutoCloseable {
       if (file == null || file.size() >= retainedBytes / FILES_PER_BUDGET) {
         closeFile();
         file = createNextFile();
+        FileSync.syncPath(directory);
       }
       while (frame.hasRemaining()) {
         file.write(frame);

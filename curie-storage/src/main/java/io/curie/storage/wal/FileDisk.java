@@ -58,7 +58,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.directory = directory.toAbsolutePath();
     this.reserveBytes = reserveBytes;
     this.shardExecutor = shardExecutor;
-    createDirectory(this.directory);
+    FileSync.createDirectories(this.directory);
     FileSync.syncPath(this.directory);
     fileStore = Files.getFileStore(this.directory);
   }
@@ -179,15 +179,6 @@ public final class FileDisk implements Disk, AutoCloseable {
       throws IOException {
     while (data.hasRemaining()) {
       channel.write(data, offset + data.position());
-    }
-  }
-
-  private static void createDirectory(Path directory) throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDirectory(parent);
-      Files.createDirectories(directory);
-      FileSync.syncPath(parent);
     }
   }
 
