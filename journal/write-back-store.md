@@ -58,5 +58,10 @@ the background work above.
 The Java binding has no `resume()`. The engine repeats the batch and the flush, which is idempotent,
 until RocksDB's own recovery has found free space. On a 400 MB tmpfs that was filled to leave 0, 3 and
 12 MB, checkpoints waited, reads went on, and all checkpoints completed 2.5 to 3.0 s after the space
-was freed. All 60,000 rows were present after a reopen. This experiment needs a mount, so the test
-suite covers only the in-memory engine's full disk.
+was freed. All 60,000 rows were present after a reopen.
+
+A node could not *start* with no free space: RocksDB writes a manifest and an options file when it opens, and its 18 MiB
+library is extracted to the temporary directory. Opening read-only would need a second mode for the whole store. Instead each node
+keeps a reserve file and deletes it to start; without one, it waits for space. `FullDiskTest` fills a tmpfs, which needs root.
+That test also showed that a leader counted a follower that was down as having space. With the other one full, it accepted
+writes that could not commit, so they ended as `outcome_unknown` instead of `disk_full`.

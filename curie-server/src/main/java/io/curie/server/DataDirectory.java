@@ -20,6 +20,7 @@ import java.util.List;
  * <pre>
  * lock
  * identity              the format version, and whose data this is
+ * reserve               see {@link DiskReserve}
  * shardN/{store,log}/
  * shardN/corrupt        marks a shard whose store failed a checksum while it ran
  * corrupt-shardN-TIME/  kept for the operator, since it may hold the last copy of a write

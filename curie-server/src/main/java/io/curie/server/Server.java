@@ -91,8 +91,9 @@ public final class Server implements AutoCloseable {
         config.getListenEndpoint("node.peer_endpoint", config.node().peerEndpoint());
     Endpoint clientEndpoint =
         config.getListenEndpoint("node.client_endpoint", config.node().clientEndpoint());
-    TlsContexts tls = loadTls();
     DataDirectory directory = register(DataDirectory.open(config));
+    register(new DiskReserve(config.dataDirectory()));
+    TlsContexts tls = loadTls();
     for (int index = 0; index < config.cluster().shardCount(); index++) {
       int shard = index;
       loops.add(new ShardLoop(shard, error -> haltShard(directory, shard, error)));

@@ -72,7 +72,13 @@ abstract class ChildNodeFixture {
   }
 
   void killNode() throws InterruptedException {
-    process.destroyForcibly().waitFor();
+    if (process != null) {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  void stopPeer() {
+    peers.removeLast().close();
   }
 
   Path getLogFile() {
