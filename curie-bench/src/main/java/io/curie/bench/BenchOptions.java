@@ -18,7 +18,8 @@ public final class BenchOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "registry, classes, heal, hot-term, mass-delete, hot-record or large-set.")
+      description =
+          "registry, classes, heal, hot-term, mass-delete, hot-record, large-set or node-changes.")
   @Nullable String workloadName;
 
   @Option(names = "--trace", paramLabel = "FILE", description = "Replay a trace instead.")

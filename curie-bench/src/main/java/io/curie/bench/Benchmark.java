@@ -11,6 +11,7 @@ import io.curie.bench.workload.HotRecordWorkload;
 import io.curie.bench.workload.HotTermWorkload;
 import io.curie.bench.workload.LargeSetWorkload;
 import io.curie.bench.workload.MassDeleteWorkload;
+import io.curie.bench.workload.NodeChangesWorkload;
 import io.curie.bench.workload.RegistryWorkload;
 import io.curie.bench.workload.WorkloadOptions;
 import java.io.IOException;
@@ -88,11 +89,12 @@ public final class Benchmark {
       case "heal" -> new HealWorkload(workloadOptions);
       case "hot-term" -> new HotTermWorkload(workloadOptions);
       case "mass-delete" -> new MassDeleteWorkload(workloadOptions);
+      case "node-changes" -> new NodeChangesWorkload(workloadOptions);
       case "hot-record" -> new HotRecordWorkload(workloadOptions);
       case "large-set" -> new LargeSetWorkload(workloadOptions);
       default ->
           throw new IllegalArgumentException(
-              "--workload is %s, but must be registry, classes, heal, hot-term, mass-delete, hot-record or large-set"
+              "--workload is %s, but must be registry, classes, heal, hot-term, mass-delete, hot-record, large-set or node-changes"
                   .formatted(options.workloadName));
     };
   }

@@ -9,7 +9,6 @@ import io.curie.client.CurieClient;
 import io.curie.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -51,19 +50,6 @@ final class BackupCommand {
     return "%s backup of %d keys, %s"
         .formatted(
             getKind(manifest), manifest.countRows(), TextTable.formatBytes(manifest.countBytes()));
-  }
-
-  /** Prints what a {@link TableRestore} did, and fails if it rejected a record. */
-  static void printCounts(BaseCommand command, Map<String, TableRestore.Counts> countsByTable)
-      throws IOException {
-    var table = new TextTable("TABLE", "COPIED", "ERASED", "REJECTED");
-    countsByTable.forEach(
-        (name, counts) ->
-            table.addRow(name, counts.copiedCount(), counts.erasedCount(), counts.rejectedCount()));
-    command.printResult(table);
-    if (countsByTable.values().stream().anyMatch(counts -> counts.rejectedCount() > 0)) {
-      throw new IOException("some keys have other values in the target table, or are erased there");
-    }
   }
 
   private static String getKind(Manifest manifest) {
@@ -156,13 +142,20 @@ final class BackupCommand {
       Limits.checkName("NEW_TABLE", targetTable);
       Manifest manifest = selection.readManifest();
       try (CurieClient client = target.openClient(site)) {
-        var countsByTable =
+        TableRestore.Counts counts =
             new TableRestore(connect(), client, selection.getDirectory())
                 .copyTable(manifest, sourceTable, targetTable);
-        if (countsByTable.isEmpty()) {
+        if (counts.equals(new TableRestore.Counts(0, 0, 0))) {
           throw new IOException(manifest.id() + " has no record in table " + sourceTable);
         }
-        printCounts(this, countsByTable);
+        var table = new TextTable("TABLE", "COPIED", "ERASED", "REJECTED");
+        table.addRow(
+            targetTable, counts.copiedCount(), counts.erasedCount(), counts.rejectedCount());
+        printResult(table);
+        if (counts.rejectedCount() > 0) {
+          throw new IOException(
+              "some keys have other values in the target table, or are erased there");
+        }
       }
     }
   }

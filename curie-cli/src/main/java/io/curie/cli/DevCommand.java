@@ -32,6 +32,7 @@ import picocli.CommandLine.Parameters;
       DevCommand.Wipe.class,
       DevCommand.AddNode.class,
       DevCommand.RemoveNode.class,
+      DevCommand.AddSite.class,
       DevCommand.Down.class
     })
 final class DevCommand {
@@ -197,6 +198,16 @@ final class DevCommand {
       NodeId id = selectNodes().getLast();
       openCluster().removeNode(id);
       printResult("Removed " + id);
+    }
+  }
+
+  @Command(
+      name = "add-site",
+      description = "Restart the nodes in turn with one more site, and start that.")
+  static final class AddSite extends DirectoryCommand {
+    @Override
+    void run() throws IOException {
+      printResult("Added site" + DevCluster.open(directory).addSite());
     }
   }
 

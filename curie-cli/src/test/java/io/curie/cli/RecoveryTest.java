@@ -178,12 +178,14 @@ final class RecoveryTest {
   @Test
   void rolledBackSiteRejoinsWithItsAcknowledgedWrites() throws IOException {
     writeFiller(100);
+    update(0, "counted", "{'increment':{'count':1}}");
     assertConvergence();
     cluster.kill(cluster.listNodes(0));
     Path site = cluster.getDirectory().resolve("site0");
     copyDataDirectories(site, directory.resolve("image"));
     cluster.start(RunOptions.SMALL);
     update(0, "before-rollback", "{'set':{'status':'open'}}");
+    update(0, "counted", "{'increment':{'count':20}}");
     assertConvergence();
     cluster.kill(cluster.listNodes(0));
     cluster.wipe(cluster.listNodes(0));
@@ -194,20 +196,27 @@ final class RecoveryTest {
         TIMEOUT,
         () -> execute("status").output().contains("is rolled_back"));
     update(0, "after-rollback", "{'set':{'status':'open'}}");
+    update(0, "counted", "{'increment':{'count':300}}");
+    execute("delete cases filler1").assertSuccess();
+    execute("delete cases filler2 -s 1").assertSuccess();
 
     execute("backup create " + backups).assertFailure(1, "curie site salvage");
-    execute("site salvage " + backups).assertSuccess();
+    execute("site salvage " + backups).assertFailure(2, "--yes");
+    execute("site salvage --yes " + backups).assertSuccess();
     execute("backup restore " + backups).assertFailure(2, "is a salvage");
     execute("site rejoin " + backups).assertFailure(1, "wipe it first");
     wipeSite(0);
-    execute("site rejoin " + backups).assertSuccess();
+    assertThat(execute("site rejoin " + backups).assertSuccess().output())
+        .contains("changed 3 records");
+    assertThat(execute("site rejoin " + backups).assertSuccess().output())
+        .contains("changed 0 records");
 
     assertConvergence();
-    execute("get cases before-rollback").assertSuccess();
-    assertThat(execute("scan cases.salvaged -s 1").getLines())
-        .singleElement()
-        .asString()
-        .contains("after-rollback");
+    assertThat(execute("query cases by_status -w status=open -s 1").getLines())
+        .containsExactlyInAnyOrder("before-rollback", "after-rollback");
+    assertThat(execute("get cases counted -s 2").parseJson().at("/fields/count").asInt())
+        .isEqualTo(321);
+    assertThat(scanFields(1)).hasSize(101);
   }
 
   @Test

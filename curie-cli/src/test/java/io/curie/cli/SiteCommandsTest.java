@@ -103,17 +103,15 @@ final class SiteCommandsTest {
       assertThat(readableKeys).hasSizeBetween(1, 39);
 
       Path salvage = directory.resolve("salvage");
-      execute("site salvage --timeout 8 " + salvage).assertSuccess();
+      execute("site salvage --yes " + salvage).assertSuccess();
       cluster.wipe(cluster.listNodes(0));
       cluster.start(RunOptions.SMALL);
       cluster.heal();
       execute("site rejoin " + salvage).assertSuccess();
 
       execute("verify --wait 120").assertSuccess();
-      assertThat(scanKeys("cases")).hasSize(20);
-      assertThat(scanKeys("cases.salvaged"))
-          .containsAll(readableKeys)
-          .allMatch(key -> key.startsWith("new"));
+      // Every partition has a survivor, which holds the writes that were no longer readable too.
+      assertThat(scanKeys("cases")).hasSize(60);
     }
   }
 

@@ -16,7 +16,12 @@ public final class Actor {
 
   /** Returns the id of a new incarnation of {@code site}. */
   public static int create(int site, RandomGenerator random) {
-    return site << INCARNATION_BITS | random.nextInt(1 << INCARNATION_BITS);
+    return site << INCARNATION_BITS | random.nextInt(1 << (INCARNATION_BITS - 1)) << 1;
+  }
+
+  /** Returns the actor that takes over the salvaged writes of {@code actor}. Only these are odd. */
+  public static int getSalvageActor(int actor) {
+    return actor | 1;
   }
 
   public static int getSite(int actor) {

@@ -35,6 +35,23 @@ final class Counters {
     return writer.writeRaw(getAmount(observedTotal).toByteArray()).toByteArray();
   }
 
+  /** Returns a total or a floor as one of {@code run}, with its amount lowered by {@code base}. */
+  static Entry moveToRun(Entry entry, Dot run, BigInteger base, Stamp stamp) {
+    byte[] key = createTotalKey(entry.copyPrefix(entry.pathLength()), run);
+    key[key.length - 1] = (byte) (entry.isFloor() ? EntryKey.FLOOR : EntryKey.TOTAL);
+    var writer = new ByteWriter().writeRaw(key);
+    if (entry.isFloor()) {
+      writer.writeVarLong(getLastSequence(entry));
+    }
+    byte[] bytes = writer.writeRaw(getAmount(entry).subtract(base).toByteArray()).toByteArray();
+    return Entry.wrap(bytes, 0, key.length, bytes.length - key.length, stamp, entry.ordinal());
+  }
+
+  /** Returns the first dot of the run of a total or a floor. */
+  static Dot getRun(Entry entry) {
+    return Dot.decode(entry.readKeySuffix());
+  }
+
   static int getRunOwner(Entry entry) {
     return entry.readKeySuffix().readInt();
   }

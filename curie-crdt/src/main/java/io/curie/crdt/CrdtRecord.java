@@ -201,8 +201,21 @@ public final class CrdtRecord {
    */
   public Delta evaluate(
       Mutation mutation, @Nullable ReadContext context, Dot dot, long timestampMillis) {
+    return evaluate(mutation, context, dot, timestampMillis, 0);
+  }
+
+  /**
+   * As above, but an increment continues only a counter run whose total follows {@code
+   * restartSequence}, so that no run is continued on both sides of a {@link Fork}.
+   */
+  public Delta evaluate(
+      Mutation mutation,
+      @Nullable ReadContext context,
+      Dot dot,
+      long timestampMillis,
+      long restartSequence) {
     var stamp = new Stamp(dot, Math.clamp(timestampMillis, 0, Segment.MAX_TIMESTAMP));
-    return new DeltaBuilder(this, context, stamp).build(mutation);
+    return new DeltaBuilder(this, context, stamp, restartSequence).build(mutation);
   }
 
   /**

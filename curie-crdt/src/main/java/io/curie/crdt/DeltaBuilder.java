@@ -22,6 +22,7 @@ final class DeltaBuilder {
   private final CrdtRecord record;
   private final EntryReader reader;
   private final @Nullable ReadContext context;
+  private final long restartSequence;
   private Stamp stamp;
 
   private final List<byte[]> clearedPrefixes = new ArrayList<>();
@@ -30,7 +31,9 @@ final class DeltaBuilder {
   private long addedSize;
   private long removedSize;
 
-  DeltaBuilder(CrdtRecord record, @Nullable ReadContext context, Stamp stamp) {
+  DeltaBuilder(
+      CrdtRecord record, @Nullable ReadContext context, Stamp stamp, long restartSequence) {
+    this.restartSequence = restartSequence;
     this.record = record;
     this.reader = record.openReader();
     this.context = context;
@@ -191,7 +194,9 @@ final class DeltaBuilder {
       throw CurieException.invalidRequest("increment would overflow the 64-bit counter");
     }
     for (Entry entry : entries) {
-      if (entry.isTotal() && entry.getDot().actor() == stamp.dot().actor()) {
+      if (entry.isTotal()
+          && entry.getDot().actor() == stamp.dot().actor()
+          && entry.getDot().sequence() > restartSequence) {
         removedSize += entry.getDataSize();
         add(
             entry.copyPrefix(entry.keyLength()),

@@ -30,6 +30,10 @@ record Entry(
     return new Entry(bytes, offset, pathLength, keyLength, valueLength, stamp, newOrdinal);
   }
 
+  Entry withStamp(Stamp newStamp) {
+    return new Entry(bytes, offset, pathLength, keyLength, valueLength, newStamp, ordinal);
+  }
+
   Dot getDot() {
     return stamp.dot();
   }

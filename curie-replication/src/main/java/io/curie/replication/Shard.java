@@ -11,6 +11,7 @@ import io.curie.replication.group.Group;
 import io.curie.replication.group.GroupHost;
 import io.curie.replication.group.GroupMessage;
 import io.curie.replication.group.StateMachine;
+import io.curie.replication.group.StoppedReplica;
 import io.curie.replication.partition.PartitionReplicas;
 import io.curie.replication.partition.PurgeQueue;
 import io.curie.replication.partition.Purger;
@@ -29,6 +30,7 @@ import io.curie.replication.runtime.Scheduler;
 import io.curie.storage.Store;
 import io.curie.storage.records.RecordStore;
 import io.curie.storage.wal.WriteAheadLog;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -60,7 +62,7 @@ public final class Shard {
             new BackgroundQueue(environment),
             new ScrubForwarder(),
             new PurgeQueue(store));
-    replicas = new PartitionReplicas(services);
+    replicas = new PartitionReplicas(services, this::stopGroups);
     router =
         new RequestRouter(
             environment,
@@ -122,6 +124,10 @@ public final class Shard {
   /** Gives up this shard's leaderships before a stop, and runs {@code onDone} within about 2 s. */
   public void handOffLeaderships(Runnable onDone) {
     control.handOffLeaderships(onDone);
+  }
+
+  private List<StoppedReplica> stopGroups() {
+    return groups.stop();
   }
 
   private StateMachine<?> createStateMachine(Group<?> group) {

@@ -56,9 +56,14 @@ record ClusterSettings(
         random.nextLogUniform(500_000, 15_000_000));
   }
 
-  ClusterConfig createConfig() {
+  /** A simulation may add one site. */
+  int getMaxSiteCount() {
+    return siteCount + 1;
+  }
+
+  ClusterConfig createConfig(int configuredSiteCount) {
     List<ClusterConfig.Site> sites = new ArrayList<>();
-    for (int site = 0; site < siteCount; site++) {
+    for (int site = 0; site < configuredSiteCount; site++) {
       List<ClusterConfig.Node> nodes = new ArrayList<>();
       for (int node = 0; node < nodeCount; node++) {
         nodes.add(describeNode(site, node));

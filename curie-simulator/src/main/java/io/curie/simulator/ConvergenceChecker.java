@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,7 @@ final class ConvergenceChecker {
 
   ConvergenceChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
-    siteCount = cluster.getSettings().siteCount();
+    siteCount = cluster.getSiteCount();
     lastEpochs = new long[siteCount];
     lastStatusNanos = new long[siteCount];
   }
@@ -103,7 +102,7 @@ final class ConvergenceChecker {
     if (getMember(status, "partitions.moving_count").asLong() != 0) {
       return "replicas are moving";
     }
-    if (getMember(status, "partitions.backlog_bytes").asLong() != 0 && !hasWipedSite()) {
+    if (getMember(status, "partitions.backlog_bytes").asLong() != 0) {
       return "the backlog is not empty";
     }
     long epoch = getMember(status, "epoch").asLong();
@@ -139,17 +138,12 @@ final class ConvergenceChecker {
             }
           }
         }
-        if (!hasWipedSite() && hasOrphanFloors(store)) {
+        if (hasOrphanFloors(store)) {
           return "floors remain on " + node;
         }
       }
     }
     return null;
-  }
-
-  /** A destroyed incarnation leaves the floors of its runs, and the deltas of incomplete epochs. */
-  private boolean hasWipedSite() {
-    return IntStream.range(0, siteCount).anyMatch(site -> cluster.getWipeCount(site) > 0);
   }
 
   private boolean hasOrphanFloors(Store store) {

@@ -47,6 +47,9 @@ final class FaultInjector {
 
     @Nullable List<ShardDisk> diskImage;
 
+    /** Whether an operator depends on the site's nodes, so that only its remote links may fail. */
+    boolean isSpared;
+
     int activeFaultCount;
     long lastFaultNanos;
   }
@@ -61,6 +64,7 @@ final class FaultInjector {
   private final List<Runnable> repairs = new ArrayList<>();
   private final long meanIntervalNanos;
   private final double transitionProbability;
+  private boolean mayWipeSites;
   private long startNanos;
   private long endNanos;
 
@@ -84,24 +88,52 @@ final class FaultInjector {
     if (kinds.isEmpty()) {
       kinds.add(Fault.CRASH);
     }
-    for (int site = 0; site < cluster.getSettings().siteCount(); site++) {
+    for (int site = 0; site < cluster.getSettings().getMaxSiteCount(); site++) {
       sites.add(new SiteState());
     }
   }
 
   /** Injects faults for {@code duration}, then ends them all. Every replica must be intact. */
-  void start(Duration duration) {
+  void start(Duration duration, boolean mayWipe) {
+    mayWipeSites = mayWipe;
     cluster.log(() -> "faults " + kinds);
     boolean mayRollBack = kinds.contains(Fault.ROLLED_BACK_DISK);
     startNanos = events.getNowNanos() + (mayRollBack ? WITNESS_DELAY.toNanos() : 0);
     endNanos = events.getNowNanos() + duration.toNanos();
-    for (int site = 0; site < sites.size(); site++) {
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
       SiteState state = sites.get(site);
       state.damageableNode = random.chooseElement(cluster.getNodes(site));
       state.diskImage = mayRollBack ? state.damageableNode.copyDisks() : null;
     }
     events.schedule(startNanos - events.getNowNanos(), this::scheduleFault);
     events.schedule(duration, () -> List.copyOf(repairs).forEach(Runnable::run));
+  }
+
+  boolean hasEnded() {
+    return events.getNowNanos() >= endNanos && repairs.isEmpty();
+  }
+
+  /** Starts no fault that affects the availability of {@code site}, until {@link #releaseSite}. */
+  void spareSite(int site) {
+    sites.get(site).isSpared = true;
+  }
+
+  /** Allows all faults in {@code site}, whose machines have been replaced. */
+  void releaseSite(int site) {
+    SiteState state = sites.get(site);
+    state.isSpared = false;
+    state.diskImage = null;
+    state.damageableNode = random.chooseElement(cluster.getNodes(site));
+  }
+
+  /** Lets requests to {@code site} fail until the returned action runs. */
+  Runnable startOutage(int site) {
+    SiteState state = sites.get(site);
+    state.activeFaultCount++;
+    return () -> {
+      state.activeFaultCount--;
+      state.lastFaultNanos = events.getNowNanos();
+    };
   }
 
   /** Returns whether {@code site} has had no local fault since {@code sinceNanos}. */
@@ -128,7 +160,8 @@ final class FaultInjector {
       events.schedule(
           delayNanos,
           () -> {
-            startFault(random.chooseElement(cluster.getNodes(random.nextInt(sites.size()))));
+            startFault(
+                random.chooseElement(cluster.getNodes(random.nextInt(cluster.getSiteCount()))));
             scheduleFault();
           });
     }
@@ -137,6 +170,9 @@ final class FaultInjector {
   private void startFault(SimulatedNode target) {
     Fault kind = random.chooseElement(kinds);
     SiteState state = sites.get(target.getSite());
+    if (state.damageableNode == null || (state.isSpared && kind.affectsAvailability())) {
+      return;
+    }
     SimulatedNode node =
         switch (kind) {
           case CORRUPT_DISK, EMPTY_DISK, ROLLED_BACK_DISK -> requireNonNull(state.damageableNode);
@@ -249,7 +285,7 @@ final class FaultInjector {
 
   /** Site 0 is never wiped, so that the table and its index survive. */
   private @Nullable Runnable wipeSite(int site) {
-    if (site == 0) {
+    if (site == 0 || !mayWipeSites) {
       return null;
     }
     SiteState state = sites.get(site);
@@ -315,7 +351,7 @@ final class FaultInjector {
 
   /** Returns the links from {@code node}, or from all of its site, to one or all other sites. */
   private BiPredicate<Address, Address> drawRemoteLinks(SimulatedNode node) {
-    int peerSite = random.nextInt(sites.size());
+    int peerSite = random.nextInt(cluster.getSiteCount());
     boolean isWholeSite = random.nextBoolean(0.8);
     return (from, to) ->
         (isWholeSite ? from.site() == node.getSite() : node.hasAddress(from))
@@ -324,7 +360,7 @@ final class FaultInjector {
   }
 
   private BiPredicate<Address, Address> drawSplit() {
-    int siteBits = random.nextInt(1, (1 << sites.size()) - 1);
+    int siteBits = random.nextInt(1, (1 << cluster.getSiteCount()) - 1);
     return (from, to) -> (siteBits >> from.site() & 1) != (siteBits >> to.site() & 1);
   }
 

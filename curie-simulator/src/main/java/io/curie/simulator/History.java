@@ -45,9 +45,12 @@ final class History {
   private final Map<String, KeyHistory> keys = new HashMap<>();
   private final List<Facts> siteFacts = new ArrayList<>();
 
+  /** What former incarnations had shown before they were salvaged. */
+  private final Facts salvagedFacts = new Facts();
+
   History(SimulatedCluster cluster) {
     this.cluster = cluster;
-    for (int site = 0; site < cluster.getSettings().siteCount(); site++) {
+    for (int site = 0; site < cluster.getSettings().getMaxSiteCount(); site++) {
       siteFacts.add(new Facts());
     }
   }
@@ -60,6 +63,16 @@ final class History {
   void recordWipe(int site) {
     siteFacts.set(site, new Facts());
     keys.values().forEach(key -> key.settledReads.clear());
+  }
+
+  /** Requires all that {@code site} has shown to be in every site once they converge. */
+  void recordSalvage(int site) {
+    salvagedFacts.addAll(siteFacts.get(site));
+  }
+
+  /** Requires {@code site} to show all that {@code backupStart} had to reflect. */
+  void recordRestore(int site, Read backupStart) {
+    siteFacts.get(site).addAll(backupStart.visible());
   }
 
   /** Starts a read that also carries the version of {@code after}, unless that is null. */
@@ -75,6 +88,7 @@ final class History {
   Read startConvergedRead(int site) {
     Read read = startRead(site, null);
     siteFacts.forEach(read.visible()::addAll);
+    read.visible().addAll(salvagedFacts);
     return read;
   }
 

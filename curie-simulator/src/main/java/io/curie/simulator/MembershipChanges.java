@@ -16,7 +16,7 @@ final class MembershipChanges {
 
   MembershipChanges(SimulatedCluster cluster) {
     this.cluster = cluster;
-    pendingCounts = new int[cluster.getSettings().siteCount()];
+    pendingCounts = new int[cluster.getSettings().getMaxSiteCount()];
   }
 
   boolean isPending(int site) {

@@ -77,6 +77,10 @@ final class ShardProcess implements Clock, Network {
     execute(() -> shard.submit(request, callback));
   }
 
+  void handOffLeaderships(Runnable onDone) {
+    execute(() -> shard.handOffLeaderships(onDone));
+  }
+
   void crash() {
     hasCrashed = true;
     inbox.clear();

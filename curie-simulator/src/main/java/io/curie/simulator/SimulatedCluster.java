@@ -11,9 +11,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,25 +30,40 @@ final class SimulatedCluster {
   private final EventQueue events = new EventQueue();
   private final RandomSource random;
   private final ClusterSettings settings;
-  private final ClusterConfig config;
+
   private final SimulatedNetwork network;
   private final List<List<SimulatedNode>> sites = new ArrayList<>();
   private final int[] wipeCounts;
+  private ClusterConfig config;
+  private int siteCount;
   private int pendingRequestCount;
   private @Nullable PrintStream log;
 
   SimulatedCluster(long seed, ClusterSettings settings) {
     this.settings = settings;
     random = new RandomSource(seed);
-    config = settings.createConfig();
+    siteCount = settings.siteCount();
+    config = settings.createConfig(siteCount);
     network = new SimulatedNetwork(events, random.split(), settings, this::deliver);
-    wipeCounts = new int[settings.siteCount()];
-    for (int site = 0; site < settings.siteCount(); site++) {
-      sites.add(new ArrayList<>());
-      while (sites.get(site).size() < settings.nodeCount()) {
-        createNode(site);
-      }
-    }
+    wipeCounts = new int[settings.getMaxSiteCount()];
+    IntStream.range(0, siteCount).forEach(this::createSite);
+  }
+
+  /** Returns the number of sites that have been started. */
+  int getSiteCount() {
+    return siteCount;
+  }
+
+  /** Lists one more site in the configuration, which each node reads at its next start. */
+  void configureSite() {
+    createSite(siteCount);
+    config = settings.createConfig(siteCount + 1);
+  }
+
+  /** Starts the site of {@link #configureSite}, and returns its index. */
+  int startConfiguredSite() {
+    getNodes(siteCount).forEach(SimulatedNode::start);
+    return siteCount++;
   }
 
   EventQueue getEvents() {
@@ -83,7 +100,7 @@ final class SimulatedCluster {
   /** Starts every node that is down, and returns whether all become ready in time. */
   boolean startNodes() {
     List<SimulatedNode> nodes =
-        IntStream.range(0, sites.size()).mapToObj(this::getNodes).flatMap(List::stream).toList();
+        IntStream.range(0, siteCount).mapToObj(this::getNodes).flatMap(List::stream).toList();
     nodes.forEach(SimulatedNode::start);
     return events.runUntil(
         () -> nodes.stream().allMatch(SimulatedNode::isReady), Duration.ofSeconds(30));
@@ -95,6 +112,27 @@ final class SimulatedCluster {
     for (SimulatedNode node : sites.get(site)) {
       node.wipe();
       node.setDecommissioned(node.getId() >= settings.nodeCount());
+    }
+  }
+
+  /** Returns the disks of each node of {@code site}, by its id. */
+  Map<Integer, List<SimulatedNode.ShardDisk>> copySite(int site) {
+    return getNodes(site).stream()
+        .collect(Collectors.toMap(SimulatedNode::getId, SimulatedNode::copyDisks));
+  }
+
+  /**
+   * Replaces the machines of {@code site} with stopped ones that hold a result of {@link
+   * #copySite}.
+   */
+  void restoreSite(int site, Map<Integer, List<SimulatedNode.ShardDisk>> image) {
+    wipeSite(site);
+    for (SimulatedNode node : sites.get(site)) {
+      List<SimulatedNode.ShardDisk> disks = image.get(node.getId());
+      node.setDecommissioned(disks == null);
+      if (disks != null) {
+        node.restoreDisks(disks);
+      }
     }
   }
 
@@ -116,7 +154,8 @@ final class SimulatedCluster {
 
   /** Sends {@code request} to a random running node, and calls {@code callback} once, later. */
   void submit(int site, Request request, Consumer<Response> callback) {
-    List<SimulatedNode> nodes = getNodes(site).stream().filter(SimulatedNode::isRunning).toList();
+    List<SimulatedNode> nodes =
+        getNodes(site).stream().filter(SimulatedNode::acceptsRequests).toList();
     if (nodes.isEmpty()) {
       var refusal = new Response.Failure(ErrorCode.NO_QUORUM, "no node is running");
       events.schedule(0, () -> callback.accept(refusal));
@@ -169,6 +208,13 @@ final class SimulatedCluster {
   void log(Supplier<String> message) {
     if (log != null) {
       log.printf(Locale.ROOT, "%10.6f %s%n", events.getNowNanos() / 1e9, message.get());
+    }
+  }
+
+  private void createSite(int site) {
+    sites.add(new ArrayList<>());
+    while (sites.get(site).size() < settings.nodeCount()) {
+      createNode(site);
     }
   }
 

@@ -57,7 +57,7 @@ final class SimulatedNetwork {
     this.random = random;
     this.settings = settings;
     this.receiver = receiver;
-    heardNanos = new long[settings.siteCount()][settings.siteCount()];
+    heardNanos = new long[settings.getMaxSiteCount()][settings.getMaxSiteCount()];
   }
 
   /** Adds {@code fault} to the present ones, and returns the action that removes it. */

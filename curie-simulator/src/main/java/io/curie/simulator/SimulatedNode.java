@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 
 /** One machine: the disks of its shards, its clock, and its processes while it runs. */
 final class SimulatedNode {
+  private static final Duration RESTART_STEP_TIMEOUT = Duration.ofSeconds(10);
   private static final long WALL_START_MILLIS = 1_800_000_000_000L;
 
   /** The durable content of one shard's data directory. */
@@ -35,6 +36,8 @@ final class SimulatedNode {
   private boolean isDiskFailing;
   private boolean isDiskFull;
   private boolean isDecommissioned;
+  private boolean isRestarting;
+  private int pendingCallCount;
 
   SimulatedNode(SimulatedCluster cluster, int site, int id) {
     this.cluster = cluster;
@@ -59,6 +62,10 @@ final class SimulatedNode {
 
   boolean isRunning() {
     return !processes.isEmpty();
+  }
+
+  boolean acceptsRequests() {
+    return isRunning() && !isRestarting;
   }
 
   boolean isReady() {
@@ -91,7 +98,27 @@ final class SimulatedNode {
   void crash() {
     processes.forEach(ShardProcess::crash);
     processes.clear();
+    pendingCallCount = 0;
     disks.forEach(disk -> disk.log().crash(random));
+  }
+
+  /**
+   * Runs the simulation while the node stops as on SIGTERM, and starts again after {@code
+   * downtime}.
+   */
+  void restartGracefully(Duration downtime) {
+    EventQueue events = cluster.getEvents();
+    isRestarting = true;
+    for (ShardProcess process : processes) {
+      pendingCallCount++;
+      process.handOffLeaderships(() -> pendingCallCount--);
+    }
+    events.runUntil(() -> pendingCallCount == 0, RESTART_STEP_TIMEOUT);
+    crash();
+    events.runFor(downtime);
+    start();
+    events.runUntil(this::isReady, RESTART_STEP_TIMEOUT);
+    isRestarting = false;
   }
 
   /** A decommissioned node receives no requests, and ignores {@link #start}. */
@@ -167,7 +194,15 @@ final class SimulatedNode {
   /** Submits {@code request}. The callback never runs if the node is down or crashes first. */
   void submit(Request request, Consumer<Response> callback) {
     if (isRunning()) {
-      random.chooseElement(processes).submit(request, callback);
+      pendingCallCount++;
+      random
+          .chooseElement(processes)
+          .submit(
+              request,
+              response -> {
+                pendingCallCount--;
+                callback.accept(response);
+              });
     }
   }
 

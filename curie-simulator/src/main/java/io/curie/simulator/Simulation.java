@@ -12,12 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One random run: rounds of requests under faults, each followed by convergence. */
 final class Simulation {
+  /** The share of rounds with an operation on a whole site. */
+  private static final double OPERATION_PROBABILITY =
+      Double.parseDouble(System.getProperty("siteOperationProbability", "0.25"));
+
   private final RandomSource random;
   private final SimulatedCluster cluster;
   private final History history;
   private final MembershipChanges membership;
   private final FaultInjector faults;
   private final Workload workload;
+  private final SiteOperations operations;
   private final Map<Integer, FeedConsumer> feeds = new TreeMap<>();
 
   /** Creates the simulation that {@code seed} determines, settings included. */
@@ -32,6 +37,7 @@ final class Simulation {
     membership = new MembershipChanges(cluster);
     faults = new FaultInjector(cluster, membership, this::recordWipe);
     workload = new Workload(cluster, history, faults);
+    operations = new SiteOperations(cluster, history, faults, workload, this::recordWipe);
     cluster.getNetwork().addObserver(new TransitionDetector(cluster, this::disturbTransition));
   }
 
@@ -44,9 +50,13 @@ final class Simulation {
     start();
     do {
       Duration duration = random.nextMillis(5000, 20_000);
-      faults.start(duration);
-      // Writes continue after the faults, so that healing overlaps with them.
-      runWorkload(duration.plus(random.nextMillis(100, 4000)));
+      if (random.nextBoolean(OPERATION_PROBABILITY)) {
+        runOperation(random.chooseElement(List.of(SiteOperations.Kind.values())), duration);
+      } else {
+        faults.start(duration, /* mayWipe= */ true);
+        // Writes continue after the faults, so that healing overlaps with them.
+        runWorkload(duration.plus(random.nextMillis(100, 4000)));
+      }
       checkConvergence();
     } while (random.nextBoolean(0.15));
   }
@@ -54,9 +64,18 @@ final class Simulation {
   void start() {
     cluster.log(() -> cluster.getSettings().toString());
     Schema.createTable(cluster);
-    for (int site = 0; site < cluster.getSettings().siteCount(); site++) {
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
       startFeed(site);
     }
+  }
+
+  /** Runs an operation under load, and with faults for {@code faultDuration} at most. */
+  void runOperation(SiteOperations.Kind kind, Duration faultDuration) {
+    workload.start(Duration.ofMinutes(1));
+    operations.run(kind, () -> faults.start(faultDuration, /* mayWipe= */ false));
+    cluster.getEvents().runFor(random.nextMillis(100, 4000));
+    cluster.getEvents().runUntil(faults::hasEnded, faultDuration);
+    workload.start(Duration.ZERO);
   }
 
   void runWorkload(Duration duration) {
@@ -67,9 +86,10 @@ final class Simulation {
   /** Waits until every site holds all that any client has seen, and returns the records. */
   Map<String, RecordBody> checkConvergence() {
     cluster.awaitResponses();
+    operations.retireFormerIncarnations();
     Map<String, RecordBody> records =
         new ConvergenceChecker(cluster).awaitConvergence(this::findPendingWork);
-    for (int site = 0; site < cluster.getSettings().siteCount(); site++) {
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
       checkDurability(site);
     }
     return records;

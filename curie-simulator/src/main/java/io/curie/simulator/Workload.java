@@ -38,6 +38,12 @@ final class Workload {
   private final double contextProbability;
   private long endNanos;
 
+  /** The site whose versions and contexts mean something else in the other sites, or -1. */
+  private int rolledBackSite = -1;
+
+  /** The site that gets no new requests, or -1. */
+  private int pausedSite = -1;
+
   Workload(SimulatedCluster cluster, History history, FaultInjector faults) {
     this.cluster = cluster;
     this.history = history;
@@ -53,6 +59,19 @@ final class Workload {
 
   List<String> getKeys() {
     return keys;
+  }
+
+  void setPausedSite(int site) {
+    pausedSite = site;
+  }
+
+  /**
+   * Keeps the clients of {@code site}, unless that is -1, from exchanging versions and contexts.
+   */
+  void setRolledBackSite(int site) {
+    rolledBackSite = site;
+    // A version may name writes that the rollback has lost.
+    acknowledgments.clear();
   }
 
   /** Starts requests for {@code duration}, whether or not earlier ones have completed. */
@@ -77,13 +96,13 @@ final class Workload {
   /** Requests come in bursts, so that races are frequent and most epochs are cheap. */
   private void scheduleBurst() {
     if (cluster.getEvents().getNowNanos() < endNanos) {
-      startBurst(random.nextInt(cluster.getSettings().siteCount()));
+      startBurst(random.nextInt(cluster.getSiteCount()));
       cluster.getEvents().schedule(random.nextLong(2 * meanIntervalNanos), this::scheduleBurst);
     }
   }
 
   private void startRequest(SiteClient client, String key) {
-    if (cluster.getEvents().getNowNanos() >= endNanos) {
+    if (cluster.getEvents().getNowNanos() >= endNanos || client.getSite() == pausedSite) {
       return;
     }
     switch (random.nextInt(20)) {
@@ -117,7 +136,7 @@ final class Workload {
   }
 
   private void startGet(SiteClient client, String key) {
-    Acknowledgment after = drawAcknowledgment();
+    Acknowledgment after = drawAcknowledgment(client);
     History.Read read = history.startRead(client.getSite(), after == null ? null : after.write());
     client.submit(
         addVersion(new Request.Get(Schema.TABLE, key, null), after),
@@ -125,7 +144,9 @@ final class Workload {
           if (response instanceof Response.Found(RecordData record)) {
             history.checkRecord(read, key, record);
             Write.Context context = history.createContext(record);
-            addRecent(contexts.computeIfAbsent(key, _ -> new ArrayList<>()), context);
+            if (read.site() != rolledBackSite) {
+              addRecent(contexts.computeIfAbsent(key, _ -> new ArrayList<>()), context);
+            }
           } else if (response instanceof Response.Failure failure
               && (failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.ERASED)) {
             history.checkRecord(read, key, null);
@@ -151,8 +172,8 @@ final class Workload {
   }
 
   private void startWrite(SiteClient client, String key) {
-    Acknowledgment after = drawAcknowledgment();
-    Write.Content content = drawContent(key);
+    Acknowledgment after = drawAcknowledgment(client);
+    Write.Content content = drawContent(client, key);
     Write write =
         history.startWrite(client.getSite(), content, after == null ? null : after.write());
     cluster.log(() -> "site" + write.site + " starts " + write + " " + content);
@@ -181,7 +202,7 @@ final class Workload {
             history.recordRejection(write, code);
           } else {
             history.recordSuccess(write);
-            if (write.kind == Write.Kind.UPDATE) {
+            if (write.kind == Write.Kind.UPDATE && write.site != rolledBackSite) {
               addRecent(
                   acknowledgments,
                   new Acknowledgment(write, ((Response.Written) response).version()));
@@ -191,8 +212,8 @@ final class Workload {
         });
   }
 
-  private Write.Content drawContent(String key) {
-    List<Write.Context> recent = contexts.get(key);
+  private Write.Content drawContent(SiteClient client, String key) {
+    List<Write.Context> recent = client.getSite() == rolledBackSite ? null : contexts.get(key);
     Write.Context context = null;
     if (recent != null && random.nextBoolean(contextProbability)) {
       context = random.nextBoolean() ? recent.getLast() : random.chooseElement(recent);
@@ -219,8 +240,10 @@ final class Workload {
     return keys.get((int) random.nextLogUniform(1, keys.size()) - 1);
   }
 
-  private @Nullable Acknowledgment drawAcknowledgment() {
-    return acknowledgments.isEmpty() || random.nextBoolean(0.9)
+  private @Nullable Acknowledgment drawAcknowledgment(SiteClient client) {
+    return acknowledgments.isEmpty()
+            || client.getSite() == rolledBackSite
+            || random.nextBoolean(0.9)
         ? null
         : random.chooseElement(acknowledgments);
   }

@@ -298,11 +298,17 @@ public final class Run implements AutoCloseable {
     }
   }
 
+  /** Returns the result of an administrative operation, or throws {@link UncheckedIOException}. */
+  public Value administer(int site, String operation, Map<String, ?> arguments) {
+    return ((Response.Admin) call(site, new Request.Admin(operation, Value.from(arguments))))
+        .result();
+  }
+
   /** Returns the number of deleted records that are still stored, summed over the sites. */
   public long countTombstones() {
-    var verify = new Request.Admin("verify", Value.from(Map.of()));
+
     return IntStream.range(0, getSiteCount())
-        .mapToObj(site -> ((Response.Admin) call(site, verify)).result().asMap())
+        .mapToObj(site -> administer(site, "verify", Map.of()).asMap())
         .mapToLong(result -> Objects.requireNonNull(result.get("tombstone_count")).asLong())
         .sum();
   }

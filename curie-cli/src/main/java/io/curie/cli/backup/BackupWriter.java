@@ -3,7 +3,6 @@ package io.curie.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.curie.cli.api.ApiClient;
-import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.backup.Manifest.PartitionFile;
 import io.curie.cli.support.FileTrees;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a site's state at the end of one epoch into a directory, while the site serves. */
@@ -43,9 +43,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
   public enum Mode {
     /** The changes since the latest backup in the directory, if that is a usable parent. */
     INCREMENTAL,
-    FULL,
-    /** Everything that a damaged site can still read; see {@link Manifest#salvage}. */
-    SALVAGE
+    FULL
   }
 
   /** Creates a backup. A failure leaves no files. */
@@ -56,58 +54,130 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
     try (Closeable _ = () -> releasePin(arguments);
         var lease = new Lease(site, ApiRequest.administer("backup.pin", arguments))) {
       JsonNode pin = lease.awaitStateOtherThan("waiting");
-      if (pin.path("is_rolled_back").asBoolean() && mode != Mode.SALVAGE) {
+      if (pin.path("is_rolled_back").asBoolean()) {
         throw new IOException("the site was rolled back; see `curie site salvage`");
       }
-      String id = ID_FORMAT.format(Instant.now()) + "-" + pin.path("site").asText();
-      Path backup = PrivateFiles.createDirectories(directory.root().resolve(id));
-      try {
-        return writeBackup(id, pin, mode);
-      } catch (IOException | RuntimeException e) {
-        FileTrees.deleteTree(backup);
-        throw e;
-      }
+      return writeDirectory(pin, id -> writeBackup(id, pin, mode));
+    }
+  }
+
+  /**
+   * Stops the site, and saves each partition that some node still holds; see {@link
+   * Manifest#salvage}.
+   */
+  public Manifest createSalvage() throws IOException {
+    PrivateFiles.createDirectories(directory.root());
+    JsonNode stop = site.send(ApiRequest.administer("salvage.stop", Map.of()));
+    if (!stop.path("silent_nodes").isEmpty()) {
+      warnings.accept(
+          "The nodes %s did not answer. If their disks are intact, start them and repeat this."
+              .formatted(stop.path("silent_nodes")));
+    }
+    JsonNode sourceNodes = stop.path("source_nodes");
+    return writeDirectory(
+        stop,
+        id ->
+            createManifest(
+                id,
+                null,
+                stop,
+                new Manifest.Salvage(stop.path("actor").asInt()),
+                sourceNodes.size(),
+                writePartitions(
+                    id,
+                    sourceNodes.size(),
+                    partition ->
+                        sourceNodes.path(partition).asInt() < 0
+                            ? null
+                            : ApiRequest.administer(
+                                "salvage.read",
+                                Map.of(
+                                    "node",
+                                    sourceNodes.path(partition).asInt(),
+                                    "partition",
+                                    partition)))));
+  }
+
+  @FunctionalInterface
+  private interface ContentWriter {
+    Manifest write(String id) throws IOException;
+  }
+
+  private Manifest writeDirectory(JsonNode source, ContentWriter writer) throws IOException {
+    String id = ID_FORMAT.format(Instant.now()) + "-" + source.path("site").asText();
+    Path backup = PrivateFiles.createDirectories(directory.root().resolve(id));
+    try {
+      Manifest manifest = writer.write(id);
+      directory.writeManifest(manifest);
+      return manifest;
+    } catch (IOException | RuntimeException e) {
+      FileTrees.deleteTree(backup);
+      throw e;
     }
   }
 
   private Manifest writeBackup(String id, JsonNode pin, Mode mode) throws IOException {
     Manifest parent = mode == Mode.INCREMENTAL ? findParent(pin) : null;
     int partitionCount = pin.path("partition_count").asInt();
+    List<PartitionFile> files =
+        writePartitions(
+            id,
+            partitionCount,
+            partition -> {
+              VersionVector knownSequences =
+                  parent == null
+                      ? VersionVector.EMPTY
+                      : parent.getFile(partition).decodeSequences();
+              return ApiRequest.administer(
+                  "backup.read",
+                  Map.of(
+                      "id",
+                      pin.path("id").asLong(),
+                      "partition",
+                      partition,
+                      "known_sequences",
+                      AdminArguments.encode(knownSequences::encode)));
+            });
+    return createManifest(
+        id, parent == null ? null : parent.id(), pin, null, partitionCount, files);
+  }
+
+  private static Manifest createManifest(
+      String id,
+      @Nullable String parent,
+      JsonNode source,
+      Manifest.@Nullable Salvage salvage,
+      int partitionCount,
+      List<PartitionFile> files) {
+    return new Manifest(
+        Manifest.FORMAT_VERSION,
+        id,
+        parent,
+        source.path("site").asText(),
+        source.path("cluster").asText(),
+        source.path("vector").asText(),
+        salvage,
+        partitionCount,
+        files);
+  }
+
+  /** Writes each partition for which {@code requests} has the request of its first page. */
+  private List<PartitionFile> writePartitions(
+      String id, int partitionCount, IntFunction<@Nullable ApiRequest> requests)
+      throws IOException {
     Map<Integer, PartitionFile> files = new ConcurrentSkipListMap<>();
     Parallel.runForRange(
         partitionCount,
         BackupDirectory.THREAD_COUNT,
         partition -> {
-          Path path = directory.getPartitionFile(id, partition);
-          VersionVector knownSequences =
-              parent == null ? VersionVector.EMPTY : parent.getFile(partition).decodeSequences();
-          try {
+          ApiRequest request = requests.apply(partition);
+          if (request != null) {
             files.put(
                 partition,
-                writePartition(path, pin.path("id").asLong(), partition, knownSequences));
-          } catch (ApiException e) {
-            if (mode != Mode.SALVAGE || !e.getCode().equals("no_quorum")) {
-              throw e;
-            }
-            Files.delete(path);
+                writePartition(directory.getPartitionFile(id, partition), partition, request));
           }
         });
-    var manifest =
-        new Manifest(
-            Manifest.FORMAT_VERSION,
-            id,
-            parent == null ? null : parent.id(),
-            pin.path("site").asText(),
-            pin.path("cluster").asText(),
-            pin.path("vector").asText(),
-            mode == Mode.SALVAGE
-                ? new Manifest.Salvage(
-                    pin.path("actor").asInt(), pin.path("is_rolled_back").asBoolean())
-                : null,
-            partitionCount,
-            List.copyOf(files.values()));
-    directory.writeManifest(manifest);
-    return manifest;
+    return List.copyOf(files.values());
   }
 
   /** Returns the latest backup, or null if it cannot be a parent. */
@@ -148,18 +218,8 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
     }
   }
 
-  private PartitionFile writePartition(
-      Path path, long pinId, int partition, VersionVector knownSequences) throws IOException {
-    ApiRequest request =
-        ApiRequest.administer(
-            "backup.read",
-            Map.of(
-                "id",
-                pinId,
-                "partition",
-                partition,
-                "known_sequences",
-                AdminArguments.encode(knownSequences::encode)));
+  private PartitionFile writePartition(Path path, int partition, ApiRequest request)
+      throws IOException {
     Files.createFile(
         path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     long rowCount = 0;

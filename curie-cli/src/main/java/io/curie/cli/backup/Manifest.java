@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster a fingerprint of the cluster's secret and partition count
  * @param vector the epochs of all sites that the backup holds
  * @param salvage set if the site was damaged, so that {@code vector} does not describe the rows and
- *     they must never be joined with a site's
+ *     they must be renamed before they are joined with a site's
  * @param files one per partition, except those that a salvage could not read
  */
 public record Manifest(
@@ -28,8 +28,8 @@ public record Manifest(
 
   static final int FORMAT_VERSION = 1;
 
-  /** The damaged incarnation, and whether it reused dots that other sites had seen. */
-  public record Salvage(int actor, boolean isRolledBack) {}
+  /** The damaged incarnation. */
+  public record Salvage(int actor) {}
 
   /**
    * The description of one partition's rows.

@@ -12,21 +12,20 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Copies records from a backup into other tables, as new writes that keep their types and
+ * Copies records from a backup into another table, as new writes that keep their types and
  * conflicts. It skips the keys that are erased now, and is safe to repeat.
  */
 public final class TableRestore {
-  public static final String SALVAGE_SUFFIX = ".salvaged";
 
   private static final int BATCH_RECORD_COUNT = 256;
   private static final int BATCH_BYTES = 2 << 20;
 
-  /** What happened to the records for one table. A rejected key already had other values there. */
+  /** What happened to the records. A rejected key already had other values in the target table. */
   public record Counts(long copiedCount, long erasedCount, long rejectedCount) {
     private Counts add(Counts other) {
       return new Counts(
@@ -36,17 +35,11 @@ public final class TableRestore {
     }
   }
 
-  /** Chooses where a present record goes. Keys ascend. */
-  @FunctionalInterface
-  private interface Selector {
-    @Nullable String findTargetTable(KeyedRecord record) throws IOException;
-  }
-
   private final ApiClient site;
   private final CurieClient client;
   private final BackupDirectory directory;
-  private final Map<String, Counts> countsByTable = new ConcurrentSkipListMap<>();
-  private final Set<String> declaredTables = new HashSet<>();
+  private final AtomicReference<Counts> counts = new AtomicReference<>(new Counts(0, 0, 0));
+  private volatile boolean isTableDeclared;
 
   /** Creates a restore for one use. Both clients are connected to the same site. */
   public TableRestore(ApiClient site, CurieClient client, BackupDirectory directory) {
@@ -55,80 +48,41 @@ public final class TableRestore {
     this.directory = directory;
   }
 
-  /** Copies {@code sourceTable} to {@code targetTable}; returns the counts by target table. */
-  public Map<String, Counts> copyTable(Manifest manifest, String sourceTable, String targetTable)
+  /** Copies {@code sourceTable} to {@code targetTable}. */
+  public Counts copyTable(Manifest manifest, String sourceTable, String targetTable)
       throws IOException {
-    directory.forEachPartition(
-        manifest,
-        reader ->
-            copyPartition(
-                reader,
-                record -> record.key().getTable().equals(sourceTable) ? targetTable : null));
-    return countsByTable;
+    directory.forEachPartition(manifest, reader -> copyPartition(reader, sourceTable, targetTable));
+    return Objects.requireNonNull(counts.get());
   }
 
-  /**
-   * Copies to {@code TABLE.salvaged} each record that the damaged site may have changed without the
-   * knowledge of the site that {@code current} is a later backup of.
-   */
-  public Map<String, Counts> copyUnreplicatedRecords(
-      Manifest manifest, Manifest.Salvage salvage, Manifest current) throws IOException {
-    List<Manifest> currentChain = directory.readChain(current);
-    directory.forEachPartition(
-        manifest,
-        reader -> {
-          try (var currentReader =
-              PartitionReader.open(directory, currentChain, reader.getPartition())) {
-            // After a rollback a dot names two different writes, so none is certain to be
-            // replicated.
-            long replicatedSequence =
-                salvage.isRolledBack() ? 0 : currentReader.getSequences().get(salvage.actor());
-            copyPartition(
-                reader,
-                keyed -> {
-                  String table = keyed.key().getTable();
-                  boolean isCandidate =
-                      !table.startsWith("_")
-                          && keyed.record().getFrontier().get(salvage.actor()) > replicatedSequence;
-                  return isCandidate
-                          && keyed.record().getDigest()
-                              != currentReader.seekRecord(keyed.key()).getDigest()
-                      ? table + SALVAGE_SUFFIX
-                      : null;
-                });
-          }
-        });
-    return countsByTable;
-  }
-
-  private void copyPartition(PartitionReader reader, Selector selector) throws IOException {
+  private void copyPartition(PartitionReader reader, String sourceTable, String targetTable)
+      throws IOException {
     List<KeyedRecord> batch = new ArrayList<>();
-    String batchTable = "";
+
     long batchBytes = 0;
     for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
-      String targetTable = next.record().isPresent() ? selector.findTargetTable(next) : null;
-      if (targetTable == null) {
+      if (!next.record().isPresent() || !next.key().getTable().equals(sourceTable)) {
         continue;
       }
-      if (!targetTable.equals(batchTable)
-          || batch.size() == BATCH_RECORD_COUNT
-          || batchBytes >= BATCH_BYTES) {
-        writeBatch(batch, batchTable);
+      if (batch.size() == BATCH_RECORD_COUNT || batchBytes >= BATCH_BYTES) {
+        writeBatch(batch, targetTable);
         batch.clear();
-        batchTable = targetTable;
         batchBytes = 0;
       }
       batch.add(next);
       batchBytes += next.record().getSizeBytes();
     }
-    writeBatch(batch, batchTable);
+    writeBatch(batch, targetTable);
   }
 
   private void writeBatch(List<KeyedRecord> batch, String targetTable) throws IOException {
     if (batch.isEmpty()) {
       return;
     }
-    declareTable(targetTable);
+    if (!isTableDeclared) {
+      site.send(ApiRequest.createTable(targetTable, /* requireContext= */ null));
+      isTableDeclared = true;
+    }
     Set<String> erasedKeys = findErasedKeys(batch);
     List<KeyedContent> contents =
         batch.stream()
@@ -144,10 +98,8 @@ public final class TableRestore {
             .write(contents, /* mayBePartial= */ true).stream()
                 .filter(outcome -> outcome.status() == ContentWriter.Status.REJECTED)
                 .count();
-    countsByTable.merge(
-        targetTable,
-        new Counts(contents.size() - rejectedCount, erasedKeys.size(), rejectedCount),
-        Counts::add);
+    counts.accumulateAndGet(
+        new Counts(contents.size() - rejectedCount, erasedKeys.size(), rejectedCount), Counts::add);
   }
 
   private Set<String> findErasedKeys(List<KeyedRecord> batch) throws IOException {
@@ -158,11 +110,5 @@ public final class TableRestore {
         .path("keys")
         .forEach(key -> erasedKeys.add(key.asText()));
     return erasedKeys;
-  }
-
-  private synchronized void declareTable(String table) throws IOException {
-    if (declaredTables.add(table)) {
-      site.send(ApiRequest.createTable(table, /* requireContext= */ null));
-    }
   }
 }

@@ -32,6 +32,10 @@ public record ClusterShape(
     return PARTITIONS_PER_SHARD * nodeCount * shardCount;
   }
 
+  ClusterShape withSiteCount(int newSiteCount) {
+    return new ClusterShape(newSiteCount, nodeCount, partitionCount, shardCount, tls, basePort);
+  }
+
   ClusterShape withBasePort(int newBasePort) {
     return new ClusterShape(siteCount, nodeCount, partitionCount, shardCount, tls, newBasePort);
   }

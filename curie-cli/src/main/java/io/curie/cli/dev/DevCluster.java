@@ -63,7 +63,7 @@ public final class DevCluster implements AutoCloseable {
   /** Writes the files of a new cluster to {@code root}. It starts nothing. */
   public static DevCluster create(Path root, ClusterShape requestedShape) throws IOException {
     ClusterShape shape = PortPlan.assignBasePort(requestedShape);
-    var ports = new PortPlan(shape);
+    var ports = new PortPlan(shape, 0);
     List<NodeId> nodes = new ArrayList<>();
     List<ClusterConfig.Site> sites = new ArrayList<>();
     for (int site : IntStream.range(0, shape.siteCount()).toArray()) {
@@ -84,7 +84,7 @@ public final class DevCluster implements AutoCloseable {
                 shape.tls())
             .adminToken();
     cluster.directory.writeState(
-        new DevState(shape, RunOptions.getDefault(shape), token, nodes, Set.of()));
+        new DevState(shape, RunOptions.getDefault(shape), token, nodes, Set.of(), 0));
     return cluster;
   }
 
@@ -128,7 +128,7 @@ public final class DevCluster implements AutoCloseable {
 
   /** Returns a client for one node. */
   public ApiClient connectToNode(NodeId id, Duration timeout) throws IOException {
-    String url = new PortPlan(getShape()).getClientUrl(id);
+    String url = directory.readState().getPorts().getClientUrl(id);
     return ClusterFile.read(getDirectory()).connect(List.of(url), timeout);
   }
 
@@ -151,7 +151,7 @@ public final class DevCluster implements AutoCloseable {
   /** Returns the state and byte count of each link, or nothing if the proxy is not running. */
   public List<LinkStatus> listLinks() throws IOException {
     return isRunning()
-        ? ProxyProcess.requestReload(new PortPlan(getShape()).getControlPort())
+        ? ProxyProcess.requestReload(directory.readState().getPorts().getControlPort())
         : List.of();
   }
 
@@ -283,7 +283,7 @@ public final class DevCluster implements AutoCloseable {
   /** Starts a new node and adds it to its site. Replicas move to it in the background. */
   public void addNode(NodeId id) throws IOException {
     ApiClient site = connectToSite(id.site());
-    var ports = new PortPlan(getShape());
+    PortPlan ports = directory.readState().getPorts();
     if (id.node() < 0 || id.node() >= ports.getNodeIdLimit()) {
       throw new IllegalArgumentException(
           "node is %d; the maximum is %d".formatted(id.node(), ports.getNodeIdLimit() - 1));
@@ -305,6 +305,57 @@ public final class DevCluster implements AutoCloseable {
           return state;
         });
     waitUntilAll(List.of(id), "ready", ApiClient::isReady);
+  }
+
+  /** Stops each of {@code nodes} gracefully once its site can spare it, and starts it again. */
+  public void restartInTurn(List<NodeId> nodes) throws IOException {
+    for (NodeId id : nodes) {
+      var membership = new Membership(connectToSite(id.site()));
+      Polling.waitUntil(
+          id + " can stop",
+          Launcher.START_TIMEOUT,
+          () -> membership.checkStop(id.node()).path("ok").asBoolean());
+      directory.update(
+          state -> {
+            DetachedProcess.stopAll(getProcesses(state, List.of(id)), GRACE_PERIOD);
+            launcher.startNodes(state, List.of(id));
+            return state;
+          });
+      waitUntilAll(List.of(id), "ready", ApiClient::isReady);
+    }
+  }
+
+  /**
+   * Adds a site, and returns its index once it has had its first sync. The existing nodes learn of
+   * it by a rolling restart.
+   */
+  public int addSite() throws IOException {
+    if (!isRunning()) {
+      throw new IOException("the cluster is not running; `curie dev up` starts it");
+    }
+    DevState before = directory.readState();
+    int site = before.shape().siteCount();
+    List<NodeId> siteNodes =
+        IntStream.range(0, before.shape().nodeCount())
+            .mapToObj(node -> new NodeId(site, node))
+            .toList();
+    directory.update(
+        previousState -> {
+          DevState state = previousState.withSite(siteNodes);
+          state.getPorts().checkAddedSite();
+          ClusterInitializer.addSite(
+              getDirectory(),
+              previousState.nodes().stream().map(directory::getConfigFile).toList(),
+              new ClusterConfig.Site(
+                  NodeId.getSiteName(site),
+                  siteNodes.stream().map(state.getPorts()::describeNode).toList()));
+          launcher.configureProxy(state);
+          return state;
+        });
+    restartInTurn(before.nodes());
+    restart(siteNodes);
+    waitUntilAll(siteNodes, "ready", ApiClient::isReady);
+    return site;
   }
 
   /** Moves a node's replicas to the other nodes, removes it from its site, and deletes its data. */

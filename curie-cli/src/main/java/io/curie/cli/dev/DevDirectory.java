@@ -63,7 +63,7 @@ record DevDirectory(Path root) {
   }
 
   ClusterFile describeCluster(DevState state) throws IOException {
-    var ports = new PortPlan(state.shape());
+    PortPlan ports = state.getPorts();
     List<ClusterFile.Site> sites = new ArrayList<>();
     for (int site = 0; site < state.shape().siteCount(); site++) {
       sites.add(new ClusterFile.Site(NodeId.getSiteName(site), new ArrayList<>()));

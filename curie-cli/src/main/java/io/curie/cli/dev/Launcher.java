@@ -28,7 +28,7 @@ record Launcher(DevDirectory directory) {
     if (!process.isRunning()) {
       process.start(PROXY_JVM_OPTIONS, ProxyProcess.class, configFile.toString());
     }
-    int controlPort = new PortPlan(state.shape()).getControlPort();
+    int controlPort = state.getPorts().getControlPort();
     Polling.waitUntil("the link proxy responds", START_TIMEOUT, () -> tryReload(controlPort));
   }
 
@@ -40,7 +40,7 @@ record Launcher(DevDirectory directory) {
         Path configFile = directory.getConfigFile(id);
         NodeConfig.read(configFile)
             .withBudgets(state.options().cacheMebibytes(), AUDIT_MEBIBYTES)
-            .withDialOverrides(new PortPlan(state.shape()).listDialOverrides(id.site()))
+            .withDialOverrides(state.getPorts().listDialOverrides(id.site()))
             .write(configFile);
         process.start(
             getNodeJvmOptions(state), Main.class, "server", "--config", configFile.toString());

@@ -13,9 +13,11 @@ import java.util.stream.IntStream;
 /**
  * Derives every port of a local cluster from its base port, which is the proxy's control port. Each
  * node then has one client port, and one port for each site through which that site reaches it: the
- * peer listener itself for its own site, and a proxy listener for the others.
+ * peer listener itself for its own site, and a proxy listener for the others. Each added site gets
+ * a further range, with the ports of its nodes and those through which it reaches the earlier
+ * sites.
  */
-record PortPlan(ClusterShape shape) {
+record PortPlan(ClusterShape shape, int addedSiteCount) {
   /** Running nodes must already have a proxy route to a node that is added later. */
   private static final int SPARE_NODE_COUNT = 12;
 
@@ -24,15 +26,15 @@ record PortPlan(ClusterShape shape) {
 
   /** Returns {@code shape} with a base port at which the ports of its initial nodes are free. */
   static ClusterShape assignBasePort(ClusterShape shape) throws IOException {
-    var plan = new PortPlan(shape);
-    int reservedCount = plan.countPorts(plan.getNodeIdLimit());
+    var plan = new PortPlan(shape, 0);
+    int reservedCount = countPorts(plan.getNodeIdLimit(), shape.siteCount());
     if (shape.basePort() != ClusterShape.ANY_PORT) {
       if (shape.basePort() > MAX_PORT - reservedCount) {
         throw new IllegalArgumentException(
             "base-port is %d; the maximum is %d"
                 .formatted(shape.basePort(), MAX_PORT - reservedCount));
       }
-      int portCount = plan.countPorts(shape.nodeCount());
+      int portCount = countPorts(shape.nodeCount(), shape.siteCount());
       if (!FreePorts.areFree(shape.basePort(), portCount)) {
         throw new IOException(
             "base-port is %d, but a port up to %d is in use"
@@ -41,6 +43,17 @@ record PortPlan(ClusterShape shape) {
       return shape;
     }
     return shape.withBasePort(FreePorts.findRange(reservedCount));
+  }
+
+  /** Throws unless the ports of the last site, which is being added, are free. */
+  void checkAddedSite() throws IOException {
+    int firstPort = getAddedRangeStart(shape.siteCount() - 1, 0);
+    int endPort = getAddedRangeStart(shape.siteCount(), 0);
+    if (endPort > MAX_PORT || !FreePorts.areFree(firstPort, endPort - firstPort)) {
+      throw new IOException(
+          "a new site needs the ports %d to %d, which are not all free"
+              .formatted(firstPort, endPort - 1));
+    }
   }
 
   /** Returns the exclusive upper bound of node ids. */
@@ -93,14 +106,27 @@ record PortPlan(ClusterShape shape) {
   }
 
   private int getClientPort(NodeId id) {
-    return shape.basePort() + countPorts(id.node()) + id.site() * (shape.siteCount() + 1);
+    int initialCount = getInitialSiteCount();
+    return id.site() < initialCount
+        ? shape.basePort() + countPorts(id.node(), initialCount) + id.site() * (initialCount + 1)
+        : getAddedRangeStart(id.site(), id.node());
   }
 
   private int getPeerPort(int sourceSite, NodeId target) {
-    return getClientPort(target) + 1 + sourceSite;
+    return sourceSite < getInitialSiteCount() || sourceSite <= target.site()
+        ? getClientPort(target) + 1 + sourceSite
+        : getAddedRangeStart(sourceSite, target.node()) + sourceSite + 2 + target.site();
   }
 
-  private int countPorts(int nodeCount) {
-    return 1 + nodeCount * shape.siteCount() * (shape.siteCount() + 1);
+  private int getAddedRangeStart(int site, int node) {
+    return shape.basePort() + countPorts(getNodeIdLimit(), site) + node * 2 * (site + 1);
+  }
+
+  private int getInitialSiteCount() {
+    return shape.siteCount() - addedSiteCount;
+  }
+
+  private static int countPorts(int nodeCount, int siteCount) {
+    return 1 + nodeCount * siteCount * (siteCount + 1);
   }
 }

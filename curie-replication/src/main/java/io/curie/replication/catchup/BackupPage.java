@@ -5,7 +5,14 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.storage.StoreReader;
+import io.curie.storage.records.KeyedRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +35,51 @@ public record BackupPage(
 
   public static long computeDigest(RecordKey key, CrdtRecord record) {
     return record.getDigest() ^ Arrays.hashCode(key.toBytes());
+  }
+
+  /** Reads the records that follow {@code after}, joined with any admitted {@code stagedRows}. */
+  public static BackupPage readVisible(
+      StoreReader reader,
+      int partition,
+      StagedRows stagedRows,
+      VersionVector sequences,
+      @Nullable RecordKey after) {
+    var keys = new TreeSet<>(StoredKeys.list(reader, partition, after, MAX_ROW_COUNT));
+    keys.addAll(stagedRows.listKeys(after == null ? RecordKey.of("", "") : after, MAX_ROW_COUNT));
+    Iterator<RecordKey> remainingKeys = keys.iterator();
+    return read(
+        sequences,
+        VersionVector.EMPTY,
+        () -> {
+          RecordKey key = remainingKeys.hasNext() ? remainingKeys.next() : null;
+          return key == null ? null : new KeyedRecord(key, stagedRows.read(key));
+        });
+  }
+
+  /** Fills a page from {@code records}, which returns null after the partition's last one. */
+  static BackupPage read(
+      VersionVector sequences,
+      VersionVector knownSequences,
+      Supplier<@Nullable KeyedRecord> records) {
+    List<Row> rows = new ArrayList<>();
+    long byteCount = 0;
+    long digest = 0;
+    RecordKey lastKey = null;
+    for (int readCount = 1; lastKey == null; readCount++) {
+      KeyedRecord next = records.get();
+      if (next == null) {
+        break;
+      }
+      if (!next.record().isEmpty()) {
+        rows.add(new Row(next.key(), next.record().diff(knownSequences)));
+        digest += computeDigest(next.key(), next.record());
+        byteCount += next.record().getSizeBytes();
+      }
+      if (readCount == MAX_ROW_COUNT || byteCount >= TARGET_BYTES) {
+        lastKey = next.key();
+      }
+    }
+    return new BackupPage(sequences, rows.size(), Row.encodeAll(rows), digest, lastKey);
   }
 
   public void encode(ByteWriter writer) {

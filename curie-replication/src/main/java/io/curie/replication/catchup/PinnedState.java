@@ -1,11 +1,11 @@
 package io.curie.replication.catchup;
 
-import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.replication.stream.DeltaLog;
 import io.curie.storage.Store;
 import io.curie.storage.StoreSnapshot;
+import io.curie.storage.records.KeyedRecord;
 import io.curie.storage.records.RecordCursor;
 import io.curie.storage.records.RecordStore;
 import java.util.ArrayList;
@@ -63,22 +63,11 @@ public final class PinnedState {
 
   /** Returns the rows that follow {@code after}, for a backup that has {@code knownSequences}. */
   BackupPage readPage(VersionVector knownSequences, @Nullable RecordKey after) {
-    List<Row> rows = new ArrayList<>();
-    long byteCount = 0;
-    long digest = 0;
-    RecordKey lastKey = null;
     try (var cursor = new RecordCursor(snapshot, partition, null, after)) {
-      while (lastKey == null && cursor.next()) {
-        CrdtRecord record = cursor.getRecord();
-        RecordKey key = cursor.getKey();
-        rows.add(new Row(key, record.diff(knownSequences)));
-        digest += BackupPage.computeDigest(key, record);
-        byteCount += record.getSizeBytes();
-        if (rows.size() == BackupPage.MAX_ROW_COUNT || byteCount >= BackupPage.TARGET_BYTES) {
-          lastKey = key;
-        }
-      }
+      return BackupPage.read(
+          sequences,
+          knownSequences,
+          () -> cursor.next() ? new KeyedRecord(cursor.getKey(), cursor.getRecord()) : null);
     }
-    return new BackupPage(sequences, rows.size(), Row.encodeAll(rows), digest, lastKey);
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The arguments of an administrative operation. A bad one is an {@code invalid_request}. */
 public final class AdminArguments {
@@ -51,8 +52,22 @@ public final class AdminArguments {
     throw CurieException.invalidRequest(name + " must be an array of strings");
   }
 
+  /** Returns an array of non-negative {@code int} values. */
+  public List<Integer> getIds(String name) {
+    if (members.get(name) instanceof Value.ArrayValue array) {
+      return array.elements().stream()
+          .map(element -> (int) toLong(name, element, 0, Integer.MAX_VALUE))
+          .toList();
+    }
+    throw CurieException.invalidRequest(name + " must be an array of integers");
+  }
+
   public long getLong(String name, long minimum, long maximum) {
-    if (members.get(name) instanceof Value.NumberValue number
+    return toLong(name, members.get(name), minimum, maximum);
+  }
+
+  private static long toLong(String name, @Nullable Value value, long minimum, long maximum) {
+    if (value instanceof Value.NumberValue number
         && number.text().matches("[0-9]{1,19}")
         && number.asLong() >= minimum
         && number.asLong() <= maximum) {

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param vector the last visible epoch of each actor, including {@code actor = number}
  * @param pins the states that this site keeps as the source of catch-ups
  * @param catchUp the catch-up that this site receives
+ * @param closedActors the retired actors of which no site has admitted, or will admit, more than
+ *     {@code vector}
  * @param asOfMillis per site index, the wall time up to which its writes are visible; 0 if none is
  */
 public record Epoch(
@@ -23,11 +25,13 @@ public record Epoch(
     VersionVector vector,
     List<Pin> pins,
     @Nullable CatchUp catchUp,
+    List<Integer> closedActors,
     List<Long> asOfMillis) {
   public void encode(ByteWriter writer) {
     writer.writeVarLong(number).writeInt(actor);
     vector.encode(writer);
     writer.writeList(pins, Pin::encode).writeNullable(catchUp, CatchUp::encode);
+    ControlCodecs.writeIds(closedActors, writer);
     writer.writeList(asOfMillis, (millis, output) -> output.writeVarLong(millis));
   }
 
@@ -38,6 +42,7 @@ public record Epoch(
         VersionVector.decode(reader),
         reader.readList(Pin::decode),
         reader.readNullable(CatchUp::decode),
+        ControlCodecs.readIds(reader),
         reader.readList(ByteReader::readVarLong));
   }
 }

@@ -17,6 +17,12 @@ public interface SiteDirectory {
   /** Returns the likeliest leader of {@code partition}, which is always one of its replicas. */
   int getLeaderNode(int partition);
 
+  /**
+   * Returns whether streams may flow to and from {@code actor}. They wait until the coordinator has
+   * checked, since this process started, that its site has seen no epoch which a rollback has lost.
+   */
+  boolean mayStreamWith(int actor);
+
   /** Returns the known node ids of any {@code site}. The list is never empty. */
   List<Integer> getNodeIds(int site);
 }

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param version rises with each change within the incarnation
  * @param isOpen whether the incarnation has had its first sync, and so serves clients
  * @param siteNodes per site index, its nodes; those of other sites are the last that they reported
- * @param retiredSites the sites for which nothing is retained, until they are heard from again
+ * @param retiredSites the sites for which nothing is retained, until a new incarnation is heard
+ *     from
+ * @param endedActors the incarnations of any site that may not return
  * @param drainedNodeIds the nodes that are to hold no replica
  * @param controlMembers the node ids of the control group
  * @param replicas per partition, its node ids, with the preferred leader first
@@ -27,6 +29,7 @@ public record SiteLayout(
     boolean isOpen,
     List<List<Node>> siteNodes,
     List<Integer> retiredSites,
+    EndedActors endedActors,
     List<Integer> drainedNodeIds,
     List<Integer> controlMembers,
     List<List<Integer>> replicas,
@@ -109,6 +112,7 @@ public record SiteLayout(
     writer.writeInt(actor).writeVarLong(version).writeBoolean(isOpen);
     writer.writeList(siteNodes, ControlCodecs::writeNodes);
     ControlCodecs.writeIds(retiredSites, writer);
+    endedActors.encode(writer);
     ControlCodecs.writeIds(drainedNodeIds, writer);
     ControlCodecs.writeIds(controlMembers, writer);
     writer.writeList(replicas, ControlCodecs::writeIds).writeList(moves, Move::encode);
@@ -122,6 +126,7 @@ public record SiteLayout(
         reader.readBoolean(),
         reader.readList(ControlCodecs::readNodes),
         ControlCodecs.readIds(reader),
+        EndedActors.decode(reader),
         ControlCodecs.readIds(reader),
         ControlCodecs.readIds(reader),
         reader.readList(ControlCodecs::readIds),

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +56,7 @@ public final class GroupHost {
 
   private long tickCount;
   private boolean isApplyLagging;
+  private @Nullable List<StoppedReplica> stoppedReplicas;
 
   public GroupHost(
       Environment environment, WriteAheadLog log, Store store, StateMachineFactory factory) {
@@ -90,7 +92,21 @@ public final class GroupHost {
     driver.requestRun();
   }
 
+  /**
+   * Stops all replicas so that their states can be salvaged, and returns those that have one.
+   * Nothing is written to disk afterward, so a restart undoes it.
+   */
+  public List<StoppedReplica> stop() {
+    if (stoppedReplicas == null) {
+      stoppedReplicas = replicas.stream().map(GroupReplica::stop).filter(Objects::nonNull).toList();
+    }
+    return stoppedReplicas;
+  }
+
   public void receive(Address source, GroupMessage message) {
+    if (stoppedReplicas != null) {
+      return;
+    }
     switch (message) {
       case Batch batch -> receiveBatch(source.node(), batch);
       case SnapshotOffer offer -> receiveOffer(source, offer);
@@ -309,6 +325,9 @@ public final class GroupHost {
   }
 
   private void tick() {
+    if (stoppedReplicas != null) {
+      return;
+    }
     tickCount++;
     if (tickCount % SPACE_CHECK_TICKS == 0) {
       log.checkSpace();
@@ -366,6 +385,9 @@ public final class GroupHost {
   }
 
   private void flush() {
+    if (stoppedReplicas != null) {
+      return;
+    }
     log.flush();
     peers.flush();
     if (log.isCheckpointDue()) {

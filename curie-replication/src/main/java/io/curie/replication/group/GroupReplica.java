@@ -52,6 +52,9 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   /** The leadership that the state machine was told about. */
   private @Nullable Leader leadership;
 
+  /** The last term in which this process led the group. */
+  private long ledTerm = -1;
+
   private boolean isDestroyed;
 
   /** Creates a replica. {@code changeListener} is told when a caller has given it work. */
@@ -129,6 +132,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
       abandonProposalsAfter(hasState() ? raft.getCommitIndex() : 0);
     } else if (leadership == null && leader.isReady(getAppliedIndex())) {
       leadership = leader;
+      ledTerm = getTerm();
       getStateMachine().onLeadershipChanged(true);
     }
   }
@@ -147,6 +151,30 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   /** Returns the index after which the log holds {@code maxBytes} of the applied entries. */
   long findRetainedStart(long maxBytes) {
     return raft.getLog().findSuffixStart(getAppliedIndex(), maxBytes);
+  }
+
+  /**
+   * Stops the replica, and applies every entry that may have been acknowledged. A follower learns
+   * of a commit late, but a leader's own uncommitted entries were never acknowledged.
+   *
+   * @return null if the replica has no state
+   */
+  @Nullable StoppedReplica stop() {
+    boolean hadState = hasState();
+    destroy();
+    updateLeadership();
+    if (!hadState) {
+      return null;
+    }
+    RaftLog raftLog = raft.getLog();
+    long lastIndex =
+        raftLog.getPrefix(getLastIndex()).term() == ledTerm
+            ? raft.getCommitIndex()
+            : getLastIndex();
+    while (stored.appliedIndex < lastIndex) {
+      applyEntry(raftLog.getEntry(++stored.appliedIndex));
+    }
+    return new StoppedReplica(id, raftLog.getPrefix(getAppliedIndex()).term(), getAppliedIndex());
   }
 
   /** Stops the replica for good. Only its state machine's clearing remains. */

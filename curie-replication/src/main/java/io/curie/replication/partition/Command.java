@@ -47,6 +47,13 @@ sealed interface Command {
   /** Makes the replica on {@code node}, which differs from the others, discard its state. */
   record Discard(int node) implements Command {}
 
+  /**
+   * Precedes a leader's first write; see {@link BranchHistory}.
+   *
+   * @param mayFollowRollback whether all replicas may have restarted since the last write
+   */
+  record StartBranch(long id, boolean mayFollowRollback) implements Command {}
+
   default byte[] toBytes() {
     var writer =
         new ByteWriter(
@@ -76,6 +83,8 @@ sealed interface Command {
               .writeVarInt(leaderNode)
               .writeNullable(after, RecordKey::encode);
       case Discard(int node) -> writer.writeByte(17).writeVarInt(node);
+      case StartBranch(long id, boolean mayFollowRollback) ->
+          writer.writeByte(18).writeLong(id).writeBoolean(mayFollowRollback);
     }
     return writer.toByteArray();
   }
@@ -96,6 +105,7 @@ sealed interface Command {
       case 16 ->
           new Scrub(reader.readLong(), reader.readVarInt(), reader.readNullable(RecordKey::decode));
       case 17 -> new Discard(reader.readVarInt());
+      case 18 -> new StartBranch(reader.readLong(), reader.readBoolean());
       default -> throw new MalformedDataException("partition command has an unknown tag");
     };
   }

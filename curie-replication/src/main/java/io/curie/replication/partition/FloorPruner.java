@@ -3,8 +3,8 @@ package io.curie.replication.partition;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.replication.stream.DeltaLog;
 import io.curie.replication.stream.PeerLink;
+import io.curie.replication.stream.StreamExchange;
 import io.curie.replication.stream.StreamMessage.Status;
 import io.curie.storage.records.RecordStore;
 import java.util.ArrayList;
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A floor without a total waits for an increment that the run's owner made before it saw the
  * floor. When the owner reports its applied sequences, and its own deltas up to that report are
- * applied here, no such increment is left for the floors that the report covers.
+ * applied here, no such increment is left for the floors that the report covers. A closed owner has
+ * no increment left at all.
  */
 final class FloorPruner {
   private static final int STEP_KEY_COUNT = 512;
@@ -28,7 +29,7 @@ final class FloorPruner {
 
   private final RecordStore records;
   private final int partition;
-  private final DeltaLog deltas;
+  private final PartitionState state;
 
   /** Per owner, the oldest report whose own deltas are not all applied yet. */
   private final Map<Integer, VersionVector> pendingReports = new TreeMap<>();
@@ -37,10 +38,10 @@ final class FloorPruner {
   private @Nullable RecordKey lastKey;
   private int stepsToSkip;
 
-  FloorPruner(RecordStore records, int partition, DeltaLog deltas) {
+  FloorPruner(RecordStore records, int partition, PartitionState state) {
     this.records = records;
     this.partition = partition;
-    this.deltas = deltas;
+    this.state = state;
   }
 
   static CrdtRecord prune(CrdtRecord record, int owner, VersionVector seenByOwner) {
@@ -49,7 +50,7 @@ final class FloorPruner {
   }
 
   /** Examines the next records that have such floors, and returns the commands that prune them. */
-  List<Command> findPrunableFloors(int localActor, List<PeerLink> links) {
+  List<Command> findPrunableFloors(int localActor, StreamExchange streams) {
     if (stepsToSkip > 0) {
       stepsToSkip--;
       return List.of();
@@ -60,7 +61,7 @@ final class FloorPruner {
       stepsToSkip = SKIPPED_STEPS_WHEN_EMPTY;
       return List.of();
     }
-    updateReports(localActor, links);
+    updateReports(localActor, streams);
     List<Command> commands = new ArrayList<>();
     usableReports.forEach(
         (owner, seenByOwner) -> {
@@ -78,12 +79,16 @@ final class FloorPruner {
     return !prune(record, owner, seenByOwner).equals(record);
   }
 
-  private void updateReports(int localActor, List<PeerLink> links) {
-    VersionVector applied = deltas.getAppliedSequences();
-    usableReports.put(localActor, applied);
-    for (PeerLink link : links) {
+  private void updateReports(int localActor, StreamExchange streams) {
+    VersionVector applied = state.getDeltas().getAppliedSequences();
+    // After a rollback, the lost branch may have continued a run that has ended here.
+    if (streams.getAcknowledgedSequences().get(localActor) >= state.getRestartSequence()) {
+      usableReports.put(localActor, applied);
+    }
+    state.getClosedActors().forEach(owner -> usableReports.put(owner, applied));
+    for (PeerLink link : streams.getLinks()) {
       Status status = link.getStatus();
-      if (status != null) {
+      if (status != null && !state.getClosedActors().contains(status.actor())) {
         int owner = status.actor();
         VersionVector report =
             pendingReports.computeIfAbsent(owner, _ -> status.appliedSequences());

@@ -4,6 +4,8 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.replication.catchup.BackupPage;
 import io.curie.replication.catchup.CatchUpMessage.RowChunk;
+import io.curie.replication.group.StoppedReplica;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,15 @@ public interface Maintenance {
 
   /** Stages a validated chunk of a restore. After false, it may be sent again to any replica. */
   void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback);
+
+  /** See {@link GroupHost#stop}. */
+  List<StoppedReplica> stopReplicas();
+
+  /** Returns epochs that cover the states of all of this shard's replicas. */
+  VersionVector getVersion();
+
+  /** Reads from a stopped replica; returns null if this shard has none with a state. */
+  @Nullable BackupPage readSalvagePage(int partition, @Nullable RecordKey after);
 
   /** Returns whether this shard's files are certain to hold no field of the record {@code key}. */
   boolean isPurged(int partition, RecordKey key);

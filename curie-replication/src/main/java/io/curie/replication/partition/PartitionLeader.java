@@ -35,6 +35,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
   private final Group<Optional<WriteResult>> group;
   private final PartitionState state;
   private final StreamExchange streams;
+  private final RestartDetector restartDetector;
   private final Sealer sealer;
   private final FloorPruner floorPruner;
   private final RequestMeter requestMeter;
@@ -45,13 +46,16 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
   private @Nullable CatchUpReceiver catchUp;
   private @Nullable PartitionProgress reportedProgress;
   private List<VersionVector> lastPruning = List.of();
+  private boolean hasStartedBranch;
   private boolean isClosed;
 
   PartitionLeader(
       ShardServices services,
       Group<Optional<WriteResult>> group,
       PartitionState state,
+      RestartDetector restartDetector,
       Epoch latestEpoch) {
+    this.restartDetector = restartDetector;
     this.services = services;
     this.group = group;
     this.state = state;
@@ -60,7 +64,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
     update = services.environment().scheduler().createTrigger(this::update);
     sealer = new Sealer(group, update);
     requestMeter = new RequestMeter(services.environment().clock());
-    floorPruner = new FloorPruner(services.records(), group.getId(), state.getDeltas());
+    floorPruner = new FloorPruner(services.records(), group.getId(), state);
     streams =
         new StreamExchange(
             services.environment(),
@@ -166,7 +170,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
       lastPruning = pruning;
       propose(new Command.PruneBacklog(acknowledged, delivered));
     }
-    floorPruner.findPrunableFloors(latestEpoch.actor(), streams.getLinks()).forEach(this::propose);
+    floorPruner.findPrunableFloors(latestEpoch.actor(), streams).forEach(this::propose);
     requestMeter.updateRate();
     reportedProgress = null;
     update.run();
@@ -203,6 +207,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
           new Command.Write(command, services.environment().clock().getWallMillis()).toBytes();
       if (group.hasLogCapacity(entry.length)) {
         proposeAdvance();
+        proposeBranch();
         propose(
             entry,
             result -> callback.accept(result.orElseThrow()),
@@ -212,6 +217,15 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
             WriteResult.reject(
                 ErrorCode.OVERLOADED, "the shard's log has too many pending writes"));
       }
+    }
+  }
+
+  private void proposeBranch() {
+    if (!hasStartedBranch) {
+      hasStartedBranch = true;
+      propose(
+          new Command.StartBranch(
+              services.environment().random().nextLong(), !restartDetector.hasSeenWrite()));
     }
   }
 

@@ -30,6 +30,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   private final Runnable releaseReads;
   private final Consumer<PartitionReplica> onClosed;
   private final ReplicaScrub scrub;
+  private final RestartDetector restartDetector;
   private PartitionState state;
   private ReadGate readGate;
   private @Nullable PartitionLeader leader;
@@ -47,6 +48,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     this.onClosed = onClosed;
     partition = group.getId();
     scrub = new ReplicaScrub(services, group);
+    restartDetector = new RestartDetector(group, () -> getState().getLocalSequence());
     state = new PartitionState(services, partition);
     readGate = new ReadGate(services, group, state);
     releaseReads = services.environment().scheduler().createTrigger(() -> readGate.releaseReads());
@@ -86,6 +88,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   void runPeriodicTasks() {
+    restartDetector.poll();
     readGate.releaseReads();
     if (leader == null) {
       startLeading();
@@ -279,7 +282,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   private void startLeading() {
     Epoch epoch = services.epochs().getLatestEpoch();
     if (group.isLeader() && epoch != null && services.directory().hasLayout()) {
-      var started = new PartitionLeader(services, group, state, epoch);
+      var started = new PartitionLeader(services, group, state, restartDetector, epoch);
       leader = started;
       started.learnEpoch(epoch);
       started.sendHeartbeats();

@@ -6,6 +6,7 @@ import io.curie.replication.catchup.BackupPage;
 import io.curie.replication.catchup.CatchUpMessage.RowChunk;
 import io.curie.replication.group.Group;
 import io.curie.replication.group.StateMachine;
+import io.curie.replication.group.StoppedReplica;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.Environment;
 import io.curie.replication.runtime.PartitionMessage;
@@ -13,9 +14,11 @@ import io.curie.replication.stream.StreamMessage.Status;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one shard. */
@@ -29,7 +32,12 @@ public final class PartitionReplicas implements Partitions, Maintenance {
   private final @Nullable PartitionReplica[] replicasByPartition;
   private final Map<Integer, PartitionReplica> replicas = new TreeMap<>();
 
-  public PartitionReplicas(ShardServices services) {
+  private final Supplier<List<StoppedReplica>> groupStopper;
+  private List<StoppedReplica> stoppedReplicas = List.of();
+
+  /** {@code groupStopper} calls {@link GroupHost#stop}. */
+  public PartitionReplicas(ShardServices services, Supplier<List<StoppedReplica>> groupStopper) {
+    this.groupStopper = groupStopper;
     this.services = services;
     replicasByPartition = new PartitionReplica[services.environment().cluster().partitionCount()];
   }
@@ -124,6 +132,36 @@ public final class PartitionReplicas implements Partitions, Maintenance {
                 replica.stageRestoredChunk(chunk, callback);
               }
             });
+  }
+
+  @Override
+  public List<StoppedReplica> stopReplicas() {
+    stoppedReplicas =
+        groupStopper.get().stream()
+            .filter(stopped -> replicas.containsKey(stopped.groupId()))
+            .toList();
+    return stoppedReplicas;
+  }
+
+  @Override
+  public VersionVector getVersion() {
+    return replicas.values().stream()
+        .map(PartitionReplica::getVersion)
+        .reduce(VersionVector.EMPTY, VersionVector::max);
+  }
+
+  @Override
+  public @Nullable BackupPage readSalvagePage(int partition, @Nullable RecordKey after) {
+    PartitionReplica replica = replicas.get(partition);
+    return replica == null
+            || stoppedReplicas.stream().noneMatch(stopped -> stopped.groupId() == partition)
+        ? null
+        : BackupPage.readVisible(
+            services.store(),
+            partition,
+            replica.getState().getRows(),
+            replica.getState().getDeltas().getAppliedSequences(),
+            after);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.curie.replication.partition;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -18,6 +19,7 @@ import io.curie.replication.control.CatchUp;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.Pin;
 import io.curie.replication.partition.IdempotencyTable.Outcome;
+import io.curie.replication.runtime.Environment;
 import io.curie.replication.runtime.Tuning;
 import io.curie.replication.stream.DeltaLog;
 import io.curie.replication.stream.DeltaRun;
@@ -40,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionState {
   private final int partition;
+  private final Environment environment;
   private final Store store;
   private final RecordStore records;
   private final DeltaLog deltas;
@@ -57,13 +60,19 @@ final class PartitionState {
 
   private long lastWriteEpoch;
 
+  /**
+   * The start of the last branch that may follow a rollback. No counter run continues across it.
+   */
+  private long restartSequence;
+
   /** Opens the state that {@code store} holds, which is empty if nothing was ever saved. */
   PartitionState(ShardServices services, int partition) {
     this.partition = partition;
+    environment = services.environment();
     store = services.store();
     records = services.records();
     purges = services.purges();
-    Tuning tuning = services.environment().tuning();
+    Tuning tuning = environment.tuning();
     byte[] row = store.get(StoreTable.METADATA, getMetadataKey(partition));
     ByteReader saved = row == null ? null : new ByteReader(row);
     deltas = new DeltaLog(store, partition, tuning.chunkBytes(), saved);
@@ -71,9 +80,10 @@ final class PartitionState {
     rows = new StagedRows(store, records, partition, deltas, changes, this::writeRecord, saved);
     idempotency = new IdempotencyTable(store, partition, saved);
     feed = new ChangeFeed(store, partition, tuning);
-    catchUpSource = new CatchUpSource(services.environment(), services.background());
+    catchUpSource = new CatchUpSource(environment, services.background());
     if (saved != null) {
       lastWriteEpoch = saved.readVarLong();
+      restartSequence = saved.readVarLong();
       Epoch savedEpoch = saved.readNullable(Epoch::decode);
       if (savedEpoch != null) {
         setEpoch(savedEpoch);
@@ -92,7 +102,8 @@ final class PartitionState {
     rows.save(writer);
     idempotency.save(writer);
     feed.save();
-    writer.writeVarLong(lastWriteEpoch).writeNullable(epoch, Epoch::encode);
+    writer.writeVarLong(lastWriteEpoch).writeVarLong(restartSequence);
+    writer.writeNullable(epoch, Epoch::encode);
     store.put(StoreTable.METADATA, getMetadataKey(partition), writer.toByteArray());
   }
 
@@ -129,6 +140,20 @@ final class PartitionState {
     return epoch == null ? 0 : epoch.number();
   }
 
+  long getRestartSequence() {
+    return restartSequence;
+  }
+
+  /** Returns the sequence of the last local write. */
+  long getLocalSequence() {
+    return epoch == null ? 0 : deltas.getAppliedSequences().get(epoch.actor());
+  }
+
+  /** Returns the actors of which no further delta can be admitted. */
+  List<Integer> getClosedActors() {
+    return epoch == null ? List.of() : epoch.closedActors();
+  }
+
   long getLastWriteEpoch() {
     return lastWriteEpoch;
   }
@@ -160,6 +185,7 @@ final class PartitionState {
   /** Returns whether {@code next} must enter the log even if no write follows it. */
   boolean needsAdvance(Epoch next) {
     return isChangedBy(next)
+        || !next.closedActors().equals(getClosedActors())
         || !next.pins().equals(epoch == null ? List.of() : epoch.pins())
         || !Objects.equals(next.catchUp(), epoch == null ? null : epoch.catchUp());
   }
@@ -171,7 +197,12 @@ final class PartitionState {
         return applyWrite(write, timestampMillis);
       }
       case Command.Advance(Epoch next) -> advance(next);
-      case Command.StageDeltas(DeltaRun run) -> deltas.stage(run);
+      case Command.StartBranch start -> startBranch(start);
+      case Command.StageDeltas(DeltaRun run) -> {
+        if (!getClosedActors().contains(run.actor())) {
+          deltas.stage(run);
+        }
+      }
       case Command.StageRows stage -> rows.stage(stage.chunk());
       case Command.ApplyRows(int keyCount) -> rows.applyNextRows(keyCount);
       case Command.PruneBacklog prune -> changes.prune(prune.acknowledged(), prune.delivered());
@@ -197,7 +228,10 @@ final class PartitionState {
             ErrorCode.SITE_BEHIND,
             "context has changes to this record that this site has not received");
       }
-      outcome = new Outcome(write.bodyDigest(), evaluate(write, before, timestampMillis));
+      outcome =
+          new Outcome(
+              write.bodyDigest(),
+              evaluate(write.key(), before, write.mutation(), context, timestampMillis));
       idempotency.add(write.idempotencyKey(), outcome);
     } else if (outcome.bodyDigest() != write.bodyDigest()) {
       return WriteResult.reject(
@@ -208,22 +242,39 @@ final class PartitionState {
         : new WriteResult.Rejected(outcome.error());
   }
 
-  /** Turns {@code write} into a delta and applies it; returns the error if it is rejected. */
+  private void startBranch(Command.StartBranch start) {
+    var branch = new BranchHistory.Branch(getLocalSequence() + 1, start.id());
+    RecordKey key =
+        BranchHistory.getKey(
+            Objects.requireNonNull(epoch).actor(),
+            partition,
+            environment.cluster().partitionCount());
+    CrdtRecord before = readForUpdate(key);
+    evaluate(key, before, BranchHistory.fromRecord(before).append(branch), null, 0);
+    if (start.mayFollowRollback()) {
+      restartSequence = branch.firstSequence();
+    }
+  }
+
+  /** Turns {@code mutation} into a delta and applies it; returns the error if it is rejected. */
   private @Nullable CurieException evaluate(
-      WriteCommand write, CrdtRecord before, long timestampMillis) {
+      RecordKey key,
+      CrdtRecord before,
+      Mutation mutation,
+      @Nullable ReadContext context,
+      long timestampMillis) {
     Epoch current = Objects.requireNonNull(epoch, "a write precedes the partition's first epoch");
-    var dot = new Dot(current.actor(), deltas.getAppliedSequences().get(current.actor()) + 1);
+    var dot = new Dot(current.actor(), getLocalSequence() + 1);
     Delta delta;
     try {
-      delta = before.evaluate(write.mutation(), write.context(), dot, timestampMillis);
+      delta = before.evaluate(mutation, context, dot, timestampMillis, restartSequence);
     } catch (CurieException rejection) {
       purgeIfErased(before);
       return rejection;
     }
     if (!delta.isEmpty()) {
-      writeRecord(write.key(), before, before.apply(delta));
-      deltas.appendLocal(
-          new StreamEntry(current.number(), current.vector().getSum(), write.key(), delta));
+      writeRecord(key, before, before.apply(delta));
+      deltas.appendLocal(new StreamEntry(current.number(), current.vector().getSum(), key, delta));
       lastWriteEpoch = current.number();
     }
     return null;
@@ -259,6 +310,11 @@ final class PartitionState {
       rows.expect(id);
     }
     admitDeltas(next.vector());
+    if (!next.closedActors().equals(getClosedActors())
+        && deltas.dropUnapplied(next.closedActors())) {
+      // The dropped deltas may name an erased key.
+      purges.add(partition);
+    }
     setEpoch(next);
   }
 

@@ -42,6 +42,9 @@ record ReplicaExecutor(
       case ReplicaRequest.ReadBackupPage read -> maintenance.readBackupPage(read, callback);
       case ReplicaRequest.StageRestoredChunk stage -> maintenance.stageChunk(stage, callback);
       case ReplicaRequest.FindErasedKeys find -> maintenance.findErasedKeys(find, callback);
+      case ReplicaRequest.StopReplicas _ -> callback.accept(maintenance.stopReplicas());
+      case ReplicaRequest.ReadSalvagePage read ->
+          callback.accept(maintenance.readSalvagePage(read));
       case ReplicaRequest.CheckPurge check -> maintenance.checkPurge(check, callback);
     }
   }

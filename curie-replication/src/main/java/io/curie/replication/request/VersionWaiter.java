@@ -1,5 +1,6 @@
 package io.curie.replication.request;
 
+import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.EpochService;
@@ -31,7 +32,7 @@ final class VersionWaiter {
   /** Calls back with true once a published epoch covers {@code version}, or false on timeout. */
   void awaitVersion(VersionVector version, Consumer<Boolean> callback) {
     Epoch latest = epochs.getLatestEpoch();
-    if (latest != null && latest.vector().covers(version)) {
+    if (latest != null && isCovered(version, latest)) {
       callback.accept(true);
       return;
     }
@@ -44,11 +45,23 @@ final class VersionWaiter {
 
   private void onEpoch(Epoch epoch) {
     for (Waiter waiter : List.copyOf(waiters.values())) {
-      if (epoch.vector().covers(waiter.version())) {
+      if (isCovered(waiter.version(), epoch)) {
         // Deferred, so that the partitions, which also listen, learn the epoch first.
         scheduler.defer(() -> complete(waiter.id(), true));
       }
     }
+  }
+
+  /** A salvage holds all that its incarnation wrote, whatever the epoch. */
+  private static boolean isCovered(VersionVector version, Epoch epoch) {
+    for (int index = 0; index < version.size(); index++) {
+      int actor = version.getActor(index);
+      if (epoch.vector().get(actor) < version.getCounter(index)
+          && epoch.vector().get(Actor.getSalvageActor(actor)) == 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void complete(long id, boolean isCovered) {

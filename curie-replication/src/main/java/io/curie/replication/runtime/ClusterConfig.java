@@ -1,5 +1,6 @@
 package io.curie.replication.runtime;
 
+import com.google.common.hash.Hashing;
 import java.util.List;
 
 /**
@@ -20,5 +21,10 @@ public record ClusterConfig(List<Site> sites, int partitionCount, int shardCount
   /** Returns the index of the shard that holds {@code partition} on each of its replica nodes. */
   public int getShardIndex(int partition) {
     return partition % shardCount;
+  }
+
+  /** Identifies the cluster and its partition count, on which the rows of a backup depend. */
+  public String getFingerprint() {
+    return Long.toHexString(Hashing.hmacSha256(secret).hashInt(partitionCount).asLong());
   }
 }

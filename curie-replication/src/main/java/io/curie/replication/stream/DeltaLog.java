@@ -170,6 +170,16 @@ public final class DeltaLog {
     resetCounts();
   }
 
+  /**
+   * Drops the entries of {@code actors} that are not applied, and returns whether there were any.
+   */
+  public boolean dropUnapplied(List<Integer> actors) {
+    long byteCount = getByteCount();
+    actors.forEach(actor -> getLog(actor).truncateSuffix(appliedSequences.get(actor)));
+    resetCounts();
+    return getByteCount() < byteCount;
+  }
+
   /** Drops the entries beyond a gap. They were never reported as staged. */
   public void abandonGap() {
     gapEnd = VersionVector.EMPTY;

@@ -22,6 +22,7 @@ import java.util.function.ToLongFunction;
  */
 public final class StreamExchange {
   private final Environment environment;
+  private final SiteDirectory directory;
   private final int partition;
   private final int localActor;
   private final DeltaLog deltas;
@@ -42,6 +43,7 @@ public final class StreamExchange {
       DeltaLog deltas,
       Consumer<DeltaRun> stager) {
     this.environment = environment;
+    this.directory = directory;
     this.partition = partition;
     this.localActor = localActor;
     this.deltas = deltas;
@@ -65,7 +67,11 @@ public final class StreamExchange {
 
   public void receive(Address sender, StreamMessage message) {
     switch (message) {
-      case Status status -> receiveStatus(status);
+      case Status status -> {
+        if (directory.mayStreamWith(status.actor())) {
+          receiveStatus(status);
+        }
+      }
       case Batch batch -> {
         PeerLink link = getLink(sender.site());
         link.recordMessage(sender);

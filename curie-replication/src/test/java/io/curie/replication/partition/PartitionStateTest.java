@@ -60,6 +60,12 @@ final class PartitionStateTest {
 
   private static Epoch createEpoch(long number, CatchUp catchUp) {
     return new Epoch(
-        number, ACTOR, VersionVector.EMPTY.with(ACTOR, number), List.of(), catchUp, List.of());
+        number,
+        ACTOR,
+        VersionVector.EMPTY.with(ACTOR, number),
+        List.of(),
+        catchUp,
+        List.of(),
+        List.of());
   }
 }

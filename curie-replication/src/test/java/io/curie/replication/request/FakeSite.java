@@ -11,6 +11,7 @@ import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.replication.control.EndedActors;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.EpochService;
 import io.curie.replication.control.PartitionProgress;
@@ -102,6 +103,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
             true,
             List.of(nodes, nodes),
             List.of(),
+            EndedActors.EMPTY,
             List.of(),
             register.members(),
             placement,
@@ -253,7 +255,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   @Override
   public Epoch getLatestEpoch() {
     VersionVector vector = remoteEpochs.with(ACTOR, epochNumber);
-    return new Epoch(epochNumber, ACTOR, vector, List.of(), null, List.of(0L, 1234L));
+    return new Epoch(epochNumber, ACTOR, vector, List.of(), null, List.of(), List.of(0L, 1234L));
   }
 
   @Override
@@ -285,6 +287,11 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   @Override
   public int getLeaderNode(int partition) {
     return layout.getReplicas(partition).getFirst();
+  }
+
+  @Override
+  public boolean mayStreamWith(int actor) {
+    return true;
   }
 
   @Override

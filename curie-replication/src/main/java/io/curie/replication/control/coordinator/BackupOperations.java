@@ -1,6 +1,5 @@
 package io.curie.replication.control.coordinator;
 
-import com.google.common.hash.Hashing;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -113,14 +112,12 @@ final class BackupOperations {
         pin.catchUpId(),
         "vector",
         AdminArguments.encode(pin.vector()::encode),
-        "actor",
-        state.getEpoch().actor(),
         "is_rolled_back",
         state.isRolledBack(),
         "site",
         cluster.sites().get(environment.address().site()).name(),
         "cluster",
-        getClusterFingerprint(),
+        cluster.getFingerprint(),
         "partition_count",
         cluster.partitionCount());
   }
@@ -135,11 +132,19 @@ final class BackupOperations {
   private Map<String, ?> requestRestore(AdminArguments arguments) {
     VersionVector vector = arguments.decode("vector", VersionVector::decode);
     Epoch epoch = state.getEpoch();
-    if (!arguments.getString("cluster").equals(getClusterFingerprint())) {
+    if (!arguments.getString("cluster").equals(environment.cluster().getFingerprint())) {
       throw createConflict("the backup is of a cluster with another secret or partition count");
     }
     if (state.isRolledBack() || vector.get(epoch.actor()) > epoch.number()) {
       throw createConflict("this site was rolled back; wipe it before restoring");
+    }
+    if (arguments.contains("base")
+        && !epoch.vector().covers(arguments.decode("base", VersionVector::decode))) {
+      throw createConflict("the site lacks epochs that the rows are relative to");
+    }
+    if (state.getLayout().endedActors().isFencedAhead(vector, epoch.vector())) {
+      throw createConflict(
+          "the backup has writes of a retired incarnation that this site lacks; wait for its first sync, or copy them with restore-table");
     }
     CatchUp listed = epoch.catchUp();
     CatchUp restore = listed != null && listed.isRestore() ? listed : null;
@@ -168,13 +173,6 @@ final class BackupOperations {
   private @Nullable Pin findGrantedPin() {
     Pin pin = PinPlanner.findPin(state.getEpoch(), Pin.BACKUP_SITE);
     return pin != null && PinPlanner.answersRequest(pin, pinRequestId) ? pin : null;
-  }
-
-  /** Identifies the cluster and its partition count, on which a backup's rows depend. */
-  private String getClusterFingerprint() {
-    ClusterConfig cluster = environment.cluster();
-    return Long.toHexString(
-        Hashing.hmacSha256(cluster.secret()).hashInt(cluster.partitionCount()).asLong());
   }
 
   private static CurieException createConflict(String message) {

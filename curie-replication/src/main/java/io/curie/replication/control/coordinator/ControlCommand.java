@@ -25,6 +25,9 @@ sealed interface ControlCommand {
   /** Another site has seen epochs of this incarnation that this log does not hold. */
   record MarkRolledBack() implements ControlCommand {}
 
+  /** Sets {@link ControlState#getExportLimit}. */
+  record LimitExports(long lastEpoch) implements ControlCommand {}
+
   default byte[] toBytes() {
     ByteWriter writer = ControlCodecs.createVersionedWriter();
     switch (this) {
@@ -34,6 +37,7 @@ sealed interface ControlCommand {
       }
       case SetLayout command -> command.layout().encode(writer.writeByte(1));
       case MarkRolledBack _ -> writer.writeByte(2);
+      case LimitExports command -> writer.writeByte(3).writeVarLong(command.lastEpoch());
     }
     return writer.toByteArray();
   }
@@ -49,6 +53,7 @@ sealed interface ControlCommand {
               VersionVector.decode(reader));
       case 1 -> new SetLayout(SiteLayout.decode(reader));
       case 2 -> new MarkRolledBack();
+      case 3 -> new LimitExports(reader.readVarLong());
       default -> throw new MalformedDataException("control command has unknown tag " + tag);
     };
   }

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class ControlState {
   static final byte[] KEY_PREFIX = StoreKeys.getPartitionPrefix(GroupHost.CONTROL_GROUP);
 
+  static final long NO_EXPORT_LIMIT = Long.MAX_VALUE;
+
   private static final int HISTORY_CHUNK_BYTES = 16 << 10;
 
   private final Store store;
@@ -37,6 +39,7 @@ final class ControlState {
   private @Nullable SiteLayout layout;
   private @Nullable Epoch epoch;
   private boolean isRolledBack;
+  private long exportLimit;
 
   /** Creates an empty state; {@link #load} reads the stored one. */
   ControlState(Store store) {
@@ -50,13 +53,15 @@ final class ControlState {
       layout = reader.readNullable(SiteLayout::decode);
       epoch = reader.readNullable(Epoch::decode);
       isRolledBack = reader.readBoolean();
+      exportLimit = reader.readVarLong();
     }
   }
 
   void save() {
     ByteWriter writer = ControlCodecs.createVersionedWriter();
     writer.writeNullable(layout, SiteLayout::encode).writeNullable(epoch, Epoch::encode);
-    store.put(StoreTable.STREAMS, KEY_PREFIX, writer.writeBoolean(isRolledBack).toByteArray());
+    writer.writeBoolean(isRolledBack).writeVarLong(exportLimit);
+    store.put(StoreTable.STREAMS, KEY_PREFIX, writer.toByteArray());
     histories.values().forEach(SequenceLog::save);
   }
 
@@ -65,6 +70,7 @@ final class ControlState {
       case StartEpoch start -> startEpoch(start);
       case SetLayout set -> layout = set.layout();
       case MarkRolledBack _ -> isRolledBack = true;
+      case ControlCommand.LimitExports limit -> exportLimit = limit.lastEpoch();
     }
   }
 
@@ -86,6 +92,15 @@ final class ControlState {
 
   boolean isRolledBack() {
     return isRolledBack;
+  }
+
+  /**
+   * Returns the last epoch that can have left this site. It is set when a coordinator starts, and
+   * lifted by the first contact, so that a rollback shows however long the site then stays
+   * isolated.
+   */
+  long getExportLimit() {
+    return exportLimit;
   }
 
   /** Returns, per actor, the last admitted epoch whose summary is not held. */
@@ -130,6 +145,9 @@ final class ControlState {
               .formatted(command.epoch().number(), expectedNumber));
     }
     epoch = command.epoch();
+    if (!epoch.pins().isEmpty()) {
+      exportLimit = NO_EXPORT_LIMIT;
+    }
     for (HistorySegment segment : command.segments()) {
       long number = segment.firstEpoch();
       for (byte[] summary : segment.summaries()) {

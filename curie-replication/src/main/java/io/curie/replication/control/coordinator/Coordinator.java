@@ -2,7 +2,6 @@ package io.curie.replication.control.coordinator;
 
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
-import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Value;
 import io.curie.replication.control.AdminArguments;
 import io.curie.replication.control.CatchUp;
@@ -29,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +71,7 @@ public final class Coordinator {
   private final EpochPlanner planner;
   private final FirstSync firstSync = new FirstSync(links);
   private final LayoutManager layoutManager;
+  private final Retirements retirements;
   private final Runnable peerUpdateTrigger;
 
   /** Whether this term has committed an epoch, which orders its messages after earlier terms'. */
@@ -107,6 +106,12 @@ public final class Coordinator {
     backups = new BackupOperations(environment, state);
     catchUpPlanner =
         new CatchUpPlanner(environment, state, progress, exchange, backups, links, neighbors);
+
+    SiteLayout layout =
+        Objects.requireNonNullElse(state.findLayout(), services.directory().getLayout());
+    layoutManager = new LayoutManager(group, state, nodes, services.registerClient(), layout);
+    retirements =
+        new Retirements(environment.cluster(), state, layoutManager, received, progress, links);
     planner =
         new EpochPlanner(
             environment,
@@ -116,11 +121,9 @@ public final class Coordinator {
             exchange,
             catchUpPlanner,
             backups,
+            retirements,
             links,
             neighbors);
-    SiteLayout layout =
-        Objects.requireNonNullElse(state.findLayout(), services.directory().getLayout());
-    layoutManager = new LayoutManager(group, state, nodes, services.registerClient(), layout);
     peerUpdateTrigger = environment.scheduler().createTrigger(this::sendPeerUpdates);
     catchUpStartNanos = getNowNanos();
   }
@@ -130,6 +133,12 @@ public final class Coordinator {
       return;
     }
     LOG.info("This node is the epoch coordinator in term {}", group.getTerm());
+    Epoch last = state.findEpoch();
+    group.propose(
+        new ControlCommand.LimitExports(
+                Math.min(state.getExportLimit(), last == null ? 0 : last.number()))
+            .toBytes(),
+        null);
     layoutManager.commitEdit(
         editor -> editor.addConfiguredSites(environment.cluster()), onCommit(this::proposeEpoch));
     isEpochInFlight = true;
@@ -289,7 +298,11 @@ public final class Coordinator {
             published,
             layout.version(),
             nodes.getLeaderHints(layout),
-            List.copyOf(nodes.listDownNodes(layout)));
+            List.copyOf(nodes.listDownNodes(layout)),
+            links.stream()
+                .filter(link -> link.isHeard() && !state.isRolledBack())
+                .map(SiteLink::getSite)
+                .toList());
     nodes.listShards(layout).forEach(shard -> environment.network().send(shard, announcement));
   }
 
@@ -333,6 +346,9 @@ public final class Coordinator {
   }
 
   private void receivePeerUpdate(SiteLink link, PeerUpdate update) {
+    if (layoutManager.getProposedLayout().endedActors().isFenced(update.actor())) {
+      return;
+    }
     if (!state.isRolledBack() && exchange.provesRollback(update)) {
       // A deposed coordinator also lacks epochs that others have seen, but it cannot commit.
       group.propose(
@@ -340,14 +356,26 @@ public final class Coordinator {
           onCommit(
               () ->
                   LOG.error(
-                      "Site {} has seen epochs that this site lost in a rollback; merging has stopped",
+                      "Site {} has retired this incarnation, or has seen epochs that it lost in a rollback; merging has stopped",
                       link.getSite())));
+      return;
+    }
+    if (state.getExportLimit() != ControlState.NO_EXPORT_LIMIT) {
+      group.propose(
+          new ControlCommand.LimitExports(ControlState.NO_EXPORT_LIMIT).toBytes(),
+          onCommit(() -> receivePeerUpdate(link, update)));
       return;
     }
     PeerUpdate previous = link.findLiveUpdate();
     boolean wasHeard = link.isHeard();
     if (!link.recordUpdate(update)) {
       return;
+    }
+    retirements.adopt(update.endedActors());
+    if (!wasHeard) {
+      // Shards that have restarted wait for this announcement before they stream.
+      hasNewLeaderHints = true;
+      scheduleEpochCheck();
     }
     if (layoutManager.getProposedLayout().isRetired(link.getSite())) {
       layoutManager.editLayout(editor -> editor.setRetired(link.getSite(), false));
@@ -393,6 +421,7 @@ public final class Coordinator {
                   catchUpPlanner.getHeldPinId(site),
                   isTransferring,
                   PinPlanner.findPin(epoch, site)),
+              retirements.getAnnounced(),
               layout.siteNodes().get(site).hashCode(),
               knownNodesHash == layout.nodes().hashCode() ? List.of() : layout.nodes());
       link.send(update, services.directory().getNodeIds(site));
@@ -426,6 +455,14 @@ public final class Coordinator {
     } else if (BackupOperations.serves(request.operation())) {
       Value result = backups.execute(request.operation(), new AdminArguments(request.arguments()));
       environment.network().send(source, new AdminReply(request.id(), result, null));
+    } else if (request.operation().equals("site.describe")
+        || request.operation().equals("site.fence")) {
+      var arguments = new AdminArguments(request.arguments());
+      Value result =
+          request.operation().equals("site.fence")
+              ? retirements.fence(arguments)
+              : retirements.describeSite(arguments);
+      environment.network().send(source, new AdminReply(request.id(), result, null));
     } else if (request.operation().equals(STOP_CHECK_OPERATION)) {
       Value result =
           new NodeOperations(layout, request.arguments())
@@ -435,8 +472,7 @@ public final class Coordinator {
       layoutManager.commitEdit(
           switch (request.operation()) {
             case "site.open" -> LayoutEditor::openSite;
-            case "site.retire" ->
-                planRetirement(new AdminArguments(request.arguments()).getString("name"));
+            case "site.retire" -> retirements.retire(new AdminArguments(request.arguments()));
             default ->
                 new NodeOperations(layout, request.arguments()).planEdit(request.operation());
           },
@@ -446,19 +482,6 @@ public final class Coordinator {
                 environment.network().send(source, new AdminReply(request.id(), result, null));
               }));
     }
-  }
-
-  private Consumer<LayoutEditor> planRetirement(String siteName) {
-    for (SiteLink link : links) {
-      if (environment.cluster().sites().get(link.getSite()).name().equals(siteName)) {
-        if (link.isHeard()) {
-          throw new CurieException(
-              ErrorCode.PRECONDITION_FAILED, "site " + siteName + " is running; stop it first");
-        }
-        return editor -> editor.setRetired(link.getSite(), true);
-      }
-    }
-    throw CurieException.invalidRequest("name must be that of another site");
   }
 
   /** Returns a listener that runs {@code task} if the command commits while this term lasts. */

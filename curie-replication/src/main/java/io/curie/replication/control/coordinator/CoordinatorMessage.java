@@ -20,9 +20,14 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * Tells every shard a published epoch, and that the sender is the coordinator.
    *
    * @param leaderHints the leader's node of each partition that the preferred replica does not lead
+   * @param checkedSites the sites whose updates have shown no rollback of this one
    */
   record Announcement(
-      Epoch epoch, long layoutVersion, Map<Integer, Integer> leaderHints, List<Integer> downNodeIds)
+      Epoch epoch,
+      long layoutVersion,
+      Map<Integer, Integer> leaderHints,
+      List<Integer> downNodeIds,
+      List<Integer> checkedSites)
       implements CoordinatorMessage {
     public static final int TAG = 7;
 
@@ -32,6 +37,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       writer.writeVarLong(layoutVersion).writeVarInt(leaderHints.size());
       leaderHints.forEach((partition, node) -> writer.writeVarInt(partition).writeVarInt(node));
       ControlCodecs.writeIds(downNodeIds, writer);
+      ControlCodecs.writeIds(checkedSites, writer);
     }
 
     public static Announcement decode(ByteReader reader) {
@@ -41,7 +47,12 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       for (int remaining = reader.readCount(); remaining > 0; remaining--) {
         leaderHints.put(reader.readVarInt(), reader.readVarInt());
       }
-      return new Announcement(epoch, layoutVersion, leaderHints, ControlCodecs.readIds(reader));
+      return new Announcement(
+          epoch,
+          layoutVersion,
+          leaderHints,
+          ControlCodecs.readIds(reader),
+          ControlCodecs.readIds(reader));
     }
   }
 

@@ -21,6 +21,7 @@ final class EpochPlanner {
   private final HistoryExchange exchange;
   private final CatchUpPlanner catchUpPlanner;
   private final BackupOperations backups;
+  private final Retirements retirements;
   private final List<SiteLink> links;
   private final Neighbors neighbors;
   private final int termId;
@@ -33,8 +34,10 @@ final class EpochPlanner {
       HistoryExchange exchange,
       CatchUpPlanner catchUpPlanner,
       BackupOperations backups,
+      Retirements retirements,
       List<SiteLink> links,
       Neighbors neighbors) {
+    this.retirements = retirements;
     this.backups = backups;
     this.environment = environment;
     this.state = state;
@@ -83,6 +86,9 @@ final class EpochPlanner {
   private VersionVector getAdmissibleVector() {
     Epoch current = state.getEpoch();
     VersionVector staged = state.isRolledBack() ? VersionVector.EMPTY : progress.getStagedVector();
+    for (int actor : current.closedActors()) {
+      staged = staged.with(actor, 0);
+    }
     return received.getClosedVector(
         current.vector(), neighbors.limitReplay(current.vector(), staged), current.actor());
   }
@@ -138,7 +144,13 @@ final class EpochPlanner {
     }
     var epoch =
         new Epoch(
-            number, actor, vector, pins, catchUp, planAsOfMillis(vector, admitted, wallMillis));
+            number,
+            actor,
+            vector,
+            pins,
+            catchUp,
+            number == 1 ? List.of() : retirements.planClosedActors(),
+            planAsOfMillis(vector, admitted, wallMillis));
     return new StartEpoch(epoch, segments, floors);
   }
 

@@ -68,13 +68,18 @@ final class HistoryExchange {
     return false;
   }
 
-  /** Returns whether the sender of {@code update} admitted a local epoch that this log lacks. */
+  /**
+   * Returns whether the sender of {@code update} admitted a local epoch that this log lacks, or has
+   * fenced this incarnation.
+   */
   boolean provesRollback(PeerUpdate update) {
     Epoch epoch = state.getEpoch();
     long admittedEpoch = update.vector().get(epoch.actor());
     long admittedTermId = update.history().termIds().get(epoch.actor());
     int localTermId = admittedTermId == 0 ? 0 : state.getTermId(epoch.actor(), admittedEpoch);
-    return admittedEpoch > epoch.number() || (localTermId != 0 && localTermId != admittedTermId);
+    return update.endedActors().isFenced(epoch.actor())
+        || admittedEpoch > Math.min(epoch.number(), state.getExportLimit())
+        || (localTermId != 0 && localTermId != admittedTermId);
   }
 
   /** Returns, per site index, the first epoch of each actor to request from that site. */
@@ -173,6 +178,10 @@ final class HistoryExchange {
   }
 
   private @Nullable PeerUpdate findSupplier(int actor, long lastHeld) {
+    if (state.getEpoch().closedActors().contains(actor)) {
+      // Its staged deltas are dropped, so only a catch-up could bring more.
+      return null;
+    }
     PeerUpdate best = null;
     for (SiteLink link : links) {
       PeerUpdate update = link.findLiveUpdate();

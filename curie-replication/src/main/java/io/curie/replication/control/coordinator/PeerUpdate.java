@@ -6,6 +6,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.replication.control.ControlCodecs;
 import io.curie.replication.control.ControlMessage;
+import io.curie.replication.control.EndedActors;
 import io.curie.replication.control.Pin;
 import io.curie.replication.runtime.ClusterConfig.Node;
 import java.util.List;
@@ -32,6 +33,7 @@ public record PeerUpdate(
     VersionVector vector,
     History history,
     CatchUpState catchUp,
+    EndedActors endedActors,
     int knownNodesHash,
     List<Node> nodes)
     implements ControlMessage {
@@ -113,6 +115,7 @@ public record PeerUpdate(
         writer.writeBoolean(hearsRecipient).writeBoolean(isRolledBack).writeBoolean(isOpen));
     history.encode(writer);
     catchUp.encode(writer);
+    endedActors.encode(writer);
     ControlCodecs.writeNodes(nodes, writer.writeInt(knownNodesHash));
   }
 
@@ -127,6 +130,7 @@ public record PeerUpdate(
         VersionVector.decode(reader),
         History.decode(reader),
         CatchUpState.decode(reader),
+        EndedActors.decode(reader),
         reader.readInt(),
         ControlCodecs.readNodes(reader));
   }

@@ -45,6 +45,11 @@ final class ProgressTable {
     return minimum;
   }
 
+  /** Returns, per actor, the last epoch that some partition has staged. */
+  VersionVector getPartlyStagedVector() {
+    return Arrays.stream(stagedEpochs).reduce(VersionVector.EMPTY, VersionVector::max);
+  }
+
   /** Returns whether every partition has reported, and each last report matches. */
   boolean allMatch(Predicate<PartitionProgress> predicate) {
     for (PartitionProgress report : reports) {

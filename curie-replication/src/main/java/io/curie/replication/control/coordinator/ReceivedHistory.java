@@ -53,6 +53,10 @@ final class ReceivedHistory {
     return run.getValue().get((int) (epoch - run.getKey()));
   }
 
+  void dropActor(int actor) {
+    runsByActor.remove(actor);
+  }
+
   /** Drops the summaries that {@code admitted} covers. */
   void dropAdmitted(VersionVector admitted) {
     runsByActor.forEach(

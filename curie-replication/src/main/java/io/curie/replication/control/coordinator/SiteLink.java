@@ -49,6 +49,12 @@ final class SiteLink {
     return true;
   }
 
+  void forgetActor(int actor) {
+    if (lastUpdate != null && lastUpdate.actor() == actor) {
+      lastUpdate = null;
+    }
+  }
+
   /** Returns the last update of this coordinator term, however old. */
   @Nullable PeerUpdate findLastUpdate() {
     return lastUpdate;

@@ -102,6 +102,7 @@ final class StatusReport {
       description.put("id", node.id());
       description.put("zone", node.zone());
       description.put("endpoint", node.clientEndpoint());
+      description.put("peer_endpoint", node.peerEndpoint());
       description.put(
           "state", !isKnown ? "unknown" : downNodeIds.contains(node.id()) ? "down" : "up");
       description.put("disk_full", fullNodeIds.contains(node.id()));

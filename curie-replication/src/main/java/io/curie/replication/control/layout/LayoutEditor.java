@@ -1,6 +1,7 @@
 package io.curie.replication.control.layout;
 
 import io.curie.crdt.Actor;
+import io.curie.replication.control.EndedActors;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.SiteLayout.Move;
 import io.curie.replication.control.SiteLayout.RegisterConfig;
@@ -24,6 +25,7 @@ public final class LayoutEditor {
   private final Map<Integer, Move> moves = new TreeMap<>();
   private List<Integer> controlMembers;
   private RegisterConfig register;
+  private EndedActors endedActors;
   private boolean isOpen;
 
   public LayoutEditor(SiteLayout base) {
@@ -34,6 +36,7 @@ public final class LayoutEditor {
     replicas = new ArrayList<>(base.replicas());
     controlMembers = base.controlMembers();
     register = base.register();
+    endedActors = base.endedActors();
     isOpen = base.isOpen();
     base.moves().forEach(move -> moves.put(move.group(), move));
   }
@@ -73,6 +76,10 @@ public final class LayoutEditor {
     } else {
       retiredSites.remove(site);
     }
+  }
+
+  public void addEndedActors(EndedActors ended) {
+    endedActors = endedActors.merge(ended);
   }
 
   public void drainNode(int nodeId) {
@@ -159,6 +166,7 @@ public final class LayoutEditor {
         isOpen,
         List.copyOf(siteNodes),
         List.copyOf(retiredSites),
+        endedActors,
         List.copyOf(drainedNodeIds),
         controlMembers,
         List.copyOf(replicas),

@@ -1,13 +1,16 @@
 package io.curie.replication.control.layout;
 
+import io.curie.crdt.Actor;
 import io.curie.replication.control.SiteDirectory;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.group.Group;
 import io.curie.replication.runtime.ClusterConfig.Node;
 import io.curie.replication.runtime.Environment;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,7 @@ public final class LocalDirectory implements SiteDirectory {
   private final List<List<Node>> siteNodes = new ArrayList<>();
   private final List<List<Integer>> siteNodeIds = new ArrayList<>();
 
+  private final Set<Integer> checkedSites = new HashSet<>();
   private @Nullable SiteLayout layout;
   private Map<Integer, Integer> leaderHints = Map.of();
   private List<Integer> downNodeIds = List.of();
@@ -65,6 +69,16 @@ public final class LocalDirectory implements SiteDirectory {
       }
     }
     return replicas.getFirst();
+  }
+
+  @Override
+  public boolean mayStreamWith(int actor) {
+    return checkedSites.contains(Actor.getSite(actor))
+        && !getLayout().endedActors().isFenced(actor);
+  }
+
+  public void addCheckedSites(List<Integer> sites) {
+    checkedSites.addAll(sites);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.curie.replication.control.layout;
 
 import io.curie.crdt.Actor;
+import io.curie.replication.control.EndedActors;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.SiteLayout.RegisterConfig;
 import io.curie.replication.runtime.ClusterConfig;
@@ -43,6 +44,7 @@ public final class Placement {
             cluster.sites().size() == 1,
             cluster.sites().stream().map(Site::nodes).toList(),
             List.of(),
+            EndedActors.EMPTY,
             List.of(),
             controlMembers,
             assignSlots(cluster, nodes),

@@ -1,5 +1,6 @@
 package io.curie.replication.request.admin;
 
+import io.curie.replication.catchup.BackupPage;
 import io.curie.replication.partition.Maintenance;
 import io.curie.replication.request.call.ReplicaReply;
 import io.curie.replication.request.call.ReplicaRequest;
@@ -48,6 +49,15 @@ public record MaintenanceExecutor(Maintenance replicas, ReadBatcher readBatcher)
   public void checkPurge(ReplicaRequest.CheckPurge request, Consumer<ReplicaReply> callback) {
     PartitionKey key = request.key();
     callback.accept(confirmIf(replicas.isPurged(key.partition(), key.key()), key.partition()));
+  }
+
+  public ReplicaReply stopReplicas() {
+    return new ReplicaReply.Stopped(replicas.stopReplicas(), replicas.getVersion());
+  }
+
+  public ReplicaReply readSalvagePage(ReplicaRequest.ReadSalvagePage request) {
+    BackupPage page = replicas.readSalvagePage(request.partition(), request.after());
+    return page == null ? createRefusal(request.partition()) : new ReplicaReply.BackedUp(page);
   }
 
   private static ReplicaReply confirmIf(boolean isDone, int partition) {

@@ -34,6 +34,7 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
   public static boolean serves(String operation) {
     return operation.equals("backup.read")
         || operation.equals("backup.write")
+        || operation.startsWith("salvage.")
         || operation.startsWith("erasure.");
   }
 
@@ -41,6 +42,9 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
     switch (operation) {
       case "backup.read" -> readBackupPage(arguments, callback);
       case "backup.write" -> stageRestoredChunk(arguments, callback);
+      case "salvage.stop" -> new SalvageService(siteClient, directory).stopSite(callback);
+      case "salvage.read" ->
+          new SalvageService(siteClient, directory).readPage(arguments, callback);
       case "erasure.filter" ->
           findErasedKeys(
               resolveKeys(arguments.getString("table"), arguments.getStrings("keys")),
@@ -86,20 +90,20 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
     boolean isValid =
         chunk.partition() >= 0
             && chunk.partition() < getPartitionCount()
-            && chunk.end().isFullSync()
             && (lastKey == null) == (chunk.pinSequences() != null);
     for (Row row : Row.decodeAll(chunk.rows())) {
       isValid &=
           (lastKey == null || lastKey.compareTo(row.key()) < 0)
               && siteClient.getPartition(row.key().getTable(), row.key().getKey())
                   == chunk.partition()
-              && !CrdtRecord.EMPTY
-                  .join(VersionVector.EMPTY, row.diff(), VersionVector.EMPTY)
-                  .isEmpty();
+              && !(CrdtRecord.EMPTY
+                      .join(VersionVector.EMPTY, row.diff(), VersionVector.EMPTY)
+                      .isEmpty()
+                  && chunk.end().isFullSync());
       lastKey = row.key();
     }
     if (!isValid || !Objects.equals(lastKey, chunk.end().lastKey())) {
-      throw new MalformedDataException("chunk is not part of a full sync of its partition");
+      throw new MalformedDataException("chunk is not part of a catch-up of its partition");
     }
     return chunk;
   }

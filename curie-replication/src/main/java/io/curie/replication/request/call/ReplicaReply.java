@@ -1,6 +1,7 @@
 package io.curie.replication.request.call;
 
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
@@ -10,6 +11,7 @@ import io.curie.protocol.Response.Change;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.replication.catchup.BackupPage;
+import io.curie.replication.group.StoppedReplica;
 import io.curie.replication.request.catalog.Catalog;
 import io.curie.storage.records.IndexDefinition;
 import io.curie.storage.records.IndexHit;
@@ -86,6 +88,7 @@ public interface ReplicaReply {
               reader.readBoolean());
       case 20 -> new BackedUp(BackupPage.decode(reader));
       case 21 -> new Confirmed();
+      case 23 -> new Stopped(reader.readList(StoppedReplica::decode), VersionVector.decode(reader));
       case 22 -> new ErasedKeys(reader.readList(RecordKey::decode));
       default -> throw new MalformedDataException("replica reply has an unknown tag");
     };
@@ -386,6 +389,14 @@ public interface ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
       page.encode(writer.writeByte(20));
+    }
+  }
+
+  /** The shard's stopped replicas, and epochs that cover their states. */
+  record Stopped(List<StoppedReplica> replicas, VersionVector version) implements ReplicaReply {
+    @Override
+    public void encode(ByteWriter writer) {
+      version.encode(writer.writeByte(23).writeList(replicas, StoppedReplica::encode));
     }
   }
 

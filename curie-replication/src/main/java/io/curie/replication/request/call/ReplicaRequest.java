@@ -68,6 +68,8 @@ public sealed interface ReplicaRequest {
       case 21 -> new StageRestoredChunk(RowChunk.decode(reader));
       case 22 -> new FindErasedKeys(reader.readList(PartitionKey::decode));
       case 23 -> new CheckPurge(PartitionKey.decode(reader));
+      case 24 -> new StopReplicas();
+      case 25 -> new ReadSalvagePage(reader.readVarInt(), reader.readNullable(RecordKey::decode));
       default -> throw new MalformedDataException("replica request has an unknown tag");
     };
   }
@@ -273,6 +275,22 @@ public sealed interface ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
       key.encode(writer.writeByte(23));
+    }
+  }
+
+  /** Stops the shard's replicas for a salvage; {@link ReplicaReply.Stopped}. */
+  record StopReplicas() implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(24);
+    }
+  }
+
+  /** Reads from a stopped replica; {@link ReplicaReply.BackedUp}. */
+  record ReadSalvagePage(int partition, @Nullable RecordKey after) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(25).writeVarInt(partition).writeNullable(after, RecordKey::encode);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.curie.replication.control.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.VersionVector;
+import io.curie.replication.control.EndedActors;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.runtime.Clock;
 import io.curie.replication.runtime.Environment;
@@ -67,14 +68,26 @@ final class NeighborsTest implements Clock {
       peer.recordUpdate(createUpdate(createVector(peerAdmits ? epochNumber : 0, 100, 500)));
       origin.recordUpdate(createUpdate(createVector(0, 5000, 504)));
       epochNumber++;
-      neighbors.updateLags(new Epoch(epochNumber, LOCAL, ADMITTED, List.of(), null, List.of()));
+      neighbors.updateLags(
+          new Epoch(epochNumber, LOCAL, ADMITTED, List.of(), null, List.of(), List.of()));
     }
   }
 
   private PeerUpdate createUpdate(VersionVector vector) {
     var catchUp = new PeerUpdate.CatchUpState(0, 0, true, null);
     return new PeerUpdate(
-        CURRENT, 0, nowNanos, true, false, false, vector, null, catchUp, 0, List.of());
+        CURRENT,
+        0,
+        nowNanos,
+        true,
+        false,
+        false,
+        vector,
+        null,
+        catchUp,
+        EndedActors.EMPTY,
+        0,
+        List.of());
   }
 
   private static VersionVector createVector(long local, long replayed, long current) {

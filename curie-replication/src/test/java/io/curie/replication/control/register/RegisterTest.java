@@ -204,6 +204,12 @@ final class RegisterTest {
 
   private static Epoch createEpoch(long number) {
     return new Epoch(
-        number, ACTOR, VersionVector.EMPTY.with(ACTOR, number), List.of(), null, List.of(0L));
+        number,
+        ACTOR,
+        VersionVector.EMPTY.with(ACTOR, number),
+        List.of(),
+        null,
+        List.of(),
+        List.of(0L));
   }
 }

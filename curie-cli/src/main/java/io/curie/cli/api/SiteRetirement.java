@@ -1,0 +1,97 @@
+package io.curie.cli.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The retirement of a site's dead incarnations, as the reachable sites see it.
+ *
+ * @param actors the incarnations that no reachable site hears from
+ * @param isRebuilt whether another incarnation is running, so that the site itself stays
+ * @param lagMillis the least age of the site's writes in another site, or {@link Long#MAX_VALUE}
+ */
+public record SiteRetirement(
+    String name,
+    List<ApiClient> survivors,
+    Set<Integer> actors,
+    boolean isRebuilt,
+    long lagMillis) {
+  /** Asks {@code sites}, by name, about the site {@code name}. It changes nothing. */
+  public static SiteRetirement plan(
+      Map<String, ApiClient> sites, String name, Consumer<String> warnings) throws IOException {
+    List<ApiClient> survivors = new ArrayList<>();
+    Set<Integer> actors = new TreeSet<>();
+    Set<Integer> runningActors = new TreeSet<>();
+    String witness = "";
+    long lagMillis = Long.MAX_VALUE;
+    for (Map.Entry<String, ApiClient> site : sites.entrySet()) {
+      if (site.getKey().equals(name)) {
+        continue;
+      }
+      try {
+        JsonNode description =
+            site.getValue().send(ApiRequest.administer("site.describe", Map.of("name", name)));
+        description.path("actors").forEach(actor -> actors.add(actor.asInt()));
+        for (JsonNode actor : description.path("running_actors")) {
+          runningActors.add(actor.asInt());
+          witness = site.getKey();
+        }
+        lagMillis = Math.min(lagMillis, readLagMillis(site.getValue(), name));
+        survivors.add(site.getValue());
+      } catch (ApiException e) {
+        if (e.getStatus() != ApiException.UNREACHABLE) {
+          throw e;
+        }
+        warnings.accept(
+            "Skipping " + site.getKey() + ", which is unreachable; repeat this when it returns.");
+      }
+    }
+    actors.removeAll(runningActors);
+    if (survivors.isEmpty()) {
+      throw new IOException("no other site is reachable");
+    }
+    if (actors.isEmpty() && !runningActors.isEmpty()) {
+      throw new IOException(
+          "%s still hears from %s; stop that site first".formatted(witness, name));
+    }
+    return new SiteRetirement(name, survivors, actors, !runningActors.isEmpty(), lagMillis);
+  }
+
+  /** Returns which acknowledged writes no survivor has. */
+  public String describeLoss() {
+    if (isRebuilt) {
+      return "The last writes that %s acknowledged before it was rebuilt may exist only in its salvages and backups."
+          .formatted(name);
+    }
+    return lagMillis == Long.MAX_VALUE
+        ? "Any write that %s acknowledged may exist only there.".formatted(name)
+        : "Writes that %s acknowledged after %s may exist only there."
+            .formatted(name, Instant.now().minusMillis(lagMillis).truncatedTo(ChronoUnit.SECONDS));
+  }
+
+  public void commit() throws IOException {
+    for (ApiClient survivor : survivors) {
+      survivor.send(
+          ApiRequest.administer(
+              "site.retire",
+              isRebuilt ? Map.of("actors", actors) : Map.of("actors", actors, "name", name)));
+    }
+  }
+
+  private static long readLagMillis(ApiClient site, String name) throws IOException {
+    for (JsonNode peer : site.send(ApiRequest.getStatus()).path("peers")) {
+      if (peer.path("site").asText().equals(name)) {
+        return peer.path("lag_ms").asLong(Long.MAX_VALUE);
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+}

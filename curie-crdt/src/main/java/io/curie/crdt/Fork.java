@@ -1,0 +1,89 @@
+package io.curie.crdt;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The point after which two copies of a partition hold different deltas under the same dots of one
+ * actor. Once one copy's later dots have another actor, the copies can be joined, and their later
+ * writes are concurrent.
+ *
+ * @param lastCommonSequence the last delta of {@code actor} that both copies have
+ * @param newActor an otherwise unused actor, which takes over the later dots with their sequences
+ */
+public record Fork(int actor, long lastCommonSequence, int newActor) {
+  /** Returns {@code sequences} with the dots after the fork renamed. */
+  public VersionVector rename(VersionVector sequences) {
+    long sequence = sequences.get(actor);
+    return sequence <= lastCommonSequence
+        ? sequences
+        : sequences.with(actor, lastCommonSequence).with(newActor, sequence);
+  }
+
+  /**
+   * Returns {@code record} with the dots after the fork renamed, to be joined with {@code other}.
+   */
+  public RecordDiff rename(CrdtRecord record, CrdtRecord other) {
+    List<Entry> entries = record.openReader().listAll();
+    List<Entry> otherEntries = other.openReader().listAll();
+    List<Entry> renamed = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (spansFork(entry)) {
+        renamed.addAll(splitRun(entry, selectRun(entries, entry), selectRun(otherEntries, entry)));
+      } else if (entry.getKind() == EntryKey.COUNTER) {
+        renamed.add(
+            Counters.moveToRun(
+                entry, rename(Counters.getRun(entry)), BigInteger.ZERO, rename(entry.stamp())));
+      } else {
+        renamed.add(entry.withStamp(rename(entry.stamp())));
+      }
+    }
+    renamed.sort(null);
+    return RecordDiff.create(renamed, rename(record.getFrontier()), VersionVector.EMPTY);
+  }
+
+  /**
+   * Moves the increments after the fork to a run of the new actor. The other copy tells the sum at
+   * the fork, unless it has pruned the run's floor or has continued the run too; then they are
+   * lost.
+   */
+  private List<Entry> splitRun(Entry entry, List<Entry> run, List<Entry> otherRun) {
+    if (otherRun.isEmpty() || otherRun.stream().anyMatch(this::spansFork)) {
+      return List.of();
+    }
+    // A total precedes its floor, and a floor without a total has observed the last one.
+    Entry base = otherRun.getFirst();
+    var newRun = new Dot(newActor, Counters.getRun(entry).sequence());
+    Entry moved =
+        Counters.moveToRun(entry, newRun, Counters.getAmount(base), rename(entry.stamp()));
+    boolean isBaseRemoved =
+        base.isFloor() || run.stream().anyMatch(each -> each.isFloor() && spansFork(each));
+    return isBaseRemoved ? List.of(moved) : List.of(base, moved);
+  }
+
+  /** Returns whether {@code entry} includes increments from before and from after the fork. */
+  private boolean spansFork(Entry entry) {
+    if (entry.getKind() != EntryKey.COUNTER) {
+      return false;
+    }
+    Dot run = Counters.getRun(entry);
+    return run.actor() == actor
+        && run.sequence() <= lastCommonSequence
+        && Counters.getLastSequence(entry) > lastCommonSequence;
+  }
+
+  private Stamp rename(Stamp stamp) {
+    return new Stamp(rename(stamp.dot()), stamp.timestampMillis());
+  }
+
+  private Dot rename(Dot dot) {
+    return dot.actor() == actor && dot.sequence() > lastCommonSequence
+        ? new Dot(newActor, dot.sequence())
+        : dot;
+  }
+
+  private static List<Entry> selectRun(List<Entry> entries, Entry member) {
+    return Entries.filter(entries, entry -> entry.hasCommonPrefix(member, member.keyLength() - 1));
+  }
+}

@@ -1,0 +1,219 @@
+package io.curie.simulator;
+
+import static io.curie.simulator.AdminCalls.getMember;
+
+import io.curie.crdt.Actor;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.Value;
+import io.curie.replication.catchup.BackupPage;
+import io.curie.replication.catchup.CatchUpMessage.RowChunk;
+import io.curie.replication.catchup.RestoreChunks;
+import io.curie.replication.catchup.Row;
+import io.curie.replication.control.AdminArguments;
+import io.curie.replication.partition.BranchHistory;
+import io.curie.replication.partition.SalvageMerge;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Backs up, restores, salvages and rejoins sites with the operations that the commands use. */
+record Backups(SimulatedCluster cluster, AdminCalls admin) {
+  private static final long REQUEST_ID = 1;
+
+  /** A backup or a salvage. */
+  record Image(String vector, List<PartitionImage> partitions) {}
+
+  record PartitionImage(VersionVector sequences, NavigableMap<RecordKey, CrdtRecord> records) {
+    CrdtRecord get(RecordKey key) {
+      return records.getOrDefault(key, CrdtRecord.EMPTY);
+    }
+  }
+
+  record Salvage(int actor, Image image) {}
+
+  Image createBackup(int site) {
+    Map<String, ?> lease = Map.of("request_id", REQUEST_ID);
+    return admin.repeat(
+        "a backup of site=" + site,
+        () -> {
+          Map<String, Value> pin =
+              admin.callUntil(site, "backup.pin", lease, result -> result.containsKey("id"));
+          Image image =
+              tryRead(
+                  site,
+                  "backup.read",
+                  pin,
+                  _ ->
+                      Map.of(
+                          "id",
+                          getMember(pin, "id"),
+                          "known_sequences",
+                          AdminArguments.encode(VersionVector.EMPTY::encode)));
+          admin.call(site, "backup.unpin", lease);
+          // Until an epoch drops the pin, the same request would be granted it again.
+          cluster.getEvents().runFor(Duration.ofSeconds(1));
+          return image;
+        });
+  }
+
+  void restore(int site, Image backup) {
+    restore(
+        site,
+        Map.of("vector", backup.vector()),
+        (restoreId, partition) -> {
+          PartitionImage image = backup.partitions().get(partition);
+          return createChunks(
+              new RestoreChunks(partition, restoreId, image.sequences(), true),
+              image.records().keySet().stream()
+                  .map(key -> new Row(key, image.get(key).diff(VersionVector.EMPTY))));
+        });
+  }
+
+  /** Stops {@code site}, and reads it. Each partition must have a replica with a state. */
+  Salvage createSalvage(int site) {
+    return admin.repeat(
+        "a salvage of site=" + site,
+        () -> {
+          Map<String, Value> stop = admin.call(site, "salvage.stop", Map.of());
+          List<Value> nodeIds = getMember(stop, "source_nodes").asList();
+          boolean isComplete =
+              cluster.getNodes(site).stream()
+                  .filter(SimulatedNode::isRunning)
+                  .noneMatch(
+                      node ->
+                          getMember(stop, "silent_nodes")
+                              .asList()
+                              .contains(Value.of(node.getId())));
+          Image image =
+              isComplete
+                  ? tryRead(
+                      site,
+                      "salvage.read",
+                      stop,
+                      partition -> Map.of("node", nodeIds.get(partition)))
+                  : null;
+          return image == null ? null : new Salvage((int) getMember(stop, "actor").asLong(), image);
+        });
+  }
+
+  /** Merges {@code salvage} through the rebuilt {@code site}, and retires its incarnation. */
+  void rejoin(int site, Salvage salvage) {
+    int actor = salvage.actor();
+    admin.callUntil(
+        site,
+        "site.fence",
+        Map.of(
+            "cluster",
+            cluster.getConfig().getFingerprint(),
+            "actor",
+            actor,
+            "vector",
+            salvage.image().vector()),
+        result -> getMember(result, "pending_sites").asList().isEmpty());
+    Image current = createBackup(site);
+    int salvageActor = Actor.getSalvageActor(actor);
+    restore(
+        site,
+        Map.of(
+            "vector",
+            AdminArguments.encode(VersionVector.EMPTY.with(salvageActor, 1)::encode),
+            "base",
+            current.vector()),
+        (restoreId, partition) -> {
+          PartitionImage salvaged = salvage.image().partitions().get(partition);
+          PartitionImage existing = current.partitions().get(partition);
+          RecordKey historyKey =
+              BranchHistory.getKey(actor, partition, current.partitions().size());
+          var merge =
+              SalvageMerge.create(
+                  actor,
+                  new SalvageMerge.Copy(salvaged.sequences(), salvaged.get(historyKey)),
+                  new SalvageMerge.Copy(existing.sequences(), existing.get(historyKey)));
+          cluster.log(() -> "partition=" + partition + " " + merge);
+          return createChunks(
+              new RestoreChunks(partition, restoreId, merge.salvagedSequences(), false),
+              Stream.concat(
+                      salvaged.records().keySet().stream(), existing.records().keySet().stream())
+                  .distinct()
+                  .sorted()
+                  .map(key -> merge.createRow(key, salvaged.get(key), existing.get(key)))
+                  .filter(Objects::nonNull));
+        });
+    admin.call(site, "site.retire", Map.of("actors", List.of(actor, salvageActor)));
+  }
+
+  private void restore(
+      int site, Map<String, String> vectors, BiFunction<Long, Integer, List<RowChunk>> chunks) {
+    Map<String, String> arguments = new HashMap<>(vectors);
+    arguments.put("cluster", cluster.getConfig().getFingerprint());
+    admin.callUntil(
+        site,
+        "backup.restore",
+        arguments,
+        restore -> {
+          for (int partition = 0;
+              restore.containsKey("id") && partition < cluster.getSettings().partitionCount();
+              partition++) {
+            for (RowChunk chunk : chunks.apply(getMember(restore, "id").asLong(), partition)) {
+              if (admin.tryCall(
+                      site, "backup.write", Map.of("chunk", AdminArguments.encode(chunk::encode)))
+                  == null) {
+                return false;
+              }
+            }
+          }
+          return getMember(restore, "state").asString().equals("done");
+        });
+  }
+
+  private static List<RowChunk> createChunks(RestoreChunks packer, Stream<Row> rows) {
+    List<RowChunk> chunks =
+        new ArrayList<>(rows.map(packer::add).filter(Objects::nonNull).toList());
+    chunks.add(packer.finish());
+    return chunks;
+  }
+
+  /** Returns null if a page cannot be read. */
+  private @Nullable Image tryRead(
+      int site,
+      String operation,
+      Map<String, Value> source,
+      IntFunction<Map<String, ?>> partitionArguments) {
+    List<PartitionImage> partitions = new ArrayList<>();
+    for (int partition = 0; partition < cluster.getSettings().partitionCount(); partition++) {
+      Map<String, Object> arguments = new HashMap<>(partitionArguments.apply(partition));
+      arguments.put("partition", partition);
+      NavigableMap<RecordKey, CrdtRecord> records = new TreeMap<>();
+      while (partitions.size() == partition) {
+        Map<String, Value> result = admin.tryCall(site, operation, arguments);
+        if (result == null) {
+          return null;
+        }
+        BackupPage page =
+            BackupPage.decode(AdminArguments.openEncoded(getMember(result, "page").asString()));
+        for (Row row : Row.decodeAll(page.rows())) {
+          records.put(
+              row.key(), CrdtRecord.EMPTY.join(VersionVector.EMPTY, row.diff(), page.sequences()));
+        }
+        RecordKey lastKey = page.lastKey();
+        if (lastKey == null) {
+          partitions.add(new PartitionImage(page.sequences(), records));
+        } else {
+          arguments.put("after", AdminArguments.encode(lastKey::encode));
+        }
+      }
+    }
+    return new Image(getMember(source, "vector").asString(), partitions);
+  }
+}

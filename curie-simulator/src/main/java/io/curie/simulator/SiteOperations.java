@@ -1,0 +1,256 @@
+package io.curie.simulator;
+
+import static io.curie.simulator.AdminCalls.getMember;
+
+import io.curie.protocol.Value;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** Operations on whole sites, as an operator runs them. Each runs the simulation until it ends. */
+final class SiteOperations {
+  /** The operations. Site 0 always keeps its data, so that the table and its index survive. */
+  enum Kind {
+    ROLLING_RESTART,
+    SITE_ADDITION,
+    /** A site is destroyed and retired, and rebuilt later. */
+    RETIREMENT,
+    /** A site is wiped, and restored from a backup of any site. */
+    RESTORE,
+    /** A site runs from old disks for a while, and is then salvaged, rebuilt and rejoined. */
+    ROLLBACK,
+    /** Two nodes of a site lose their disks, and the site is salvaged, rebuilt and rejoined. */
+    MAJORITY_LOSS
+  }
+
+  /** Exceeds the time for which the network can hold a message. */
+  private static final Duration DOWNTIME = Duration.ofSeconds(2);
+
+  /** Without faults, every site admits an epoch within this time of its start. */
+  private static final Duration ADMISSION_TIME = Duration.ofSeconds(4);
+
+  private final SimulatedCluster cluster;
+  private final EventQueue events;
+  private final RandomSource random;
+  private final History history;
+  private final FaultInjector faults;
+  private final Workload workload;
+  private final IntConsumer incarnationListener;
+  private final AdminCalls admin;
+  private final Backups backups;
+
+  /** {@code incarnationListener} receives each site whose clients must start afresh. */
+  SiteOperations(
+      SimulatedCluster cluster,
+      History history,
+      FaultInjector faults,
+      Workload workload,
+      IntConsumer incarnationListener) {
+    this.cluster = cluster;
+    this.history = history;
+    this.faults = faults;
+    this.workload = workload;
+    this.incarnationListener = incarnationListener;
+    events = cluster.getEvents();
+    random = cluster.splitRandom();
+    admin = new AdminCalls(cluster);
+    backups = new Backups(cluster, admin);
+  }
+
+  /**
+   * Runs {@code kind} on a converged cluster, and calls {@code startFaults} once faults may overlap
+   * it.
+   */
+  void run(Kind kind, Runnable startFaults) {
+    int site = random.nextInt(1, cluster.getSiteCount());
+    cluster.log(() -> kind + " of site" + site);
+    Runnable start =
+        () -> {
+          startFaults.run();
+          runForRandomTime();
+        };
+    switch (kind) {
+      case ROLLING_RESTART -> {
+        start.run();
+        restartNodes(site);
+      }
+      case SITE_ADDITION -> {
+        start.run();
+        addSite();
+      }
+      case RETIREMENT -> retireAndRebuild(site, start);
+      case RESTORE -> restore(site, start);
+      case ROLLBACK -> rollBack(site, start);
+      case MAJORITY_LOSS -> loseMajority(site, start);
+    }
+  }
+
+  /** Retires every incarnation that is not running. Each site must run, or be about to. */
+  void retireFormerIncarnations() {
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
+      if (cluster.getWipeCount(site) > 0) {
+        Value name = Value.of("site" + site);
+        Set<Value> running =
+            Set.copyOf(
+                getMember(admin.call(site, "site.describe", Map.of("name", name)), "running_actors")
+                    .asList());
+        for (int other = 0; other < cluster.getSiteCount(); other++) {
+          List<Value> actors =
+              getMember(admin.call(other, "site.describe", Map.of("name", name)), "actors")
+                  .asList();
+          admin.call(
+              other,
+              "site.retire",
+              Map.of("actors", actors.stream().filter(actor -> !running.contains(actor)).toList()));
+        }
+      }
+    }
+  }
+
+  private void restartNodes(int site) {
+    for (SimulatedNode node : cluster.getNodes(site)) {
+      admin
+          .repeat(
+              "the restart of " + node,
+              () -> {
+                Map<String, Value> answer =
+                    admin.tryCall(site, "node.ok_to_stop", Map.of("id", node.getId()));
+                return node.isDecommissioned()
+                        || (answer != null && getMember(answer, "ok").asBoolean())
+                    ? node
+                    : null;
+              })
+          .restartGracefully(random.nextMillis(10, 3000));
+    }
+  }
+
+  private void addSite() {
+    if (cluster.getSiteCount() < cluster.getSettings().getMaxSiteCount()) {
+      cluster.configureSite();
+      IntStream.range(0, cluster.getSiteCount()).forEach(this::restartNodes);
+      int site = cluster.getSiteCount();
+      faults.startOutage(site).run();
+      incarnationListener.accept(cluster.startConfiguredSite());
+      faults.releaseSite(site);
+    }
+  }
+
+  private void retireAndRebuild(int site, Runnable startFaults) {
+    faults.spareSite(site);
+    startFaults.run();
+    Runnable endOutage = wipe(site);
+    Map<String, ?> name = Map.of("name", "site" + site);
+    for (int other = 0; other < cluster.getSiteCount(); other++) {
+      if (other != site) {
+        Value actors = getMember(admin.call(other, "site.describe", name), "actors");
+        admin.call(other, "site.retire", Map.of("name", "site" + site, "actors", actors));
+      }
+    }
+    runForRandomTime();
+    rebuild(site, endOutage);
+  }
+
+  private void restore(int site, Runnable startFaults) {
+    faults.spareSite(site);
+    startFaults.run();
+    int source = random.nextBoolean() ? site : random.nextInt(cluster.getSiteCount());
+    History.Read start = history.startRead(source, null);
+    Backups.Image backup = backups.createBackup(source);
+    runForRandomTime();
+    Runnable heal = mayIsolate(site);
+    rebuild(site, wipe(site));
+    backups.restore(site, backup);
+    history.recordRestore(site, start);
+    runForRandomTime();
+    heal.run();
+  }
+
+  private void rollBack(int site, Runnable startFaults) {
+    runForRandomTime();
+    var image = cluster.copySite(site);
+    events.runFor(ADMISSION_TIME);
+    faults.spareSite(site);
+    startFaults.run();
+    Runnable endOutage = faults.startOutage(site);
+    cluster.restoreSite(site, image);
+    workload.setRolledBackSite(site);
+    incarnationListener.accept(site);
+    events.runFor(DOWNTIME);
+    Runnable heal = mayIsolate(site);
+    cluster.getNodes(site).forEach(SimulatedNode::start);
+    runForRandomTime();
+    if (random.nextBoolean()) {
+      cluster.getNodes(site).forEach(SimulatedNode::crash);
+      cluster.getNodes(site).forEach(SimulatedNode::start);
+      runForRandomTime();
+    }
+    heal.run();
+    admin.callUntil(
+        site,
+        "status",
+        Map.of(),
+        status -> getMember(status, "state").asString().equals("rolled_back"));
+    runForRandomTime();
+    salvageAndRejoin(site, endOutage);
+  }
+
+  /** The survivor of each partition is given time to receive what the other two acknowledged. */
+  private void loseMajority(int site, Runnable startFaults) {
+    faults.spareSite(site);
+    startFaults.run();
+    Runnable heal = mayIsolate(site);
+    runForRandomTime();
+    workload.setPausedSite(site);
+    events.runFor(Duration.ofSeconds(8));
+    Runnable endOutage = faults.startOutage(site);
+    List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes(site));
+    Collections.shuffle(nodes, random);
+    nodes.subList(0, 2).forEach(SimulatedNode::wipe);
+    if (random.nextBoolean()) {
+      nodes.getLast().crash();
+      nodes.getLast().start();
+    }
+    workload.setPausedSite(-1);
+    runForRandomTime();
+    heal.run();
+    salvageAndRejoin(site, endOutage);
+  }
+
+  private void salvageAndRejoin(int site, Runnable endOutage) {
+    Backups.Salvage salvage = backups.createSalvage(site);
+    history.recordSalvage(site);
+    wipe(site).run();
+    workload.setRolledBackSite(-1);
+    rebuild(site, endOutage);
+    backups.rejoin(site, salvage);
+  }
+
+  /** Returns the action that ends the site's outage. */
+  private Runnable wipe(int site) {
+    cluster.wipeSite(site);
+    incarnationListener.accept(site);
+    return faults.startOutage(site);
+  }
+
+  private void rebuild(int site, Runnable endOutage) {
+    cluster.getNodes(site).forEach(SimulatedNode::start);
+    endOutage.run();
+    faults.releaseSite(site);
+  }
+
+  /** Cuts {@code site} off half of the time, and returns the action that heals it. */
+  private Runnable mayIsolate(int site) {
+    return random.nextBoolean()
+        ? () -> {}
+        : cluster.getNetwork().cut((from, to) -> (from.site() == site) != (to.site() == site));
+  }
+
+  private void runForRandomTime() {
+    events.runFor(random.nextMillis(100, 5000));
+  }
+}

@@ -1,0 +1,193 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.replication.control.ControlMessage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Scenarios in which a site's incarnation ends. */
+final class SiteRecoveryTest {
+  private final ScriptedCluster sites = new ScriptedCluster(1, 3, ScriptedCluster.SMALL_BOUNDS);
+  private final SimulatedCluster cluster = sites.cluster;
+  private final Backups backups = new Backups(cluster, new AdminCalls(cluster));
+
+  @Test
+  void bothBranchesOfARollbackAreMerged() {
+    List.of("both", "unset-before", "unset-after").forEach(key -> increment(2, key, 1));
+    List.of("deleted-before", "deleted-after", "edited").forEach(key -> setStatus(2, key, "new"));
+    sites.awaitQuiescence();
+    var image = cluster.copySite(2);
+    increment(2, "both", 20);
+    increment(2, "unset-after", 20);
+    sites.update(2, "unset-before", Update.builder().unset("count"));
+    sites.delete(2, "deleted-before");
+    setStatus(2, "edited", "open");
+    sites.awaitQuiescence();
+
+    cluster.restoreSite(2, image);
+    sites.isolate(2);
+    assertThat(cluster.startNodes()).isTrue();
+    increment(2, "both", 300);
+    increment(2, "unset-before", 300);
+    sites.update(2, "unset-after", Update.builder().unset("count"));
+    sites.delete(2, "deleted-after");
+    setStatus(2, "edited", "closed");
+    sites.runSeconds(10);
+    sites.heal();
+    waitUntilRolledBack(2);
+    Map<String, RecordBody> records = salvageAndRejoin(2);
+
+    assertThat(records).containsOnlyKeys("both", "unset-before", "unset-after", "edited");
+    assertThat(Stream.of("both", "unset-before", "unset-after").map(key -> getCount(records, key)))
+        .containsExactly(321L, 300L, 20L);
+    assertThat(records.get("edited").conflicts().get(FieldPath.parse("status")))
+        .extracting(RecordBody.Candidate::value)
+        .containsExactly(Value.of("closed"), Value.of("open"));
+  }
+
+  @Test
+  void counterRunsOfALostMajorityAreSplitAtTheLastAdmittedIncrement() {
+    List.of("kept", "unset-here", "unset-elsewhere").forEach(key -> increment(2, key, 1));
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    List.of("kept", "unset-here", "unset-elsewhere").forEach(key -> increment(2, key, 20));
+    sites.update(2, "unset-here", Update.builder().unset("count"));
+    increment(2, "unset-here", 300);
+    sites.update(0, "unset-elsewhere", Update.builder().unset("count"));
+    sites.runSeconds(1);
+    cluster.getNodes(2).subList(0, 2).forEach(SimulatedNode::wipe);
+    sites.heal();
+
+    Map<String, RecordBody> records = salvageAndRejoin(2);
+
+    assertThat(
+            Stream.of("kept", "unset-here", "unset-elsewhere").map(key -> getCount(records, key)))
+        .containsExactly(21L, 300L, 20L);
+  }
+
+  @Test
+  void retiredSiteThatReturnsMustRejoinAndRevivesNoIncrement() {
+    List.of("kept", "unset").forEach(key -> increment(2, key, 1));
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    List.of("kept", "unset").forEach(key -> increment(2, key, 20));
+    sites.update(0, "unset", Update.builder().unset("count"));
+    sites.runSeconds(3);
+    retire(2);
+    sites.runSeconds(10);
+
+    sites.heal();
+    waitUntilRolledBack(2);
+    assertThat(getCount(sites.scan(0), "kept")).isEqualTo(1);
+    Map<String, RecordBody> records = salvageAndRejoin(2);
+
+    assertThat(getCount(records, "kept")).isEqualTo(21);
+    assertThat(records.get("unset").fields().members()).isEmpty();
+  }
+
+  @Test
+  void retirementDropsStagedDeltasAndFloors() {
+    increment(2, "counted", 1);
+    sites.awaitQuiescence();
+    cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (from, to) -> from.site() == 2 && to.site() != 2,
+                ControlMessage.class,
+                1,
+                0,
+                0,
+                0));
+    sites.runSeconds(2);
+    setStatus(2, "erased", "open");
+    sites.runSeconds(3);
+    cluster.wipeSite(2);
+    sites.delete(0, "counted");
+    sites.call(0, new Request.EraseRecord(ScriptedCluster.TABLE, "erased", null));
+    sites.runSeconds(40);
+    var operator = new SiteOperator(sites, 1);
+    Map<String, ?> erased = Map.of("table", ScriptedCluster.TABLE, "key", "erased");
+    assertThat(operator.execute("erasure.status", erased))
+        .containsEntry("state", Value.of("purging"));
+
+    retire(2);
+
+    operator.waitUntil(
+        site -> site.execute("erasure.status", erased).get("state").equals(Value.of("purged")));
+    operator.waitUntil(site -> site.getStatus("partitions", "backlog_bytes").asLong() == 0);
+    sites.heal();
+    assertThat(cluster.startNodes()).isTrue();
+    assertThat(sites.awaitQuiescence()).isEmpty();
+  }
+
+  @Test
+  void restartUndoesTheStopOfASalvage() {
+    increment(2, "counted", 1);
+    backups.createSalvage(2);
+    assertThat(sites.call(2, new Request.Get(ScriptedCluster.TABLE, "counted", null)))
+        .isInstanceOf(Response.Failure.class);
+
+    cluster.getNodes(2).forEach(SimulatedNode::crash);
+    assertThat(cluster.startNodes()).isTrue();
+    increment(2, "counted", 20);
+
+    assertThat(getCount(sites.awaitQuiescence(), "counted")).isEqualTo(21);
+  }
+
+  @ParameterizedTest
+  @EnumSource(SiteOperations.Kind.class)
+  void operationUnderLoadAndFaultsBreaksNoInvariant(SiteOperations.Kind kind) {
+    var simulation =
+        new Simulation(
+            new SimulatedCluster(1, ClusterSettings.of(2, 3, 2, 1, ScriptedCluster.SMALL_BOUNDS)));
+    simulation.start();
+    simulation.runOperation(kind, Duration.ofSeconds(10));
+    assertThat(simulation.checkConvergence()).isNotEmpty();
+  }
+
+  private Map<String, RecordBody> salvageAndRejoin(int site) {
+    Backups.Salvage salvage = backups.createSalvage(site);
+    cluster.wipeSite(site);
+    assertThat(cluster.startNodes()).isTrue();
+    backups.rejoin(site, salvage);
+    return sites.awaitQuiescence();
+  }
+
+  private void retire(int site) {
+    for (int survivor = 0; survivor < site; survivor++) {
+      var operator = new SiteOperator(sites, survivor);
+      Value actors = operator.execute("site.describe", Map.of("name", "site" + site)).get("actors");
+      operator.execute("site.retire", Map.of("name", "site" + site, "actors", actors));
+    }
+  }
+
+  private void waitUntilRolledBack(int site) {
+    new SiteOperator(sites, site)
+        .waitUntil(operator -> operator.getStatus("state").equals(Value.of("rolled_back")));
+  }
+
+  private void increment(int site, String key, long amount) {
+    sites.update(site, key, Update.builder().increment("count", amount));
+  }
+
+  private void setStatus(int site, String key, String status) {
+    sites.update(site, key, Update.builder().set("status", status));
+  }
+
+  private static long getCount(Map<String, RecordBody> records, String key) {
+    return records.get(key).fields().get("count").asLong();
+  }
+}
