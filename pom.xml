@@ -25,6 +25,7 @@
     <module>curie-replication</module>
     <module>curie-server</module>
     <module>curie-simulator</module>
+    <module>curie-support</module>
     <module>curie-bench</module>
     <module>curie-cli</module>
   </modules>

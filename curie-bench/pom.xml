@@ -15,6 +15,11 @@
       <artifactId>curie-client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-support</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- For its JSON codec of values, and for Netty. -->
     <dependency>
       <groupId>io.curie</groupId>

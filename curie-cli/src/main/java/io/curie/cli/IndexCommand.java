@@ -2,7 +2,7 @@ package io.curie.cli;
 
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
-import io.curie.cli.support.Polling;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

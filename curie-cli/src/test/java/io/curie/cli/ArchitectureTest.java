@@ -15,7 +15,16 @@ import org.junit.jupiter.api.Test;
 final class ArchitectureTest {
   private static final List<String> MODULES_FROM_BOTTOM =
       List.of(
-          "protocol", "client", "crdt", "raft", "storage", "replication", "server", "bench", "cli");
+          "protocol",
+          "client",
+          "crdt",
+          "raft",
+          "storage",
+          "replication",
+          "server",
+          "support",
+          "bench",
+          "cli");
   private static final String[] PROTOCOL_PACKAGES = {
     "io.curie.crdt..", "io.curie.raft..", "io.curie.replication.."
   };

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.Json;
-import io.curie.cli.support.FreePorts;
-import io.curie.cli.support.Polling;
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
 import io.curie.server.NodeConfig;
 import io.curie.server.NodeConfig.DialOverride;
 import io.curie.server.Server;
+import io.curie.support.FreePorts;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

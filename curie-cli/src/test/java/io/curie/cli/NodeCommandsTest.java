@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ClusterFile;
-import io.curie.cli.support.FreePorts;
-import io.curie.cli.support.Polling;
 import io.curie.client.CurieClient;
 import io.curie.client.Table;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.server.ClusterInitializer;
+import io.curie.support.FreePorts;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

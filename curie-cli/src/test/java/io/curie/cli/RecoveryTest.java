@@ -12,7 +12,7 @@ import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.NodeId;
 import io.curie.cli.dev.RunOptions;
-import io.curie.cli.support.Polling;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;

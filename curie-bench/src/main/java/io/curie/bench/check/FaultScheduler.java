@@ -1,6 +1,7 @@
 package io.curie.bench.check;
 
 import io.curie.bench.run.FaultInjector.Link;
+import io.curie.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ final class FaultScheduler {
     for (int round = 1; recorder.getMicros() < endMicros; round++) {
       Thread.sleep(random.nextInt(3000));
       List<Integer> sites = shuffle(IntStream.range(0, siteCount).boxed().toList());
-      List<Tasks.Task> tasks = new ArrayList<>();
+      List<Parallel.Action> tasks = new ArrayList<>();
       for (int site :
           nodeFaults.isEmpty() ? List.<Integer>of() : sites.subList(0, (siteCount + 1) / 2)) {
         FaultKind kind = drawFault(nodeQueue, nodeFaults);
@@ -71,14 +72,14 @@ final class FaultScheduler {
     }
   }
 
-  private void runRound(List<Tasks.Task> tasks, @Nullable FaultKind linkFault)
+  private void runRound(List<Parallel.Action> tasks, @Nullable FaultKind linkFault)
       throws IOException, InterruptedException {
     List<List<Integer>> separatedGroups = linkFault == null ? List.of() : cutLinks(linkFault);
     long startMicros = recorder.getMicros();
     int minimumMillis = random.nextInt(2000, 12_000);
     tasks.add(() -> Thread.sleep(minimumMillis));
     try {
-      Tasks.runAll(tasks);
+      Parallel.runAll(tasks);
     } finally {
       separatedGroups.forEach(
           group -> recorder.addFault(Fault.Effect.SEPARATED, group, startMicros));

@@ -2,6 +2,8 @@ package io.curie.bench.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
+import io.curie.support.Parallel;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -32,7 +34,7 @@ final class FinalReader {
 
   /** Reads all sites until they agree or the timeout passes, and checks the last reads. */
   void checkConvergence(Findings findings) throws IOException, InterruptedException {
-    Tasks.waitUntil(CONVERGENCE_TIMEOUT, this::readAndCompare);
+    Polling.pollUntil(CONVERGENCE_TIMEOUT, this::readAndCompare);
     findings.check(Promise.CONVERGENCE, failure.isEmpty(), () -> failure);
     ConvergenceChecker.check(snapshots, findings);
   }
@@ -78,9 +80,9 @@ final class FinalReader {
     try {
       waitForReplication();
       Map<Integer, SiteSnapshot> snapshotsBySite = Collections.synchronizedMap(new TreeMap<>());
-      Tasks.runAll(
+      Parallel.runAll(
           sessions.stream()
-              .<Tasks.Task>map(
+              .<Parallel.Action>map(
                   session ->
                       () ->
                           snapshotsBySite.put(session.getSite(), SiteSnapshot.read(session, http)))

@@ -1,6 +1,8 @@
 package io.curie.bench.check;
 
 import io.curie.bench.driver.Endpoints;
+import io.curie.support.Parallel;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -104,14 +106,14 @@ public final class HistoryCheck {
     FaultScheduler faultScheduler =
         cluster == null ? null : new FaultScheduler(cluster, options, http, recorder, findings);
     recorder.printProgress("the load starts");
-    List<Tasks.Task> tasks = createClients();
+    List<Parallel.Action> tasks = createClients();
     tasks.add(() -> injectFaults(faultScheduler));
     tasks.add(
         () -> {
           Thread.sleep(options.duration().dividedBy(2));
           defineLateIndex();
         });
-    Tasks.runAll(tasks);
+    Parallel.runAll(tasks);
 
     recorder.printProgress("the load has stopped; waiting for all nodes");
     findings.check(
@@ -126,7 +128,7 @@ public final class HistoryCheck {
     for (CheckSession session : feedSessions) {
       findings.check(
           Promise.CHANGE_FEED,
-          Tasks.waitUntil(FEED_TIMEOUT, () -> cases.readChanges(session)),
+          Polling.pollUntil(FEED_TIMEOUT, () -> cases.readChanges(session)),
           () -> "the feed of site " + session.getSite() + " does not end");
     }
     finalReader.recordFinalReads();
@@ -165,7 +167,7 @@ public final class HistoryCheck {
     first.sendUnrecorded(CaseWorkload.createIndexDefinition(CaseWorkload.INDEX)).requireBody();
     for (CheckSession session : finalSessions) {
       for (Call probe : readinessProbes) {
-        if (!Tasks.waitUntil(STARTUP_TIMEOUT, () -> session.sendUnrecorded(probe).isOk())) {
+        if (!Polling.pollUntil(STARTUP_TIMEOUT, () -> session.sendUnrecorded(probe).isOk())) {
           throw new IOException("site " + session.getSite() + " does not serve " + probe.table());
         }
       }
@@ -181,7 +183,7 @@ public final class HistoryCheck {
 
   private boolean waitUntilHealthy() throws IOException, InterruptedException {
     for (CheckSession session : finalSessions) {
-      if (!Tasks.waitUntil(STARTUP_TIMEOUT, () -> http.isHealthy(session.getSite()))) {
+      if (!Polling.pollUntil(STARTUP_TIMEOUT, () -> http.isHealthy(session.getSite()))) {
         return false;
       }
     }
@@ -204,7 +206,7 @@ public final class HistoryCheck {
   }
 
   /** A step that often waits has clients of its own, so that it does not stall the others. */
-  private List<Tasks.Task> createClients() {
+  private List<Parallel.Action> createClients() {
     var causal = new CausalWorkload(siteCount, siteCount * (options.clientCount() + MODES.size()));
     List<Step> mixedSteps =
         List.of(
@@ -218,7 +220,7 @@ public final class HistoryCheck {
             causal::runStep,
             cases::runStep,
             cases::runStep);
-    List<Tasks.Task> clients = new ArrayList<>();
+    List<Parallel.Action> clients = new ArrayList<>();
     for (int site = 0; site < siteCount; site++) {
       for (int index = 0; index < options.clientCount(); index++) {
         clients.add(
@@ -249,7 +251,7 @@ public final class HistoryCheck {
         seeds.nextLong());
   }
 
-  private Tasks.Task repeatStep(CheckSession session, Step step) {
+  private Parallel.Action repeatStep(CheckSession session, Step step) {
     return () -> {
       while (!isLoadStopped) {
         step.run(session);

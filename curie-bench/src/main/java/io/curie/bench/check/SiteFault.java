@@ -2,6 +2,8 @@ package io.curie.bench.check;
 
 import io.curie.bench.run.FaultInjector.Link;
 import io.curie.bench.run.FaultInjector.NodeFault;
+import io.curie.support.Parallel;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,7 +69,7 @@ final class SiteFault {
           throw new IllegalArgumentException("kind=" + kind + " is a link fault");
     }
     boolean isHealthy =
-        Tasks.waitUntil(
+        Polling.pollUntil(
             RECOVERY_TIMEOUT,
             () -> {
               restartCrashedNodes();
@@ -178,7 +180,7 @@ final class SiteFault {
     apply(NodeFault.KILL, currentNode);
     apply(NodeFault.WIPE, nodes.subList(2, 3));
     // A restart waits until its node is ready, which may need the current node.
-    Tasks.runAll(
+    Parallel.runAll(
         List.of(
             () -> apply(NodeFault.RESTART, staleNode),
             () -> {

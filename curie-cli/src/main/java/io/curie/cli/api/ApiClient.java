@@ -1,8 +1,8 @@
 package io.curie.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.curie.cli.support.Polling;
 import io.curie.protocol.Limits;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;

@@ -1,7 +1,7 @@
 package io.curie.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.curie.cli.support.Polling;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;

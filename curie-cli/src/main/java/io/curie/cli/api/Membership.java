@@ -1,8 +1,8 @@
 package io.curie.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.curie.cli.support.Polling;
 import io.curie.replication.runtime.ClusterConfig;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

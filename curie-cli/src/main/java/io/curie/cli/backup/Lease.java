@@ -3,7 +3,7 @@ package io.curie.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
-import io.curie.cli.support.Polling;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.curie.cli.dev;
 
-import io.curie.cli.support.FileTrees;
-import io.curie.cli.support.Polling;
 import io.curie.server.PrivateFiles;
+import io.curie.support.FileTrees;
+import io.curie.support.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

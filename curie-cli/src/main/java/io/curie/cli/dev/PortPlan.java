@@ -2,9 +2,9 @@ package io.curie.cli.dev;
 
 import io.curie.cli.proxy.LinkId;
 import io.curie.cli.proxy.ProxyConfig.Route;
-import io.curie.cli.support.FreePorts;
 import io.curie.replication.runtime.ClusterConfig;
 import io.curie.server.NodeConfig.DialOverride;
+import io.curie.support.FreePorts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.curie.cli.transfer;
 
 import com.google.common.base.Throwables;
-import io.curie.cli.support.Polling;
+import io.curie.support.Polling;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;

@@ -1,4 +1,4 @@
-package io.curie.cli.support;
+package io.curie.support;
 
 import java.io.IOException;
 import java.util.List;
@@ -14,10 +14,21 @@ public final class Parallel {
   /** The work for one index. */
   @FunctionalInterface
   public interface Task {
-    void run(int index) throws IOException;
+    void run(int index) throws IOException, InterruptedException;
+  }
+
+  /** The work of one thread. */
+  @FunctionalInterface
+  public interface Action {
+    void run() throws IOException, InterruptedException;
   }
 
   private Parallel() {}
+
+  /** Runs all {@code actions} at once. */
+  public static void runAll(List<Action> actions) throws IOException {
+    runForEachIndex(actions, index -> actions.get(index).run());
+  }
 
   /** Runs {@code task} for every index of {@code items} at once. */
   public static void runForEachIndex(List<?> items, Task task) throws IOException {
@@ -37,7 +48,7 @@ public final class Parallel {
           }
           return true;
         };
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
       var completions = new ExecutorCompletionService<Boolean>(executor);
       for (int thread = 0; thread < threadCount; thread++) {
         var _ = completions.submit(worker);

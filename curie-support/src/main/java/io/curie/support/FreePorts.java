@@ -1,4 +1,4 @@
-package io.curie.cli.support;
+package io.curie.support;
 
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,4 +1,4 @@
-package io.curie.cli.support;
+package io.curie.support;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -11,7 +11,7 @@ public final class Polling {
   /** A condition that may need I/O to evaluate. */
   @FunctionalInterface
   public interface Condition {
-    boolean isMet() throws IOException;
+    boolean isMet() throws IOException, InterruptedException;
   }
 
   private Polling() {}
@@ -32,13 +32,17 @@ public final class Polling {
   /** Returns whether {@code condition}, evaluated at least once, was met within the timeout. */
   public static boolean pollUntil(Duration timeout, Condition condition) throws IOException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (!condition.isMet()) {
-      if (System.nanoTime() - deadlineNanos >= 0) {
-        return false;
+    try {
+      while (!condition.isMet()) {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          return false;
+        }
+        Thread.sleep(INTERVAL);
       }
-      sleep(INTERVAL);
+      return true;
+    } catch (InterruptedException e) {
+      throw convertInterruption();
     }
-    return true;
   }
 
   public static void sleep(Duration duration) throws InterruptedIOException {

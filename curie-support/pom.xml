@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.curie</groupId>
+    <artifactId>curie-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>curie-support</artifactId>
+  <description>Blocking helpers of the command-line tools and benchmarks</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+  </dependencies>
+</project>
