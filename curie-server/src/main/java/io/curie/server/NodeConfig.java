@@ -6,6 +6,7 @@ import io.curie.server.net.Endpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,78 +60,32 @@ public record NodeConfig(
 
   /** Returns the same configuration for another node of the cluster. */
   public NodeConfig withNode(int newSite, ClusterConfig.Node newNode, Path newDataDirectory) {
-    return new NodeConfig(
-        newSite,
-        newNode,
-        newDataDirectory,
-        cluster,
-        adminTokenSha256,
-        listenHost,
-        tls,
-        cacheMebibytes,
-        auditMebibytes,
-        scrubPeriodMinutes,
-        dialOverrides);
+    return copyWith(
+        copy -> {
+          copy.site = newSite;
+          copy.node = newNode;
+          copy.dataDirectory = newDataDirectory;
+        });
   }
 
   public NodeConfig withCluster(ClusterConfig newCluster) {
-    return new NodeConfig(
-        site,
-        node,
-        dataDirectory,
-        newCluster,
-        adminTokenSha256,
-        listenHost,
-        tls,
-        cacheMebibytes,
-        auditMebibytes,
-        scrubPeriodMinutes,
-        dialOverrides);
+    return copyWith(copy -> copy.cluster = newCluster);
   }
 
   public NodeConfig withTls(@Nullable Tls newTls) {
-    return new NodeConfig(
-        site,
-        node,
-        dataDirectory,
-        cluster,
-        adminTokenSha256,
-        listenHost,
-        newTls,
-        cacheMebibytes,
-        auditMebibytes,
-        scrubPeriodMinutes,
-        dialOverrides);
+    return copyWith(copy -> copy.tls = newTls);
   }
 
   public NodeConfig withBudgets(int newCacheMebibytes, int newAuditMebibytes) {
-    return new NodeConfig(
-        site,
-        node,
-        dataDirectory,
-        cluster,
-        adminTokenSha256,
-        listenHost,
-        tls,
-        newCacheMebibytes,
-        newAuditMebibytes,
-        scrubPeriodMinutes,
-        dialOverrides);
+    return copyWith(
+        copy -> {
+          copy.cacheMebibytes = newCacheMebibytes;
+          copy.auditMebibytes = newAuditMebibytes;
+        });
   }
 
   public NodeConfig withDialOverrides(List<DialOverride> newOverrides) {
-    return new NodeConfig(
-        site,
-        node,
-        dataDirectory,
-        cluster,
-        adminTokenSha256,
-        listenHost,
-        tls,
-        cacheMebibytes,
-        auditMebibytes,
-        scrubPeriodMinutes,
-        List.copyOf(newOverrides));
+    return copyWith(copy -> copy.dialOverrides = List.copyOf(newOverrides));
   }
 
   /** Returns the base URL of this node's HTTP API. */
@@ -152,5 +107,34 @@ public record NodeConfig(
               .formatted(listenHost == null ? setting : "listen_host", bound.host()));
     }
     return bound;
+  }
+
+  private NodeConfig copyWith(Consumer<Copy> edit) {
+    var copy = new Copy();
+    edit.accept(copy);
+    return new NodeConfig(
+        copy.site,
+        copy.node,
+        copy.dataDirectory,
+        copy.cluster,
+        adminTokenSha256,
+        listenHost,
+        copy.tls,
+        copy.cacheMebibytes,
+        copy.auditMebibytes,
+        scrubPeriodMinutes,
+        copy.dialOverrides);
+  }
+
+  /** The members that a copy may change. */
+  private final class Copy {
+    int site = site();
+    ClusterConfig.Node node = node();
+    Path dataDirectory = dataDirectory();
+    ClusterConfig cluster = cluster();
+    @Nullable Tls tls = tls();
+    int cacheMebibytes = cacheMebibytes();
+    int auditMebibytes = auditMebibytes();
+    List<DialOverride> dialOverrides = dialOverrides();
   }
 }

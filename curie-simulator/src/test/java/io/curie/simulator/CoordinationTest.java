@@ -167,10 +167,6 @@ final class CoordinationTest {
   }
 
   private void verifyWrites() {
-    long total =
-        sites.awaitConvergence().values().stream()
-            .mapToLong(record -> record.fields().get("count").asLong())
-            .sum();
-    assertThat(total).isEqualTo(writeCount);
+    assertThat(sites.awaitTotalCount()).isEqualTo(writeCount);
   }
 }

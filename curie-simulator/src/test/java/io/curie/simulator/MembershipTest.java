@@ -229,11 +229,7 @@ final class MembershipTest {
   }
 
   private void verifyWrites() {
-    long total =
-        sites.awaitConvergence().values().stream()
-            .mapToLong(record -> record.fields().get("count").asLong())
-            .sum();
-    assertThat(total).isEqualTo(writeCount);
+    assertThat(sites.awaitTotalCount()).isEqualTo(writeCount);
   }
 
   private ErrorCode getErrorCode(String operation, Map<String, ?> arguments) {

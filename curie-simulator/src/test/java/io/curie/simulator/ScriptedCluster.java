@@ -127,6 +127,13 @@ final class ScriptedCluster {
         "sites did not converge: " + call(0, new Request.Admin("status", Value.from(Map.of()))));
   }
 
+  /** Waits for convergence, and returns the sum of all records' field {@code count}. */
+  long awaitTotalCount() {
+    return awaitConvergence().values().stream()
+        .mapToLong(record -> record.fields().get("count").asLong())
+        .sum();
+  }
+
   private boolean isIndexComplete(int site, Map<String, RecordBody> records) {
     var query =
         new Request.Query(
