@@ -11,12 +11,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
@@ -78,17 +77,19 @@ public final class ApiClient {
         return sendOnce(url, request, attemptTimeout.plus(request.serverWait()));
       } catch (ApiException e) {
         if (!e.isTransient()) {
-          throw e;
+          throw mayHaveApplied && !isStoredOutcome(e) ? describeUnknownOutcome(request, e) : e;
         }
         failure = e;
         refusedCount = 0;
         mayHaveApplied |= e.getStatus() == 504;
       } catch (SSLHandshakeException e) {
-        throw new IOException(
-            url
-                + ": the TLS handshake failed; check --ca-file and the host name: "
-                + e.getMessage(),
-            e);
+        IOException refusal =
+            new IOException(
+                url
+                    + ": the TLS handshake failed; check --ca-file and the host name: "
+                    + e.getMessage(),
+                e);
+        throw mayHaveApplied ? describeUnknownOutcome(request, refusal) : refusal;
       } catch (InterruptedIOException e) {
         throw new IOException(url + ": " + e.getMessage(), e);
       } catch (IOException e) {
@@ -164,7 +165,8 @@ public final class ApiClient {
   private boolean isSuccessful(String path) throws IOException {
     var request = HttpRequest.newBuilder(URI.create(urls.getFirst() + path));
     try {
-      return exchange(request.timeout(FIRST_ATTEMPT_TIMEOUT).build()).statusCode() == 200;
+      return HttpClients.send(httpClient, request.timeout(FIRST_ATTEMPT_TIMEOUT).build()).status()
+          == 200;
     } catch (InterruptedIOException e) {
       throw e;
     } catch (IOException e) {
@@ -184,8 +186,8 @@ public final class ApiClient {
                 request.method(),
                 body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(body.toString()));
     request.headers().forEach(builder::header);
-    HttpResponse<byte[]> response = exchange(builder.build());
-    int status = response.statusCode();
+    HttpClients.Reply response = HttpClients.send(httpClient, builder.build());
+    int status = response.status();
     JsonNode result;
     try {
       result = response.body().length == 0 ? Json.createObject() : Json.parse(response.body());
@@ -198,15 +200,12 @@ public final class ApiClient {
     return result;
   }
 
-  private HttpResponse<byte[]> exchange(HttpRequest request) throws IOException {
-    try {
-      return httpClient.send(request, BodyHandlers.ofByteArray());
-    } catch (InterruptedException e) {
-      throw Polling.convertInterruption();
-    }
+  /** Only an error from evaluating a write also holds for its earlier attempts. */
+  private static boolean isStoredOutcome(ApiException error) {
+    return Set.of(409, 410, 412, 413, 422).contains(error.getStatus());
   }
 
-  private static ApiException describeUnknownOutcome(ApiRequest request, ApiException failure) {
+  private static IOException describeUnknownOutcome(ApiRequest request, IOException failure) {
     String idempotencyKey = request.getIdempotencyKey();
     if (idempotencyKey == null) {
       return failure;

@@ -1,0 +1,86 @@
+package io.curie.cli.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the client against a scripted server. */
+@Timeout(60)
+final class ApiClientTest {
+  private HttpServer server;
+  private String url;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.start();
+    url = "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      # statuses of the attempts | expected status
+      503 507                    | 507
+      504 507                    | 504
+      504 401                    | 504
+      504 412                    | 412
+      """)
+  void refusalOfARetryDoesNotHideAnUnknownOutcome(String statuses, int expectedStatus)
+      throws IOException {
+    Iterator<Integer> replies = Arrays.stream(statuses.split(" ")).map(Integer::valueOf).iterator();
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(replies.next(), 0);
+            exchange.getResponseBody().write("{\"error\": {\"code\": \"any\"}}".getBytes(UTF_8));
+          }
+        });
+    var client = new ApiClient(List.of(url), "token", null, ApiClient.DEFAULT_TIMEOUT);
+
+    assertThatExceptionOfType(ApiException.class)
+        .isThrownBy(() -> client.send(ApiRequest.writeBulk("cases", List.of())))
+        .satisfies(error -> assertThat(error.getStatus()).isEqualTo(expectedStatus));
+  }
+
+  @Test
+  void bodyThatStallsTimesOut() {
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 2);
+          exchange.getResponseBody().write('{');
+          exchange.getResponseBody().flush();
+        });
+    var request = HttpRequest.newBuilder(URI.create(url)).timeout(Duration.ofSeconds(1)).build();
+
+    assertThatExceptionOfType(HttpTimeoutException.class)
+        .isThrownBy(() -> HttpClients.send(HttpClients.getClient(null), request));
+  }
+}
