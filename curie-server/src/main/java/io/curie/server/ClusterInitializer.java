@@ -104,6 +104,9 @@ public final class ClusterInitializer {
     NodeConfig template = NodeConfig.read(existingFiles.getFirst());
     ClusterConfig before = template.cluster();
     List<ClusterConfig.Site> sites = new ArrayList<>(before.sites());
+    if (sites.getLast().name().equals(site.name())) {
+      sites.removeLast(); // An interrupted attempt has already rewritten the template.
+    }
     sites.add(site);
     var after =
         new ClusterConfig(
@@ -111,7 +114,7 @@ public final class ClusterInitializer {
     // Writing the new nodes validates the site before any existing file changes.
     List<NodeFile> nodes = new ArrayList<>();
     for (ClusterConfig.Node node : site.nodes()) {
-      nodes.add(addNode(directory, template.withCluster(after), before.sites().size(), node));
+      nodes.add(addNode(directory, template.withCluster(after), sites.size() - 1, node));
     }
     for (Path file : existingFiles) {
       NodeConfig.read(file).withCluster(after).write(file);

@@ -43,6 +43,20 @@ final class NodeConfigTest {
   }
 
   @Test
+  void interruptedSiteAdditionCanBeRepeated() throws IOException {
+    List<ClusterConfig.Site> sites = TestSupport.createSites(2, 3);
+    List<Path> files =
+        ClusterInitializer.initialize(directory, sites.subList(0, 1), 2, 1, false).nodes().stream()
+            .map(ClusterInitializer.NodeFile::file)
+            .toList();
+    ClusterInitializer.addSite(directory, files.subList(0, 1), sites.getLast());
+
+    assertThat(ClusterInitializer.addSite(directory, files, sites.getLast()))
+        .allMatch(node -> node.config().site() == 1);
+    assertThat(files).allMatch(file -> NodeConfig.read(file).cluster().sites().equals(sites));
+  }
+
+  @Test
   void writesAPrivateFileThatReadsBackEqual() throws IOException {
     NodeConfig config =
         readConfig(VALID_FILE)
