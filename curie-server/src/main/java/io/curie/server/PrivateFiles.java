@@ -37,7 +37,7 @@ public final class PrivateFiles {
     FileSync.syncPath(directory);
   }
 
-  static Path getDirectory(Path file) {
+  public static Path getDirectory(Path file) {
     return Objects.requireNonNull(file.toAbsolutePath().getParent());
   }
 }

@@ -8,6 +8,8 @@ import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.server.PrivateFiles;
+import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +99,7 @@ public final class Exporter {
     }
     checkpointFile.delete();
     Files.move(partialFile, file, ATOMIC_MOVE);
+    FileSync.syncPath(PrivateFiles.getDirectory(file));
     return rowCount;
   }
 

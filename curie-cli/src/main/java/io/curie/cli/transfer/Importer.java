@@ -77,6 +77,7 @@ public final class Importer {
         checkpointFile.save(start, rejects);
         var run = new Run(input, reader, rejects, start, saved != null);
         run.writeRows(batchCount);
+        rejects.sync();
         checkpointFile.delete();
         return run.counts;
       }
