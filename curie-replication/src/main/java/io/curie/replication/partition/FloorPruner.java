@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * no increment left at all.
  */
 final class FloorPruner {
-  private static final int STEP_KEY_COUNT = 512;
+  /** Steps are this small while they prune nothing, as during a split, and double otherwise. */
+  private static final int MIN_STEP_KEY_COUNT = 8;
+
+  private static final int MAX_STEP_KEY_COUNT = 512;
 
   /** Even a scan that finds nothing opens a RocksDB iterator, which an idle node would notice. */
   private static final int SKIPPED_STEPS_WHEN_EMPTY = 9;
@@ -36,6 +39,7 @@ final class FloorPruner {
 
   private final Map<Integer, VersionVector> usableReports = new TreeMap<>();
   private @Nullable RecordKey lastKey;
+  private int stepKeyCount = MIN_STEP_KEY_COUNT;
   private int stepsToSkip;
 
   FloorPruner(RecordStore records, int partition, PartitionState state) {
@@ -55,8 +59,8 @@ final class FloorPruner {
       stepsToSkip--;
       return List.of();
     }
-    List<RecordKey> keys = records.listOrphanFloorKeys(partition, lastKey, STEP_KEY_COUNT);
-    lastKey = keys.size() < STEP_KEY_COUNT ? null : keys.getLast();
+    List<RecordKey> keys = records.listOrphanFloorKeys(partition, lastKey, stepKeyCount);
+    lastKey = keys.size() < stepKeyCount ? null : keys.getLast();
     if (keys.isEmpty()) {
       stepsToSkip = SKIPPED_STEPS_WHEN_EMPTY;
       return List.of();
@@ -71,6 +75,8 @@ final class FloorPruner {
             commands.add(new Command.PruneFloors(owner, seenByOwner, prunable));
           }
         });
+    stepKeyCount =
+        commands.isEmpty() ? MIN_STEP_KEY_COUNT : Math.min(2 * stepKeyCount, MAX_STEP_KEY_COUNT);
     return commands;
   }
 
