@@ -34,6 +34,12 @@ public record PartitionProgress(
     long catchUpBytes,
     double catchUpFraction,
     int requestRate) {
+  /**
+   * {@code stagedEpochs} exceeds the last applied epoch by more than this only if the epochs in
+   * between hold few deltas.
+   */
+  public static final int WINDOW_EPOCH_COUNT = 64;
+
   private static final double FRACTION_SCALE = 10_000;
 
   public void encode(ByteWriter writer) {

@@ -1,6 +1,7 @@
 package io.curie.replication.stream;
 
 import io.curie.protocol.ByteReader;
+import io.curie.replication.control.PartitionProgress;
 import io.curie.replication.runtime.Environment;
 import io.curie.replication.stream.StreamMessage.Batch;
 import io.curie.replication.stream.StreamMessage.Status;
@@ -16,17 +17,11 @@ final class StreamReceiver {
   /** The bound on one actor's deltas in a partition, as a multiple of the backlog bound. */
   private static final int STAGING_BOUND_FACTOR = 1024;
 
-  /** One admission takes at most this many deltas or this many epochs, whichever is more. */
+  /** Beyond the window of epochs, at most this many deltas are admissible at a time. */
   private static final int IDLE_ADMISSION_DELTA_COUNT = 64;
 
   /** All partitions of a shard apply an admission at once, and live requests wait for them. */
   private static final int LIVE_ADMISSION_DELTA_COUNT = 4;
-
-  private static final int MIN_ADMISSION_EPOCH_COUNT = 4;
-  private static final int MAX_ADMISSION_EPOCH_COUNT = 64;
-
-  /** Less than the least period of epochs, so that a slow site still gains on their source. */
-  private static final long REPLAY_NANOS_PER_EPOCH = Duration.ofMillis(13).toNanos();
 
   /** Deltas that stay staged this long wait for something else than a new epoch. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -46,10 +41,6 @@ final class StreamReceiver {
   private long pendingEpoch;
 
   private long pendingSequence;
-
-  private long pacedSequence;
-  private long pacedSinceNanos;
-  private long admissionEpochCount = MIN_ADMISSION_EPOCH_COUNT;
 
   private long waitingSequence;
   private long waitingSinceNanos;
@@ -94,30 +85,19 @@ final class StreamReceiver {
   }
 
   /**
-   * Returns the last epoch that the coordinator may admit next. It paces the replay of a backlog:
-   * the limit moves on only when the previous admission has been applied, and by more epochs than
-   * the source can have started while that admission took place.
+   * Returns the last epoch that the coordinator may admit. It moves on as admissions are applied,
+   * so a partition that cannot keep up slows the replay of a backlog.
    */
   long getAdmissibleEpoch(boolean hasLiveTraffic) {
     int deltaCount = hasLiveTraffic ? LIVE_ADMISSION_DELTA_COUNT : IDLE_ADMISSION_DELTA_COUNT;
     long nextSequence = deltas.getAppliedSequences().get(actor) + 1;
-    if (nextSequence != pacedSequence) {
-      long nowNanos = environment.clock().getMonotonicNanos();
-      admissionEpochCount =
-          Math.clamp(
-              (nowNanos - pacedSinceNanos) / REPLAY_NANOS_PER_EPOCH,
-              MIN_ADMISSION_EPOCH_COUNT,
-              MAX_ADMISSION_EPOCH_COUNT);
-      pacedSequence = nextSequence;
-      pacedSinceNanos = nowNanos;
-    }
     if (deltas.getStagedSequence(actor) < nextSequence + deltaCount) {
       return getSealedEpoch();
     }
     long endEpoch =
         Math.max(
             deltas.getEpoch(actor, nextSequence + deltaCount),
-            deltas.getEpoch(actor, nextSequence) + admissionEpochCount);
+            deltas.getEpoch(actor, nextSequence) + PartitionProgress.WINDOW_EPOCH_COUNT);
     return Math.min(getSealedEpoch(), endEpoch - 1);
   }
 

@@ -7,6 +7,7 @@ import io.curie.replication.control.PartitionProgress;
 import io.curie.replication.control.Pin;
 import io.curie.replication.runtime.Environment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,8 @@ final class CatchUpPlanner {
 
   /** Replaces {@link #SOURCE_TIMEOUT} while another site could be the source. */
   private static final Duration SOURCE_SWITCH_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final double EQUIVALENT_SOURCE_RATIO = 0.95;
 
   private static final long MAX_REQUEST_ID = 1L << 62;
 
@@ -152,29 +155,33 @@ final class CatchUpPlanner {
   }
 
   /**
-   * Returns the site with the most unseen epochs among those that satisfy some need. Without that
-   * restriction, sites that all lack the same deltas could choose each other forever.
+   * Returns a site with nearly the most unseen epochs among those that satisfy some need. Without
+   * that restriction, sites that all lack the same deltas could choose each other forever. The
+   * choice depends on the local site's index, so that the receivers spread over their sources.
    */
   private @Nullable SiteLink chooseSource() {
-    VersionVector local = state.getEpoch().vector();
-    long latestStartNanos = getNowNanos() - NEED_DELAY_NANOS;
-    SiteLink best = null;
-    long bestSum = local.getSum();
-    for (SiteLink link : links) {
-      PeerUpdate update = link.findLiveUpdate();
-      if (update != null) {
-        VersionVector merged = local.max(update.vector());
-        boolean satisfiesNeed =
-            needsBySite.values().stream()
-                .anyMatch(
-                    need -> need.sinceNanos() <= latestStartNanos && merged.covers(need.vector()));
-        if (satisfiesNeed && merged.getSum() > bestSum) {
-          best = link;
-          bestSum = merged.getSum();
-        }
-      }
+    List<SiteLink> candidates = new ArrayList<>(links);
+    candidates.removeIf(link -> countOfferedEpochs(link) == 0);
+    long bestCount = candidates.stream().mapToLong(this::countOfferedEpochs).max().orElse(0);
+    candidates.removeIf(link -> countOfferedEpochs(link) < EQUIVALENT_SOURCE_RATIO * bestCount);
+    return candidates.isEmpty()
+        ? null
+        : candidates.get(environment.address().site() % candidates.size());
+  }
+
+  /** Returns the unseen epochs of {@code link}'s site, or 0 if it satisfies no need. */
+  private long countOfferedEpochs(SiteLink link) {
+    PeerUpdate update = link.findLiveUpdate();
+    if (update == null) {
+      return 0;
     }
-    return best;
+    VersionVector merged = state.getEpoch().vector().max(update.vector());
+    long latestStartNanos = getNowNanos() - NEED_DELAY_NANOS;
+    boolean satisfiesNeed =
+        needsBySite.values().stream()
+            .anyMatch(
+                need -> need.sinceNanos() <= latestStartNanos && merged.covers(need.vector()));
+    return satisfiesNeed ? countUnseenEpochs(update.vector()) : 0;
   }
 
   private @Nullable CatchUp planTransfer() {

@@ -4,9 +4,11 @@ import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.replication.control.CatchUp;
 import io.curie.replication.control.Epoch;
+import io.curie.replication.control.PartitionProgress;
 import io.curie.replication.control.Pin;
 import io.curie.replication.control.coordinator.ControlCommand.StartEpoch;
 import io.curie.replication.runtime.Environment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what the next epoch admits, pins and drops. */
 final class EpochPlanner {
+  /** Half the least period of epochs, so a backlog replays at least twice as fast as it grew. */
+  private static final long REPLAY_NANOS_PER_EPOCH = Duration.ofMillis(10).toNanos();
+
+  private static final int MIN_ADMISSION_EPOCH_COUNT = 2;
+
   private final Environment environment;
   private final ControlState state;
   private final ProgressTable progress;
@@ -25,6 +32,7 @@ final class EpochPlanner {
   private final List<SiteLink> links;
   private final Neighbors neighbors;
   private final int termId;
+  private long lastPlanNanos;
 
   EpochPlanner(
       Environment environment,
@@ -79,6 +87,7 @@ final class EpochPlanner {
       return createCommand(actor, catchUp.vectorAfter(), pins, catchUp, List.of());
     }
     VersionVector closed = getAdmissibleVector();
+    lastPlanNanos = environment.clock().getMonotonicNanos();
     return createCommand(
         actor, closed.with(actor, number), pins, catchUp, listSegments(current.vector(), closed));
   }
@@ -90,7 +99,28 @@ final class EpochPlanner {
       staged = staged.with(actor, 0);
     }
     return received.getClosedVector(
-        current.vector(), neighbors.limitReplay(current.vector(), staged), current.actor());
+        current.vector(),
+        paceReplay(current.vector(), neighbors.limitReplay(current, staged)),
+        current.actor());
+  }
+
+  /**
+   * Spreads a backlog evenly over the epochs, because requests wait while an admission is applied.
+   * Epochs with few deltas are admitted at once.
+   */
+  private VersionVector paceReplay(VersionVector admitted, VersionVector staged) {
+    long elapsedNanos = environment.clock().getMonotonicNanos() - lastPlanNanos;
+    long epochCount = Math.max(MIN_ADMISSION_EPOCH_COUNT, elapsedNanos / REPLAY_NANOS_PER_EPOCH);
+    VersionVector paced = staged;
+    for (int index = 0; index < staged.size(); index++) {
+      int actor = staged.getActor(index);
+      long stagedEpoch = staged.getCounter(index);
+      long limit =
+          Math.max(
+              admitted.get(actor) + epochCount, stagedEpoch - PartitionProgress.WINDOW_EPOCH_COUNT);
+      paced = paced.with(actor, Math.min(stagedEpoch, limit));
+    }
+    return paced;
   }
 
   /** A partition cannot pin a state that includes a catch-up which it has not applied. */

@@ -1,6 +1,7 @@
 package io.curie.replication.control.coordinator;
 
 import io.curie.crdt.VersionVector;
+import io.curie.replication.control.CatchUp;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.runtime.Clock;
 import java.time.Duration;
@@ -22,6 +23,9 @@ final class Neighbors {
 
   /** An actor with more epochs than this left to admit is being replayed; about 5 s of writes. */
   private static final int REPLAY_EPOCH_COUNT = 250;
+
+  /** Time for all sites to find out, after a link has returned, whether they need a catch-up. */
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
 
   /** Measures how long one site takes to admit a local epoch, for one epoch at a time. */
   private final class LagMeter {
@@ -81,14 +85,21 @@ final class Neighbors {
   }
 
   /**
-   * Lowers {@code staged}, for the actors that are being replayed, to what each lagging neighbor
-   * has admitted. The streams of all other actors are not delayed.
+   * Lowers {@code staged}, for the actors that are being replayed, to what a neighbor has admitted
+   * if that neighbor lags. The streams of all other actors are not delayed.
+   *
+   * <p>The same holds before a catch-up. This site may have staged a few more epochs before the cut
+   * than its neighbor, whose streams now continue only beyond the gap.
    */
-  VersionVector limitReplay(VersionVector admitted, VersionVector staged) {
+  VersionVector limitReplay(Epoch epoch, VersionVector staged) {
+    VersionVector admitted = epoch.vector();
+    CatchUp catchUp = epoch.catchUp();
+    boolean precedesCatchUp =
+        (catchUp != null && !catchUp.isAdmitted()) || isAnyTransferring() || isAnyLinkSettling();
     VersionVector limit = staged;
     for (LagMeter meter : meters) {
       PeerUpdate neighbor = meter.findNeighborUpdate();
-      if (neighbor != null && meter.getLagNanos() >= PROMPT_LAG_NANOS) {
+      if (neighbor != null && (precedesCatchUp || meter.getLagNanos() >= PROMPT_LAG_NANOS)) {
         for (int index = 0; index < staged.size(); index++) {
           int actor = staged.getActor(index);
           if (getNewestEpoch(actor) - admitted.get(actor) > REPLAY_EPOCH_COUNT) {
@@ -98,6 +109,12 @@ final class Neighbors {
       }
     }
     return limit;
+  }
+
+  private boolean isAnyLinkSettling() {
+    return meters.stream()
+        .map(meter -> meter.link)
+        .anyMatch(link -> link.findLiveUpdate() != null && !link.isConnectedFor(SETTLING_TIME));
   }
 
   private long getNewestEpoch(int actor) {

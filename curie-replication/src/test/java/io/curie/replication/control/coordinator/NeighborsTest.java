@@ -21,6 +21,7 @@ final class NeighborsTest implements Clock {
 
   private long nowNanos;
   private long epochNumber;
+  private boolean isTransferring;
   private final Environment environment =
       new Environment(null, null, null, this, null, new SplittableRandom(1), null);
   private final SiteLink peer = new SiteLink(environment, 1);
@@ -31,8 +32,25 @@ final class NeighborsTest implements Clock {
   void promptNeighborDoesNotLimitTheReplay() {
     runSeconds(10, true);
 
-    assertThat(neighbors.limitReplay(ADMITTED, STAGED)).isEqualTo(STAGED);
+    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(STAGED);
+  }
+
+  @Test
+  void transferringNeighborLimitsTheReplay() {
+    isTransferring = true;
+    runSeconds(10, true);
+
+    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
     assertThat(neighbors.isAnyTransferring()).isTrue();
+  }
+
+  @Test
+  void replayWaitsAfterALinkHasReturned() {
+    runSeconds(10, true);
+    nowNanos += 2_000_000_000;
+    runSeconds(2, true);
+
+    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
   }
 
   @Test
@@ -40,15 +58,16 @@ final class NeighborsTest implements Clock {
     runSeconds(3, true);
     runSeconds(4, false);
 
-    assertThat(neighbors.limitReplay(ADMITTED, STAGED)).isEqualTo(createVector(0, 100, 504));
+    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
   }
 
   @Test
   void stalledSiteCeasesToBeANeighbor() {
+    isTransferring = true;
     runSeconds(3, true);
     runSeconds(16, false);
 
-    assertThat(neighbors.limitReplay(ADMITTED, STAGED)).isEqualTo(STAGED);
+    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(STAGED);
     assertThat(neighbors.isAnyTransferring()).isFalse();
   }
 
@@ -68,13 +87,16 @@ final class NeighborsTest implements Clock {
       peer.recordUpdate(createUpdate(createVector(peerAdmits ? epochNumber : 0, 100, 500)));
       origin.recordUpdate(createUpdate(createVector(0, 5000, 504)));
       epochNumber++;
-      neighbors.updateLags(
-          new Epoch(epochNumber, LOCAL, ADMITTED, List.of(), null, List.of(), List.of()));
+      neighbors.updateLags(createEpoch());
     }
   }
 
+  private Epoch createEpoch() {
+    return new Epoch(epochNumber, LOCAL, ADMITTED, List.of(), null, List.of(), List.of());
+  }
+
   private PeerUpdate createUpdate(VersionVector vector) {
-    var catchUp = new PeerUpdate.CatchUpState(0, 0, true, null);
+    var catchUp = new PeerUpdate.CatchUpState(0, 0, isTransferring, null);
     return new PeerUpdate(
         CURRENT,
         0,
