@@ -25,9 +25,7 @@ public final class CatchUpReceiver {
   private static final int PIPELINE_DEPTH = 4;
 
   /** Keys applied per entry. A request that arrives meanwhile waits for all of them. */
-  private static final int LIVE_STEP_KEY_COUNT = 12;
-
-  private static final int IDLE_STEP_KEY_COUNT = 64;
+  private static final int STEP_KEY_COUNT = 32;
 
   private static final int CHUNKS_PER_ACKNOWLEDGMENT = 8;
 
@@ -133,7 +131,7 @@ public final class CatchUpReceiver {
       background.submit(
           () ->
               proposer.proposeApplyRows(
-                  background.hasLiveTraffic() ? LIVE_STEP_KEY_COUNT : IDLE_STEP_KEY_COUNT,
+                  STEP_KEY_COUNT,
                   () -> {
                     applyEntryCount--;
                     applyRows();
