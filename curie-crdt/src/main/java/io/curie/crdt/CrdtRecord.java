@@ -251,7 +251,7 @@ public final class CrdtRecord {
     List<Entry> after = diff.join(before, localSequences, remoteSequences);
     return isUnchanged(before, after)
         ? this
-        : create(getFrontier().max(diff.getFrontier()), after, -1);
+        : create(getFrontier().max(diff.getFrontier()), after, Entries.getFieldMask(before, after));
   }
 
   /**

@@ -29,6 +29,28 @@ final class Entries {
     return holds;
   }
 
+  /** Returns the union of {@link EntryKey#getFieldMask} over the entries that only one list has. */
+  static long getFieldMask(List<Entry> left, List<Entry> right) {
+    long mask = 0;
+    int leftIndex = 0;
+    int rightIndex = 0;
+    while (leftIndex < left.size() || rightIndex < right.size()) {
+      boolean hasBoth = leftIndex < left.size() && rightIndex < right.size();
+      if (hasBoth && left.get(leftIndex).hasSameId(right.get(rightIndex))) {
+        leftIndex++;
+        rightIndex++;
+        continue;
+      }
+      boolean isLeftNext =
+          hasBoth
+              ? left.get(leftIndex).compareTo(right.get(rightIndex)) < 0
+              : leftIndex < left.size();
+      Entry entry = isLeftNext ? left.get(leftIndex++) : right.get(rightIndex++);
+      mask |= EntryKey.getFieldMask(entry.bytes(), entry.offset(), entry.keyLength());
+    }
+    return mask;
+  }
+
   /** Removes the orphan floors for which {@code isRemoved} holds. */
   static List<Entry> removeOrphanFloors(List<Entry> entries, Predicate<Entry> isRemoved) {
     List<Entry> kept = new ArrayList<>(entries.size());

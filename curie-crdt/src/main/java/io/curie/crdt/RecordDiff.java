@@ -90,8 +90,13 @@ public final class RecordDiff {
     return Entries.merge(kept, added);
   }
 
+  /** Returns the approximate length of {@link #toBytes}. */
+  public int estimateSize() {
+    return Segments.estimateSize(newEntries) + Long.BYTES * oldOrdinals.size();
+  }
+
   public byte[] toBytes() {
-    var writer = new ByteWriter(Segments.estimateSize(newEntries) + 128);
+    var writer = new ByteWriter(estimateSize() + 64);
     frontier.encode(writer.writeByte(Formats.VERSION));
     Segments.encodeList(newEntries, frontier, writer);
     Map<Integer, List<Dot>> dotsByActor = new TreeMap<>();

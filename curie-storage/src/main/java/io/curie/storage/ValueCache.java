@@ -59,8 +59,17 @@ public final class ValueCache {
     int index = findSlot(key, hash);
     if (index < 0) {
       append(findOldestSlot(hash), hash, key, value);
-    } else if (!Slab.replaceValue(getSlab(slots[index]), getOffset(slots[index]), value)) {
-      append(index, hash, key, value);
+    } else {
+      replaceEntry(index, hash, key, value);
+    }
+  }
+
+  /** Like {@link #put}, but only if {@code key} is cached. */
+  public void replace(byte[] key, byte[] value) {
+    long hash = KeyHash.compute(key);
+    int index = findSlot(key, hash);
+    if (index >= 0) {
+      replaceEntry(index, hash, key, value);
     }
   }
 
@@ -68,6 +77,12 @@ public final class ValueCache {
     int index = findSlot(key, KeyHash.compute(key));
     if (index >= 0) {
       slots[index] = 0;
+    }
+  }
+
+  private void replaceEntry(int index, long hash, byte[] key, byte[] value) {
+    if (!Slab.replaceValue(getSlab(slots[index]), getOffset(slots[index]), value)) {
+      append(index, hash, key, value);
     }
   }
 

@@ -44,7 +44,10 @@ public record BackupPage(
       StagedRows stagedRows,
       VersionVector sequences,
       @Nullable RecordKey after) {
-    var keys = new TreeSet<>(StoredKeys.list(reader, partition, after, MAX_ROW_COUNT));
+    var keys = new TreeSet<RecordKey>();
+    try (KeyCursor cursor = KeyCursor.openStored(reader, partition, after)) {
+      keys.addAll(cursor.listNext(MAX_ROW_COUNT));
+    }
     keys.addAll(stagedRows.listKeys(after == null ? RecordKey.of("", "") : after, MAX_ROW_COUNT));
     Iterator<RecordKey> remainingKeys = keys.iterator();
     return read(

@@ -27,13 +27,13 @@ public final class ChangeIndex {
   private static final int CONNECTED_BACKLOG_FACTOR = 128;
 
   /** Iterates over the changed keys in ascending order. */
-  static final class KeyCursor implements AutoCloseable {
+  static final class ChangedKeys implements KeyCursor {
     private final StoreCursor cursor;
     private final VersionVector sequences;
     private @Nullable RecordKey previousKey;
 
     /** Lists the keys after {@code after} with a change that {@code sequences} does not cover. */
-    KeyCursor(
+    ChangedKeys(
         StoreReader reader, int partition, @Nullable RecordKey after, VersionVector sequences) {
       byte[] prefix = StoreKeys.getPartitionPrefix(partition);
       byte[] start = after == null ? prefix : startRow(partition, after).toByteArray();
@@ -43,7 +43,8 @@ public final class ChangeIndex {
       this.previousKey = after;
     }
 
-    @Nullable RecordKey next() {
+    @Override
+    public @Nullable RecordKey next() {
       while (cursor.next()) {
         RecordKey key = readKey(cursor.getKey());
         if (!Objects.equals(key, previousKey)

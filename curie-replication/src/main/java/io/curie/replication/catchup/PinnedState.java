@@ -8,8 +8,6 @@ import io.curie.storage.StoreSnapshot;
 import io.curie.storage.records.KeyedRecord;
 import io.curie.storage.records.RecordCursor;
 import io.curie.storage.records.RecordStore;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,19 +40,12 @@ public final class PinnedState {
     return !receiverSequences.covers(horizon);
   }
 
-  /** Returns the next {@code limit} keys that the receiver needs; fewer only at the end. */
-  List<RecordKey> listKeys(
-      boolean isFullSync, VersionVector receiverSequences, @Nullable RecordKey after, int limit) {
-    if (isFullSync) {
-      return StoredKeys.list(snapshot, partition, after, limit);
-    }
-    List<RecordKey> keys = new ArrayList<>();
-    try (var cursor = new ChangeIndex.KeyCursor(snapshot, partition, after, receiverSequences)) {
-      for (RecordKey key = cursor.next(); key != null && keys.size() < limit; key = cursor.next()) {
-        keys.add(key);
-      }
-    }
-    return keys;
+  /** Opens the keys after {@code after} that the receiver needs. Close it before this state. */
+  KeyCursor openKeys(
+      boolean isFullSync, VersionVector receiverSequences, @Nullable RecordKey after) {
+    return isFullSync
+        ? KeyCursor.openStored(snapshot, partition, after)
+        : new ChangeIndex.ChangedKeys(snapshot, partition, after, receiverSequences);
   }
 
   Row readRow(RecordKey key, VersionVector receiverSequences) {

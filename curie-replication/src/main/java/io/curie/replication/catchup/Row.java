@@ -6,7 +6,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
 
 /** One key of a catch-up, with the source's record relative to what the receiver has applied. */
 public record Row(RecordKey key, RecordDiff diff) {
@@ -18,34 +18,16 @@ public record Row(RecordKey key, RecordDiff diff) {
   }
 
   public static List<Row> decodeAll(byte[] bytes) {
-    return decodeRange(bytes, null, Integer.MAX_VALUE);
-  }
-
-  /** Decodes at most {@code limit} of the rows whose keys follow {@code after}. */
-  static List<Row> decodeRange(byte[] bytes, @Nullable RecordKey after, int limit) {
-    var reader = new ByteReader(bytes);
     List<Row> rows = new ArrayList<>();
-    for (RecordKey key : reader.readList(RecordKey::decode)) {
-      if (after != null && key.compareTo(after) <= 0) {
-        reader.skip(reader.readVarInt());
-      } else if (rows.size() < limit) {
-        rows.add(new Row(key, RecordDiff.fromBytes(reader.readBytes())));
-      }
-    }
+    forEachEncoded(bytes, (key, diff) -> rows.add(new Row(key, RecordDiff.fromBytes(diff))));
     return rows;
   }
 
-  static List<RecordKey> decodeKeys(byte[] bytes) {
-    return new ByteReader(bytes).readList(RecordKey::decode);
-  }
-
-  /** Returns the diff of {@code key} in encoded rows, or null if they have none. */
-  static @Nullable RecordDiff find(byte[] bytes, RecordKey key) {
+  /** Visits each key of encoded rows, with its diff still encoded. */
+  static void forEachEncoded(byte[] bytes, BiConsumer<RecordKey, byte[]> visitor) {
     var reader = new ByteReader(bytes);
-    int rowIndex = reader.readList(RecordKey::decode).indexOf(key);
-    for (int index = 0; index < rowIndex; index++) {
-      reader.skip(reader.readVarInt());
+    for (RecordKey key : reader.readList(RecordKey::decode)) {
+      visitor.accept(key, reader.readBytes());
     }
-    return rowIndex < 0 ? null : RecordDiff.fromBytes(reader.readBytes());
   }
 }

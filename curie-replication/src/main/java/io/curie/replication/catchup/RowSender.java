@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one generation of a transfer from a pinned state, one chunk per background step. */
 final class RowSender {
-  /** Bounds the time of a step, and that of finding one row among the receiver's staged chunks. */
+  /** Bounds the time of a step. */
   private static final int MAX_CHUNK_ROW_COUNT = 32;
 
   /** Keys counted per step, for the receiver's estimate of the time left. */
-  private static final int COUNT_STEP_KEY_COUNT = 8 * MAX_CHUNK_ROW_COUNT;
+  private static final int COUNT_STEP_KEY_COUNT = 4 * MAX_CHUNK_ROW_COUNT;
 
   /** Below that of the streams, which therefore have priority on the link. */
   private static final Duration TARGET_DELAY = Duration.ofMillis(100);
@@ -30,8 +30,10 @@ final class RowSender {
   private final RowRequest request;
   private final boolean isFullSync;
   private final SendWindow window;
+  private final KeyCursor sentKeys;
+  private final KeyCursor countedKeys;
   private Position position;
-  private @Nullable RecordKey lastCountedKey;
+  private @Nullable RecordKey nextKey;
   private long totalRowCount;
   private boolean isCounted;
   private boolean isQueued;
@@ -51,7 +53,9 @@ final class RowSender {
     position = request.position();
     isFullSync = position.isFullSync() || state.needsFullSync(request.sequences());
     window = new SendWindow(environment, TARGET_DELAY);
-    lastCountedKey = position.lastKey();
+    sentKeys = state.openKeys(isFullSync, request.sequences(), position.lastKey());
+    countedKeys = state.openKeys(isFullSync, request.sequences(), position.lastKey());
+    nextKey = sentKeys.next();
     totalRowCount = position.rowCount();
   }
 
@@ -66,6 +70,8 @@ final class RowSender {
 
   void close() {
     isClosed = true;
+    sentKeys.close();
+    countedKeys.close();
   }
 
   private void queueStep() {
@@ -85,28 +91,29 @@ final class RowSender {
 
   private void countKeys() {
     if (!isCounted) {
-      List<RecordKey> keys = listKeys(lastCountedKey, COUNT_STEP_KEY_COUNT);
-      totalRowCount += keys.size();
-      isCounted = keys.size() < COUNT_STEP_KEY_COUNT;
-      lastCountedKey = isCounted ? null : keys.getLast();
+      int keyCount = countedKeys.listNext(COUNT_STEP_KEY_COUNT).size();
+      totalRowCount += keyCount;
+      isCounted = keyCount < COUNT_STEP_KEY_COUNT;
     }
   }
 
   private void sendChunk() {
     RecordKey afterKey = position.lastKey();
-    List<RecordKey> keys = listKeys(afterKey, MAX_CHUNK_ROW_COUNT);
     List<Row> rows = new ArrayList<>();
     long byteCount = 0;
-    while (rows.size() < keys.size() && byteCount < environment.tuning().chunkBytes()) {
-      rows.add(state.readRow(keys.get(rows.size()), request.sequences()));
-      byteCount += rows.getLast().diff().toBytes().length;
+    while (nextKey != null
+        && rows.size() < MAX_CHUNK_ROW_COUNT
+        && byteCount < environment.tuning().chunkBytes()) {
+      rows.add(state.readRow(nextKey, request.sequences()));
+      byteCount += rows.getLast().diff().estimateSize();
+      nextKey = sentKeys.next();
     }
     position =
         new Position(
             position.rowCount() + rows.size(),
             rows.isEmpty() ? afterKey : rows.getLast().key(),
             isFullSync,
-            rows.size() == keys.size() && keys.size() < MAX_CHUNK_ROW_COUNT);
+            nextKey == null);
     var chunk =
         new RowChunk(
             request.partition(),
@@ -119,9 +126,5 @@ final class RowSender {
             Row.encodeAll(rows));
     window.recordTransmission(position.rowCount(), chunk.rows().length);
     environment.network().send(receiver, chunk);
-  }
-
-  private List<RecordKey> listKeys(@Nullable RecordKey after, int limit) {
-    return state.listKeys(isFullSync, request.sequences(), after, limit);
   }
 }

@@ -14,12 +14,10 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
 import io.curie.storage.records.RecordStore;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Rows are staged in key order and are invisible until an epoch admits them. They are then
  * applied lazily: in key order in the background, and for a single key before any other change to
- * it. A join must happen once, so a row applied ahead of the background leaves a marker.
+ * it. A join must happen once, so a row applied ahead of the background becomes a marker.
  *
- * <p>Rows in {@link StoreTable#STAGING}, after the partition: {@code 'c' + last key} holds a chunk,
- * and {@code 'm' + key} is a marker.
+ * <p>Row in {@link StoreTable#STAGING}: the partition and the key. Its value is the diff, or empty
+ * for a marker.
  */
 public final class StagedRows {
   /** The phases, in order. Their names are stored. */
@@ -50,8 +48,8 @@ public final class StagedRows {
   /** 64 KiB: 6% false positives at 30 million keys in 1,024 partitions. */
   private static final int FILTER_BITS_LOG = 19;
 
-  private static final char CHUNK_TAG = 'c';
-  private static final char MARKER_TAG = 'm';
+  private static final byte[] MARKER = {};
+  private static final byte[] EMPTY_DIFF = RecordDiff.EMPTY.toBytes();
 
   private final Store store;
   private final RecordStore records;
@@ -165,15 +163,14 @@ public final class StagedRows {
       deltas.openGap(sourceSequences);
       keyFilter = chunk.end().isFullSync() ? null : new BitSet();
     }
-    if (keyFilter != null) {
-      for (RecordKey key : Row.decodeKeys(chunk.rows())) {
-        keyFilter.set(getFilterIndex(key));
-      }
-    }
-    RecordKey lastKey = chunk.end().lastKey();
-    if (lastKey != null && !Objects.equals(lastKey, chunk.afterKey())) {
-      store.put(StoreTable.STAGING, getRowKey(CHUNK_TAG, lastKey), chunk.rows());
-    }
+    Row.forEachEncoded(
+        chunk.rows(),
+        (key, diff) -> {
+          store.insert(StoreTable.STAGING, getRowKey(key), diff);
+          if (keyFilter != null) {
+            keyFilter.set(getFilterIndex(key));
+          }
+        });
     position = chunk.end();
     byteCount += chunk.rows().length;
     phase = position.isEnd() ? Phase.STAGED : Phase.TRANSFERRING;
@@ -220,8 +217,8 @@ public final class StagedRows {
   public void applyRow(RecordKey key) {
     RecordDiff diff = findPendingDiff(key);
     if (diff != null) {
-      join(key, diff);
-      store.put(StoreTable.STAGING, getRowKey(MARKER_TAG, key), new byte[0]);
+      join(key, records.get(partition, key), diff);
+      store.put(StoreTable.STAGING, getRowKey(key), MARKER);
     }
   }
 
@@ -230,37 +227,38 @@ public final class StagedRows {
     if (phase != Phase.APPLYING) {
       return;
     }
-    var pending = new TreeMap<RecordKey, RecordDiff>();
+    NavigableMap<RecordKey, byte[]> pending = readRows(lastAppliedKey, keyCount);
     if (position.isFullSync()) {
-      StoredKeys.list(store, partition, lastAppliedKey, keyCount)
-          .forEach(key -> pending.put(key, RecordDiff.EMPTY));
+      try (KeyCursor cursor = KeyCursor.openStored(store, partition, lastAppliedKey)) {
+        cursor.listNext(keyCount).forEach(key -> pending.putIfAbsent(key, EMPTY_DIFF));
+      }
     }
-    listRows(lastAppliedKey, keyCount).forEach(row -> pending.put(row.key(), row.diff()));
     // Each list is complete only up to its own last key, and so up to the merged list's n-th.
     while (pending.size() > keyCount) {
       pending.pollLastEntry();
     }
-    if (!pending.isEmpty()) {
+    pending.forEach(
+        (key, diff) -> {
+          if (diff.length > 0) {
+            // Reading past the cache keeps the records of live requests in it.
+            join(key, RecordStore.read(store, partition, key), RecordDiff.fromBytes(diff));
+          }
+        });
+    if (pending.size() == keyCount) {
       lastAppliedKey = pending.lastKey();
-      appliedKeyCount += pending.size();
-      boolean isLastStep = pending.size() < keyCount;
-      removeMarkedKeys(pending);
-      pending.forEach(this::join);
-      if (!isLastStep) {
-        return;
-      }
+      appliedKeyCount += keyCount;
+    } else {
+      appliedCatchUpId = catchUpId;
+      reset();
     }
-    appliedCatchUpId = catchUpId;
-    reset();
   }
 
-  /** Returns the next {@code limit} keys after {@code after} that have a row. */
+  /** Returns the next {@code limit} keys after {@code after} that have a row or a marker. */
   public List<RecordKey> listKeys(RecordKey after, int limit) {
-    return listRows(after, limit).stream().map(Row::key).toList();
+    return List.copyOf(readRows(after, limit).keySet());
   }
 
-  private void join(RecordKey key, RecordDiff diff) {
-    CrdtRecord before = records.get(partition, key);
+  private void join(RecordKey key, CrdtRecord before, RecordDiff diff) {
     recordWriter.write(key, before, before.join(localSequences, diff, sourceSequences));
     if (!position.isFullSync()) {
       changes.recordJoin(key, catchUpId, getSuppliedSequences());
@@ -279,48 +277,35 @@ public final class StagedRows {
   }
 
   private @Nullable RecordDiff findPendingDiff(RecordKey key) {
-    if (!mayHavePendingRow(key)
-        || store.get(StoreTable.STAGING, getRowKey(MARKER_TAG, key)) != null) {
+    if (!mayHavePendingRow(key)) {
       return null;
     }
-    try (StoreCursor cursor = openChunks(key)) {
-      RecordDiff diff = cursor.next() ? Row.find(cursor.getValue(), key) : null;
-      return diff == null && position.isFullSync() ? RecordDiff.EMPTY : diff;
+    byte[] diff = store.get(StoreTable.STAGING, getRowKey(key));
+    if (diff == null) {
+      return position.isFullSync() ? RecordDiff.EMPTY : null;
     }
+    return diff.length == 0 ? null : RecordDiff.fromBytes(diff);
   }
 
-  private List<Row> listRows(@Nullable RecordKey after, int limit) {
-    List<Row> rows = new ArrayList<>();
-    try (StoreCursor cursor = openChunks(after)) {
+  /** Returns the encoded diffs and the markers of the next {@code limit} keys. */
+  private NavigableMap<RecordKey, byte[]> readRows(@Nullable RecordKey after, int limit) {
+    NavigableMap<RecordKey, byte[]> rows = new TreeMap<>();
+    byte[] prefix = StoreKeys.getPartitionPrefix(partition);
+    byte[] start = after == null ? prefix : StoreKeys.getSuccessor(getRowKey(after));
+    try (StoreCursor cursor =
+        store.openCursor(StoreTable.STAGING, start, StoreKeys.getPrefixEnd(prefix), false)) {
       while (rows.size() < limit && cursor.next()) {
-        rows.addAll(Row.decodeRange(cursor.getValue(), after, limit - rows.size()));
+        byte[] rowKey = cursor.getKey();
+        rows.put(
+            RecordKey.fromBytes(Arrays.copyOfRange(rowKey, prefix.length, rowKey.length)),
+            cursor.getValue());
       }
     }
     return rows;
   }
 
-  private void removeMarkedKeys(NavigableMap<RecordKey, RecordDiff> pending) {
-    byte[] start = getRowKey(MARKER_TAG, pending.firstKey());
-    byte[] end = StoreKeys.getSuccessor(getRowKey(MARKER_TAG, pending.lastKey()));
-    int prefixLength = getRowKey(MARKER_TAG, null).length;
-    try (StoreCursor cursor = store.openCursor(StoreTable.STAGING, start, end, false)) {
-      while (cursor.next()) {
-        byte[] marker = cursor.getKey();
-        pending.remove(
-            RecordKey.fromBytes(Arrays.copyOfRange(marker, prefixLength, marker.length)));
-      }
-    }
-  }
-
-  /** Opens the chunks from the one that could hold {@code key}. */
-  private StoreCursor openChunks(@Nullable RecordKey key) {
-    byte[] end = StoreKeys.getPrefixEnd(getRowKey(CHUNK_TAG, null));
-    return store.openCursor(StoreTable.STAGING, getRowKey(CHUNK_TAG, key), end, false);
-  }
-
-  private byte[] getRowKey(char tag, @Nullable RecordKey key) {
-    var writer = new ByteWriter().writeShort(partition).writeByte(tag);
-    return (key == null ? writer : writer.writeRaw(key.toBytes())).toByteArray();
+  private byte[] getRowKey(RecordKey key) {
+    return StoreKeys.concatenate(StoreKeys.getPartitionPrefix(partition), key.toBytes());
   }
 
   private void reset() {

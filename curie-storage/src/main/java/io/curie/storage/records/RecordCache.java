@@ -51,6 +51,12 @@ final class RecordCache {
     encodedRecords.put(key.toBytes(), bytes);
   }
 
+  /** Leaves an uncached record uncached, so that bulk writes do not evict the records in use. */
+  void replaceBytes(RecordKey key, byte[] bytes) {
+    removeObject(key);
+    encodedRecords.replace(key.toBytes(), bytes);
+  }
+
   void putObject(RecordKey key, CrdtRecord record) {
     CrdtRecord previous = objects.put(key, record);
     if (previous == null) {

@@ -76,7 +76,7 @@ public final class RecordStore {
       } else if (!before.isEmpty()) {
         store.delete(StoreTable.RECORDS, storeKey);
       }
-      cache.putBytes(key, bytes);
+      cache.replaceBytes(key, bytes);
     }
     updateDerivedData(storeKey, before, after);
   }
