@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Starts or stops a multi-data-center Cassandra cluster on loopback addresses. See docs/comparison.md.
+# Starts or stops a multi-data-center Cassandra cluster on loopback addresses, or this machine's node
+# of a data center on separate machines. See docs/comparison.md.
 set -euo pipefail
 
 script_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
@@ -10,6 +11,8 @@ script_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 : "${COMMITLOG_GROUP_WINDOW:=2ms}"
 : "${COMMITLOG_ACCESS_MODE:=direct}"
 : "${ROW_CACHE_SIZE:=0MiB}"
+: "${MEMTABLE_SIZE:=768MiB}"
+: "${DISK_ACCESS_MODE:=mmap}"
 : "${ADDRESS_PREFIX:=127.77}"
 : "${JMX_BASE_PORT:=17000}"
 : "${START_TIMEOUT_SECONDS:=300}"
@@ -22,6 +25,7 @@ exit_with_error() {
 
 exit_with_usage() {
   echo "usage: cluster.sh up STATE_DIRECTORY [DATA_CENTER_COUNT [NODES_PER_DATA_CENTER]]" >&2
+  echo "       cluster.sh join STATE_DIRECTORY NODE_NUMBER HOST..." >&2
   echo "       cluster.sh down STATE_DIRECTORY" >&2
   exit 2
 }
@@ -49,16 +53,18 @@ resolve_jars() {
 }
 
 write_node_config() {
-  local node_directory=$1 data_center=$2 node=$3
+  local node_directory=$1 data_center=$2 node=$3 address=$4
   # Tokens are evenly spaced within a data center and offset by data_center to stay unique.
   local half_step=$((9223372036854775807 / nodes_per_data_center))
   local token=$(((2 * node - 1 - nodes_per_data_center) * half_step + data_center))
   local group_window=0ms
   [[ $COMMITLOG_SYNC == group ]] && group_window=$COMMITLOG_GROUP_WINDOW
   mkdir -p "$node_directory/conf/triggers"
-  echo "$ADDRESS_PREFIX.$data_center.$node" >"$node_directory/address"
+  echo "$address" >"$node_directory/address"
   sed -e "s/@ROW_CACHE_SIZE@/$ROW_CACHE_SIZE/" \
-    -e "s/@ADDRESS@/$ADDRESS_PREFIX.$data_center.$node/" \
+    -e "s/@MEMTABLE_SIZE@/$MEMTABLE_SIZE/" \
+    -e "s/@DISK_ACCESS_MODE@/$DISK_ACCESS_MODE/" \
+    -e "s/@ADDRESS@/$address/" \
     -e "s/@SEEDS@/$seeds/" \
     -e "s/@TOKEN@/$token/" \
     -e "s/@COMMITLOG_SYNC@/$COMMITLOG_SYNC/" \
@@ -68,18 +74,19 @@ write_node_config() {
   printf 'dc=dc%d\nrack=rack1\n' "$data_center" >"$node_directory/conf/cassandra-rackdc.properties"
 }
 
+# The arguments after the first are JVM options.
 start_node() {
-  local node_directory=$1 jmx_port=$2
+  local node_directory=$1
+  shift
   local jamm_jars=("$state_directory"/lib/jamm-*.jar)
   LD_PRELOAD=$jemalloc nohup "$java_home/bin/java" "@$script_directory/conf/jvm.options" \
     "-Xms$HEAP_SIZE" "-Xmx$HEAP_SIZE" "-XX:ActiveProcessorCount=$PROCESSOR_COUNT" \
     "-Xlog:gc:file=$node_directory/gc.log" "-javaagent:${jamm_jars[0]}" \
-    "-Dcassandra.storagedir=$node_directory" "-Dcassandra.jmx.local.port=$jmx_port" \
+    "-Dcassandra.storagedir=$node_directory" "$@" \
     "-Dlogback.configurationFile=$script_directory/conf/logback.xml" \
     -cp "$node_directory/conf:$state_directory/lib/*" \
     org.apache.cassandra.service.CassandraDaemon >"$node_directory/server.log" 2>&1 </dev/null &
   echo $! >"$node_directory/pid"
-  echo "$jmx_port" >"$node_directory/jmx_port"
 }
 
 wait_until_ready() {
@@ -92,8 +99,11 @@ wait_until_ready() {
   done
 }
 
-start_cluster() {
-  local data_center node node_directory node_directories=()
+prepare_start() {
+  local node_directory
+  [[ $COMMITLOG_SYNC =~ ^(batch|group)$ ]] ||
+    exit_with_error "COMMITLOG_SYNC must be batch or group, got '$COMMITLOG_SYNC'"
+  mkdir -p "$state_directory"
   for node_directory in "$state_directory"/dc*-node*; do
     is_node_running "$node_directory" && exit_with_error "$node_directory is already running"
   done
@@ -101,12 +111,20 @@ start_cluster() {
   # Like Cassandra's own start script, preload jemalloc if it is installed.
   jemalloc=$(find /usr/lib /usr/lib64 -maxdepth 2 -name 'libjemalloc.so*' -print -quit 2>/dev/null || true)
   resolve_jars
+}
+
+start_cluster() {
+  local data_center node node_directory jmx_port node_directories=()
+  prepare_start
   seeds=$(seq -s, -f "$ADDRESS_PREFIX.%g.1" "$data_center_count")
   for data_center in $(seq "$data_center_count"); do
     for node in $(seq "$nodes_per_data_center"); do
       node_directory=$state_directory/dc$data_center-node$node
-      write_node_config "$node_directory" "$data_center" "$node"
-      start_node "$node_directory" $((JMX_BASE_PORT + 100 * data_center + node))
+      write_node_config "$node_directory" "$data_center" "$node" "$ADDRESS_PREFIX.$data_center.$node"
+      jmx_port=$((JMX_BASE_PORT + 100 * data_center + node))
+      echo "$jmx_port" >"$node_directory/jmx_port"
+      start_node "$node_directory" "-Dcassandra.jmx.local.port=$jmx_port" \
+        -Djava.rmi.server.hostname=127.0.0.1
       node_directories+=("$node_directory")
     done
   done
@@ -115,6 +133,20 @@ start_cluster() {
     wait_until_ready "$node_directory" "$deadline"
   done
   echo "${#node_directories[@]} nodes ready; contact points (port 9042): $seeds"
+}
+
+# Starts node $1, counted from 1, of the data center on the hosts that follow. CQL and JMX (port 7199)
+# are open to the network without authentication.
+join_cluster() {
+  local node=$1 node_directory=$state_directory/dc1-node$1
+  shift
+  nodes_per_data_center=$#
+  seeds=$1
+  prepare_start
+  write_node_config "$node_directory" 1 "$node" "${!node}"
+  start_node "$node_directory" -Dcassandra.jmx.remote.port=7199 "-Djava.rmi.server.hostname=${!node}" \
+    -Dcom.sun.management.jmxremote.rmi.port=7199 -Dcom.sun.management.jmxremote.authenticate=false
+  wait_until_ready "$node_directory" $((SECONDS + START_TIMEOUT_SECONDS))
 }
 
 stop_cluster() {
@@ -141,10 +173,11 @@ case $1 in
       exit_with_error "DATA_CENTER_COUNT and NODES_PER_DATA_CENTER must be integers from 1 to 99"
     [[ $ADDRESS_PREFIX =~ ^127\.[0-9]{1,3}$ ]] ||
       exit_with_error "ADDRESS_PREFIX must have the form 127.N, got '$ADDRESS_PREFIX'"
-    [[ $COMMITLOG_SYNC =~ ^(batch|group)$ ]] ||
-      exit_with_error "COMMITLOG_SYNC must be batch or group, got '$COMMITLOG_SYNC'"
-    mkdir -p "$state_directory"
     start_cluster
+    ;;
+  join)
+    [[ ${3:-} =~ ^[1-9][0-9]?$ ]] && (($3 <= $# - 3)) || exit_with_usage
+    join_cluster "${@:3}"
     ;;
   down) stop_cluster ;;
   *) exit_with_usage ;;

@@ -10,8 +10,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -19,6 +22,8 @@ import org.HdrHistogram.Recorder;
 public final class Phase {
   private static final int SIGNIFICANT_DIGITS = 3;
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long WINDOW_CHECK_INTERVAL_MILLIS = 50;
+  private static final long PROGRESS_INTERVAL_MILLIS = 5000;
 
   private final String name;
   private final boolean timed;
@@ -54,6 +59,20 @@ public final class Phase {
     windowStartNanos = startNanos;
   }
 
+  /** Lets {@code timer} end the windows of the current phase and report its progress. */
+  public static void scheduleTasks(
+      ScheduledExecutorService timer, Supplier<Phase> currentPhase, Consumer<String> progress) {
+    repeat(timer, WINDOW_CHECK_INTERVAL_MILLIS, () -> currentPhase.get().advanceWindow());
+    repeat(
+        timer,
+        PROGRESS_INTERVAL_MILLIS,
+        () -> progress.accept(currentPhase.get().describeProgress()));
+  }
+
+  private static void repeat(ScheduledExecutorService timer, long intervalMillis, Runnable task) {
+    var _ = timer.scheduleAtFixedRate(task, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
   public long getStartNanos() {
     return startNanos;
   }
@@ -86,15 +105,15 @@ public final class Phase {
     excludedCpuSeconds += cpuSeconds;
   }
 
-  /** Ends the current window if it is 10 s old. To be called several times a second. */
-  public synchronized void advanceWindow() {
+  /** Ends the current window if it is 10 s old. */
+  private synchronized void advanceWindow() {
     if (Clock.getNanos() - windowStartNanos >= WINDOW_NANOS) {
       closeWindow();
       windowStartNanos += WINDOW_NANOS;
     }
   }
 
-  public String describeProgress() {
+  private String describeProgress() {
     double seconds = Clock.getSecondsSince(startNanos);
     return String.format(
         Locale.ROOT,

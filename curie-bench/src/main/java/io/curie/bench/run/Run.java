@@ -32,7 +32,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,8 +43,6 @@ import org.jspecify.annotations.Nullable;
 /** One execution of a workload on one new table. Only the workload's thread may change phases. */
 public final class Run implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 25;
-  private static final long WINDOW_CHECK_INTERVAL_MILLIS = 50;
-  private static final long PROGRESS_INTERVAL_MILLIS = 5000;
   private static final int MAX_PRINTED_FAULTS = 20;
   private static final int SCAN_PAGE_SIZE = 1000;
 
@@ -114,8 +111,7 @@ public final class Run implements AutoCloseable {
       }
     }
     probe.start(scheduler);
-    repeat(WINDOW_CHECK_INTERVAL_MILLIS, () -> phase.advanceWindow());
-    repeat(PROGRESS_INTERVAL_MILLIS, () -> progress.accept(phase.describeProgress()));
+    Phase.scheduleTasks(scheduler, this::getPhase, progress);
   }
 
   public String getTable() {
@@ -386,11 +382,6 @@ public final class Run implements AutoCloseable {
       throw new UncheckedIOException(fault, new IOException(fault));
     }
     return response;
-  }
-
-  private void repeat(long intervalMillis, Runnable task) {
-    var _ =
-        scheduler.scheduleAtFixedRate(task, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   private static void waitUntil(

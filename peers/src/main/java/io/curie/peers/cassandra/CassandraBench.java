@@ -1,6 +1,7 @@
 package io.curie.peers.cassandra;
 
 import io.curie.bench.Report;
+import io.curie.bench.workload.ClassesWorkload;
 import io.curie.bench.workload.WorkloadOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,8 +17,14 @@ import picocli.CommandLine.Option;
 /** Runs each operation class of the registry on a Cassandra cluster, in one or more layouts. */
 @Command(name = "cassandra-bench")
 public final class CassandraBench implements Callable<Integer> {
-  @Option(names = "--directory", required = true, description = "State directory of cluster.sh.")
-  private Path directory;
+  @Option(names = "--directory", description = "State directory of `cluster.sh up`.")
+  private Path directory = Path.of(".");
+
+  @Option(names = "--hosts", split = ",", description = "Instead, the hosts of `cluster.sh join`.")
+  private List<String> hosts = List.of();
+
+  @Option(names = "--phases", split = ",", description = "The timed phases (default: all).")
+  private List<String> phaseNames = ClassesWorkload.PHASE_NAMES;
 
   @Option(names = "--json", required = true, description = "File for the results.")
   private Path jsonFile;
@@ -43,7 +50,7 @@ public final class CassandraBench implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     options.validate();
-    var cluster = new Cluster(directory);
+    var cluster = hosts.isEmpty() ? Cluster.openLocal(directory) : Cluster.openRemote(hosts);
     var report = new Report(seed, "cases", cluster.getSiteCount(), new ArrayList<>());
     System.out.println("seed " + seed);
     for (Layout layout : layouts) {
@@ -57,7 +64,7 @@ public final class CassandraBench implements Callable<Integer> {
                 report.phases().add(result);
                 System.out.println(result.describe());
               })) {
-        run.execute(roundCount, cpusPerNode);
+        run.execute(phaseNames, roundCount, cpusPerNode);
       } finally {
         report.writeTo(jsonFile);
       }

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
 final class ClientIndexing implements Indexing {
   private static final String ADD_TO_COUNT =
       "UPDATE counts SET case_count = case_count + ? WHERE value = ? AND status = ?";
+  private static final int INCREMENTS_IN_FLIGHT = 500;
 
   /** A table whose primary key is {@code columns} and then the case's key. */
   private record Lookup(List<String> columns, String definition, String insert, String delete) {
@@ -38,6 +41,11 @@ final class ClientIndexing implements Indexing {
 
   private final boolean usesCounters;
   private final List<Lookup> lookups = new ArrayList<>();
+
+  /** The sums of a load's increments by counter, since each counter write reads and locks. */
+  private final Map<List<Object>, Long> deferredCounts = new ConcurrentHashMap<>();
+
+  private volatile boolean isLoading;
 
   ClientIndexing(boolean usesCounters) {
     this.usesCounters = usesCounters;
@@ -69,9 +77,33 @@ final class ClientIndexing implements Indexing {
   @Override
   public CompletableFuture<?> recordChange(
       Cql cql, String key, Map<String, String> before, Map<String, String> after) {
+    List<Cql.Call> increments = listCounterWrites(before, after);
+    if (isLoading) {
+      for (Cql.Call increment : increments) {
+        List<Object> values = increment.values();
+        deferredCounts.merge(values.subList(1, 3), (Long) values.getFirst(), Long::sum);
+      }
+      increments = List.of();
+    }
     return CompletableFuture.allOf(
         cql.executeWrites(listLookupWrites(key, before, after), BatchType.UNLOGGED),
-        cql.executeWrites(listCounterWrites(before, after), BatchType.COUNTER));
+        cql.executeWrites(increments, BatchType.COUNTER));
+  }
+
+  @Override
+  public void beginLoad() {
+    isLoading = true;
+  }
+
+  @Override
+  public void endLoad(Cql cql) {
+    isLoading = false;
+    List<Cql.Call> increments = new ArrayList<>();
+    deferredCounts.forEach(
+        (term, sum) -> increments.add(new Cql.Call(ADD_TO_COUNT, sum, term.get(0), term.get(1))));
+    increments.stream()
+        .gather(Gatherers.windowFixed(INCREMENTS_IN_FLIGHT))
+        .forEach(window -> cql.executeWrites(window, BatchType.COUNTER).join());
   }
 
   List<Cql.Call> listLookupWrites(

@@ -12,17 +12,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.management.JMException;
 import javax.management.MBeanServerConnection;
 import javax.management.ObjectName;
 import javax.management.remote.JMXConnectorFactory;
 import javax.management.remote.JMXServiceURL;
+import org.jspecify.annotations.Nullable;
 
-/** A running cluster that {@code cluster.sh} started on this machine. */
+/** A running cluster that {@code cluster.sh} started. */
 public final class Cluster implements CpuMeter {
   private static final int CQL_PORT = 9042;
+  private static final int REMOTE_JMX_PORT = 7199;
   private static final int MAX_CPU = 1023;
   private static final int MAX_PIN_ATTEMPTS = 5;
   private static final long POLL_INTERVAL_MILLIS = 100;
@@ -31,42 +32,55 @@ public final class Cluster implements CpuMeter {
   private static final List<String> BACKGROUND_POOLS =
       List.of("MemtableFlushWriter", "CompactionExecutor");
 
-  private record Node(ProcessHandle process, MBeanServerConnection metrics) {}
+  /** A node, whose {@code pid} is null if it runs on another machine. */
+  private record Node(String address, MBeanServerConnection metrics, @Nullable String pid) {}
 
-  private final Path directory;
-  private final List<Node> nodes = new ArrayList<>();
-  private final int siteCount;
+  private final List<List<Node>> sites;
+  private final List<Node> nodes;
 
-  /** Opens the state directory of {@code cluster.sh}. */
-  public Cluster(Path directory) throws IOException {
-    this.directory = directory;
-    int site = 0;
-    for (; Files.exists(getNodeDirectory(site, 0)); site++) {
-      for (int node = 0; Files.exists(getNodeDirectory(site, node)); node++) {
-        nodes.add(openNode(getNodeDirectory(site, node)));
+  private Cluster(List<List<Node>> sites) {
+    this.sites = sites;
+    nodes = sites.stream().flatMap(List::stream).toList();
+  }
+
+  /** Opens the state directory of {@code cluster.sh up}. */
+  public static Cluster openLocal(Path directory) throws IOException {
+    List<List<Node>> sites = new ArrayList<>();
+    for (int site = 0; Files.exists(getNodeDirectory(directory, site, 0)); site++) {
+      sites.add(new ArrayList<>());
+      for (int node = 0; Files.exists(getNodeDirectory(directory, site, node)); node++) {
+        sites.getLast().add(openLocalNode(getNodeDirectory(directory, site, node)));
       }
     }
-    siteCount = site;
-    if (siteCount == 0) {
+    if (sites.isEmpty()) {
       throw new IOException(directory + " has no Cassandra nodes");
     }
+    return new Cluster(sites);
+  }
+
+  /** Opens the data center that {@code cluster.sh join} started on {@code hosts}. */
+  static Cluster openRemote(List<String> hosts) throws IOException {
+    List<Node> nodes = new ArrayList<>();
+    for (String host : hosts) {
+      nodes.add(new Node(host, connectToJmx(host + ":" + REMOTE_JMX_PORT), null));
+    }
+    return new Cluster(List.of(nodes));
   }
 
   int getSiteCount() {
-    return siteCount;
+    return sites.size();
   }
 
   /** Returns a builder of sessions whose local data center is {@code site}. */
-  public CqlSessionBuilder createSessionBuilder(int site) throws IOException {
-    String address = Files.readString(getNodeDirectory(site, 0).resolve("address")).strip();
+  public CqlSessionBuilder createSessionBuilder(int site) {
     return CqlSession.builder()
-        .addContactPoint(new InetSocketAddress(address, CQL_PORT))
+        .addContactPoint(new InetSocketAddress(sites.get(site).getFirst().address(), CQL_PORT))
         .withLocalDatacenter("dc" + (site + 1));
   }
 
   /** Creates a keyspace with three replicas in each data center, and runs definitions in it. */
   public void createKeyspace(String keyspace, List<String> definitions)
-      throws IOException, InterruptedException {
+      throws InterruptedException {
     // The replication factor applies only to the data centers that the coordinator knows.
     waitUntil(
         () ->
@@ -84,7 +98,7 @@ public final class Cluster implements CpuMeter {
     }
   }
 
-  void dropKeyspace(String keyspace) throws IOException, InterruptedException {
+  void dropKeyspace(String keyspace) throws InterruptedException {
     try (CqlSession session = createSessionBuilder(0).build()) {
       changeSchema(session, "DROP KEYSPACE " + keyspace);
     }
@@ -92,20 +106,18 @@ public final class Cluster implements CpuMeter {
 
   @Override
   public Map<String, Double> readCpuSeconds() {
-    return nodes.stream()
-        .map(Node::process)
-        .collect(
-            Collectors.toMap(
-                ProcessHandle::toString,
-                process -> process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3));
+    return Map.of("all", sumAttribute("java.lang:type=OperatingSystem", "ProcessCpuTime") / 1e9);
   }
 
-  /** Gives each node {@code cpusPerNode} CPUs of its own, from CPU 0; with 0, all share all. */
+  /** Gives each local node {@code cpusPerNode} CPUs of its own, from CPU 0; with 0, all share all. */
   void pinNodes(int cpusPerNode) throws IOException, InterruptedException {
     for (int index = 0; index < nodes.size(); index++) {
       int lastCpu = cpusPerNode == 0 ? MAX_CPU : (index + 1) * cpusPerNode - 1;
       String cpus = index * cpusPerNode + "-" + lastCpu;
-      String pid = Long.toString(nodes.get(index).process().pid());
+      String pid = nodes.get(index).pid();
+      if (pid == null) {
+        continue;
+      }
       var taskset =
           new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", cpus, pid)
               .redirectOutput(ProcessBuilder.Redirect.DISCARD);
@@ -118,15 +130,9 @@ public final class Cluster implements CpuMeter {
     }
   }
 
-  /** Returns the CPU time that the JIT compiler threads of all nodes have used. */
-  double readCompilerSeconds() throws IOException {
-    double seconds = 0;
-    for (Node node : nodes) {
-      try (Stream<Path> threads = Files.list(Path.of("/proc/" + node.process().pid(), "task"))) {
-        seconds += threads.mapToDouble(Cluster::readCompilerThreadSeconds).sum();
-      }
-    }
-    return seconds;
+  /** Returns the elapsed time of all nodes' JIT compilations, which bounds their CPU time. */
+  double readCompilerSeconds() {
+    return sumAttribute("java.lang:type=Compilation", "TotalCompilationTime") / 1e3;
   }
 
   /** Counts the writes that a replica did not get in time, and the messages that were dropped. */
@@ -166,7 +172,11 @@ public final class Cluster implements CpuMeter {
   }
 
   private long sumMetrics(String pattern, String attribute) {
-    return readAttribute("org.apache.cassandra.metrics:" + pattern, attribute)
+    return sumAttribute("org.apache.cassandra.metrics:" + pattern, attribute);
+  }
+
+  private long sumAttribute(String pattern, String attribute) {
+    return readAttribute(pattern, attribute)
         .mapToLong(value -> ((Number) value).longValue())
         .sum();
   }
@@ -192,29 +202,21 @@ public final class Cluster implements CpuMeter {
     }
   }
 
-  private static double readCompilerThreadSeconds(Path thread) {
-    try {
-      return Files.readString(thread.resolve("comm")).contains("CompilerThre")
-          ? Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]) / 1e9
-          : 0;
-    } catch (IOException e) {
-      // The thread has exited, which compiler threads never do.
-      return 0;
-    }
-  }
-
-  private Path getNodeDirectory(int site, int node) {
+  private static Path getNodeDirectory(Path directory, int site, int node) {
     return directory.resolve("dc%d-node%d".formatted(site + 1, node + 1));
   }
 
-  // The JNDI address is that of a node that cluster.sh started, on the loopback interface.
-  @SuppressWarnings("BanJNDI")
-  private static Node openNode(Path nodeDirectory) throws IOException {
-    long pid = Long.parseLong(Files.readString(nodeDirectory.resolve("pid")).strip());
-    String jmxPort = Files.readString(nodeDirectory.resolve("jmx_port")).strip();
-    var url = new JMXServiceURL("service:jmx:rmi:///jndi/rmi://127.0.0.1:" + jmxPort + "/jmxrmi");
+  private static Node openLocalNode(Path nodeDirectory) throws IOException {
     return new Node(
-        ProcessHandle.of(pid).orElseThrow(() -> new IOException(nodeDirectory + " is not running")),
-        JMXConnectorFactory.connect(url).getMBeanServerConnection());
+        Files.readString(nodeDirectory.resolve("address")).strip(),
+        connectToJmx("127.0.0.1:" + Files.readString(nodeDirectory.resolve("jmx_port")).strip()),
+        Files.readString(nodeDirectory.resolve("pid")).strip());
+  }
+
+  // The JNDI address is that of a node that the user started with cluster.sh.
+  @SuppressWarnings("BanJNDI")
+  private static MBeanServerConnection connectToJmx(String endpoint) throws IOException {
+    var url = new JMXServiceURL("service:jmx:rmi:///jndi/rmi://" + endpoint + "/jmxrmi");
+    return JMXConnectorFactory.connect(url).getMBeanServerConnection();
   }
 }

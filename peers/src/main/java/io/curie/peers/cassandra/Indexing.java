@@ -24,6 +24,11 @@ interface Indexing {
     return CompletableFuture.completedFuture(null);
   }
 
+  /** Allows {@link #recordChange} to defer writes until {@link #endLoad}. */
+  default void beginLoad() {}
+
+  default void endLoad(Cql cql) {}
+
   Cql.Call selectByPostcode(String postcode, String status, int limit);
 
   Cql.Call selectByPatient(String patientId, int limit);

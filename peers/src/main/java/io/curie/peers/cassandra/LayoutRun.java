@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,6 +36,7 @@ final class LayoutRun implements AutoCloseable {
 
   private final Cluster cluster;
   private final Layout layout;
+  private final @Nullable Indexing indexing;
   private final WorkloadOptions options;
   private final Consumer<PhaseResult> resultListener;
   private final String keyspace;
@@ -80,6 +82,7 @@ final class LayoutRun implements AutoCloseable {
       Consumer<PhaseResult> resultListener) {
     this.cluster = cluster;
     this.layout = layout;
+    indexing = layout.createIndexing();
     this.options = options;
     this.resultListener = resultListener;
     keyspace = layout + "_" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
@@ -88,7 +91,7 @@ final class LayoutRun implements AutoCloseable {
   }
 
   /** Loads and warms up on all CPUs, then runs the timed phases {@code roundCount} times. */
-  void execute(int roundCount, int cpusPerNode) throws IOException, InterruptedException {
+  void execute(List<String> phaseNames, int roundCount, int cpusPerNode) throws IOException, InterruptedException {
     cluster.pinNodes(0);
     createSchema();
     var nextId = new AtomicInteger();
@@ -97,12 +100,18 @@ final class LayoutRun implements AutoCloseable {
           int id = nextId.getAndIncrement();
           return id < options.getRecordCount() ? registry.createCase(id, generator) : null;
         };
+    if (indexing != null) {
+      indexing.beginLoad();
+    }
     runPhase("load", false, cases, options.getPacing(), null);
-    boolean hasIndexes = layout != Layout.UNINDEXED;
+    if (indexing != null) {
+      indexing.endLoad(connections.getFirst());
+    }
+    boolean hasIndexes = indexing != null;
     warmUp(registry.createSource(hasIndexes ? List.of() : List.of("read=3", "write=1")));
     cluster.pinNodes(cpusPerNode);
     for (int round = 0; round < roundCount; round++) {
-      for (String name : hasIndexes ? ClassesWorkload.PHASE_NAMES : List.of("read", "write")) {
+      for (String name : hasIndexes ? phaseNames : List.of("read", "write")) {
         Load.Source source = ClassesWorkload.createSource(registry, name);
         int warmupSeconds = ClassesWorkload.getClassWarmupSeconds(options);
         runPhase("warmup-" + name, false, source, getWarmupPacing(), warmupSeconds);
@@ -124,7 +133,6 @@ final class LayoutRun implements AutoCloseable {
   }
 
   private void createSchema() throws IOException, InterruptedException {
-    Indexing indexing = layout.createIndexing();
     List<String> definitions = new ArrayList<>(List.of(CaseStore.DEFINITION));
     if (indexing != null) {
       definitions.addAll(indexing.listDefinitions());
@@ -169,7 +177,9 @@ final class LayoutRun implements AutoCloseable {
         IntStream.range(0, stores.size())
             .mapToObj(site -> new Sender(site, stores.get(site), phase, answers))
             .toList();
-    try (var load = new Load(senders, source, pacing, random.split())) {
+    try (var load = new Load(senders, source, pacing, random.split());
+        var timer = Executors.newScheduledThreadPool(2)) {
+      Phase.scheduleTasks(timer, () -> phase, System.err::println);
       if (seconds == null) {
         load.awaitCompletion();
       } else {

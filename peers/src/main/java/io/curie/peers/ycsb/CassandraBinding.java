@@ -40,7 +40,7 @@ public final class CassandraBinding extends Binding<CassandraBinding.Connection>
   @Override
   Connection connect(Path directory, String table, boolean createsTable)
       throws IOException, InterruptedException {
-    var cluster = new Cluster(directory);
+    var cluster = Cluster.openLocal(directory);
     if (createsTable) {
       String definition =
           "CREATE TABLE %s (key text PRIMARY KEY, %s text)%s"
