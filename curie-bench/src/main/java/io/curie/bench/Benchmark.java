@@ -1,5 +1,6 @@
 package io.curie.bench;
 
+import io.curie.bench.workload.PatternsWorkload;
 import io.curie.bench.measure.PhaseResult;
 import io.curie.bench.run.Run;
 import io.curie.bench.run.Testbed;
@@ -86,6 +87,7 @@ public final class Benchmark {
     return switch (Objects.requireNonNull(options.workloadName)) {
       case "registry" -> new RegistryWorkload(workloadOptions);
       case "classes" -> new ClassesWorkload(workloadOptions);
+      case "patterns" -> new PatternsWorkload(workloadOptions);
       case "heal" -> new HealWorkload(workloadOptions);
       case "hot-term" -> new HotTermWorkload(workloadOptions);
       case "mass-delete" -> new MassDeleteWorkload(workloadOptions);
@@ -94,7 +96,7 @@ public final class Benchmark {
       case "large-set" -> new LargeSetWorkload(workloadOptions);
       default ->
           throw new IllegalArgumentException(
-              "--workload is %s, but must be registry, classes, heal, hot-term, mass-delete, hot-record, large-set or node-changes"
+              "--workload is %s, but must be registry, classes, patterns, heal, hot-term, mass-delete, hot-record, large-set or node-changes"
                   .formatted(options.workloadName));
     };
   }

@@ -50,6 +50,17 @@ final class BenchCommandTest extends TlsClusterFixture {
     assertThat(phases.get(3).path("convergence_seconds").asDouble()).isPositive();
   }
 
+  @Test
+  void runsEachAccessPatternOverHttp() throws IOException {
+    assertThat(
+            runBenchmark(
+                "--workload patterns --interface http --records 1500 --warmup 0 --duration 1"
+                    + " --pattern-duration 1 --rate 200"))
+        .filteredOn(phase -> phase.path("timed").asBoolean())
+        .hasSize(9)
+        .allMatch(phase -> phase.path("operation_count").asLong() > 0);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"java", "http"})
   void replaysATrace(String clientInterface) throws IOException {

@@ -1,9 +1,17 @@
 package io.curie.bench.driver;
 
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects the benchmark to a store. A driver for another store translates each {@link Request}
@@ -15,11 +23,35 @@ public interface Driver {
 
   /** A thread-safe, pipelined client of one site. */
   interface Connection extends AutoCloseable {
+    int SCAN_PAGE_SIZE = 1000;
+
     /**
      * Starts a request. The future always completes normally, with {@link Response.Failure} for an
      * error or a timeout, and possibly on an I/O thread.
      */
     CompletableFuture<Response> send(Request request);
+
+    /** Waits for the response, and throws {@link UncheckedIOException} if it is a failure. */
+    default Response call(Request request) {
+      Response response = send(request).join();
+      if (response instanceof Response.Failure(ErrorCode code, String message)) {
+        String fault = "the site answered %s: %s".formatted(code.getWireName(), message);
+        throw new UncheckedIOException(fault, new IOException(fault));
+      }
+      return response;
+    }
+
+    /** Returns the pages of a scan, each of which is fetched when the stream reaches it. */
+    default Stream<List<RecordData>> scanTable(String table) {
+      Function<byte @Nullable [], Response.RecordPage> fetchPage =
+          cursor ->
+              (Response.RecordPage) call(new Request.Scan(table, SCAN_PAGE_SIZE, cursor, null));
+      return Stream.iterate(
+              fetchPage.apply(null),
+              Objects::nonNull,
+              page -> page.cursor() == null ? null : fetchPage.apply(page.cursor()))
+          .map(Response.RecordPage::records);
+    }
 
     @Override
     void close();

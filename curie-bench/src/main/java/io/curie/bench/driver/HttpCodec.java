@@ -64,6 +64,12 @@ final class HttpCodec {
               HttpMethod.POST,
               getTablePath(query) + "/indexes/" + query.index() + "/query",
               encodeQuery(query));
+      case Request.Scan scan -> {
+        String cursor =
+            scan.cursor() == null ? "" : "&cursor=" + JsonValues.formatOpaque(scan.cursor());
+        yield createMessage(
+            HttpMethod.GET, getTablePath(scan) + "/records?limit=" + scan.limit() + cursor, null);
+      }
       case Request.Count count -> {
         Map<String, Object> body = new HashMap<>(Map.of("where", encodeWhere(count.where())));
         if (count.groupBy() != null) {
@@ -98,11 +104,12 @@ final class HttpCodec {
           new Response.QueryPage(
               decodeList(body, "keys", Value::asString),
               query.fields() == null ? null : decodeList(body, "records", HttpCodec::decodeRecord),
-              getMember(body, "cursor") instanceof Value.NullValue
-                  ? null
-                  : decodeOpaque(body, "cursor"),
+              decodeCursor(body),
               getMember(body, "indexing").asBoolean(),
               Map.of());
+      case Request.Scan _ ->
+          new Response.RecordPage(
+              decodeList(body, "records", HttpCodec::decodeRecord), decodeCursor(body));
       case Request.Count count ->
           new Response.Counts(
               getMember(body, "count").asLong(),
@@ -264,6 +271,12 @@ final class HttpCodec {
 
   private static <T> List<T> decodeList(Value object, String name, Function<Value, T> decoder) {
     return getMember(object, name).asList().stream().map(decoder).toList();
+  }
+
+  private static byte @Nullable [] decodeCursor(Value page) {
+    return getMember(page, "cursor") instanceof Value.NullValue
+        ? null
+        : decodeOpaque(page, "cursor");
   }
 
   private static byte[] decodeOpaque(Value object, String name) {

@@ -82,6 +82,11 @@ public final class Phase {
     Objects.requireNonNull(recorders.get(type)).recordValue(Math.max(0, latencyNanos / 1000));
   }
 
+  /** Counts operations that have no latency of their own, such as the records of a scan. */
+  public void addOperations(long count) {
+    operationCount.add(count);
+  }
+
   public void recordError(ErrorCode code) {
     errorCounts.computeIfAbsent(code, _ -> new LongAdder()).increment();
   }

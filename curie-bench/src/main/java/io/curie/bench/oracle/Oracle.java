@@ -11,13 +11,15 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Oracle {
   private static final int NO_SITE = -1;
   private static final int MAX_SHARED_SLOT_LISTS = 4096;
+  private static final int CONCURRENT_PAGE_COUNT = 8;
   private static final Edits NO_EDITS = new Edits(List.of(), new long[0]);
   private static final RecordBody ABSENT =
       new RecordBody(new Value.ObjectValue(Map.of()), Map.of(), false);
@@ -40,6 +43,7 @@ public final class Oracle {
   private final Map<String, RecordModel> models = new ConcurrentHashMap<>();
   private final Map<List<Edits.Slot>, List<Edits.Slot>> sharedSlotLists = new ConcurrentHashMap<>();
   private volatile int wipedSite = NO_SITE;
+  private int scanCount;
 
   /**
    * Creates an oracle that gives {@code faultListener} a description of each wrong answer.
@@ -118,23 +122,43 @@ public final class Oracle {
     }
   }
 
-  /** Checks a full scan against every write. No write may start until it returns. */
-  public void checkScan(Iterator<RecordData> records, View view) {
+  /**
+   * Checks a full scan against every write, several pages at a time. No write or other scan may
+   * start until it returns.
+   *
+   * @param listener receives each record's key and fields, from several threads
+   */
+  public void checkScan(
+      Stream<List<RecordData>> pages, View view, BiConsumer<String, Value.ObjectValue> listener) {
     var observation = new Observation(view, true);
-    Set<String> unseenKeys = new HashSet<>(models.keySet());
-    Consumer<@Nullable String> report =
-        fault -> {
+    int scanNumber = ++scanCount;
+    BiConsumer<String, @Nullable RecordBody> checker =
+        (key, body) -> {
+          RecordModel model = models.get(key);
+          String fault =
+              model == null || !model.markScanned(scanNumber)
+                  ? key + " is returned twice, or was never written"
+                  : findBodyFault(key, model, body, null, observation);
           if (fault != null) {
             faultListener.accept("scan of site " + view.site() + ": " + fault);
           }
         };
-    records.forEachRemaining(
-        record ->
-            report.accept(
-                unseenKeys.remove(record.key())
-                    ? findRecordFault(record.key(), record, null, observation)
-                    : record.key() + " is returned twice, or was never written"));
-    unseenKeys.forEach(key -> report.accept(findRecordFault(key, null, null, observation)));
+    Function<List<RecordData>, List<RecordData>> pageChecker =
+        page -> {
+          for (RecordData record : page) {
+            RecordBody body = record.decodeBody();
+            checker.accept(record.key(), body);
+            listener.accept(record.key(), body.fields());
+          }
+          return page;
+        };
+    pages.gather(Gatherers.mapConcurrent(CONCURRENT_PAGE_COUNT, pageChecker)).forEach(_ -> {});
+    models.forEach(
+        (key, model) -> {
+          if (!model.isScanned(scanNumber)) {
+            checker.accept(key, null);
+          }
+        });
   }
 
   private @Nullable String findFault(Request request, Response response, Observation observation) {
@@ -164,12 +188,20 @@ public final class Oracle {
     if (record != null && (model == null || !record.key().equals(key))) {
       return key + " was never written, or came back under another key";
     }
-    String fault =
-        model == null
-            ? null
-            : model.findFault(
-                record == null ? ABSENT : record.decodeBody(), projection, observation);
-    return fault == null ? null : key + (record == null ? " (absent): " : ": ") + fault;
+    return model == null
+        ? null
+        : findBodyFault(
+            key, model, record == null ? null : record.decodeBody(), projection, observation);
+  }
+
+  private static @Nullable String findBodyFault(
+      String key,
+      RecordModel model,
+      @Nullable RecordBody body,
+      @Nullable List<FieldPath> projection,
+      Observation observation) {
+    String fault = model.findFault(body == null ? ABSENT : body, projection, observation);
+    return fault == null ? null : key + (body == null ? " (absent): " : ": ") + fault;
   }
 
   private @Nullable String findRecordsFault(

@@ -23,6 +23,7 @@ final class RecordModel {
   private final Edits firstEdits;
   private Map<FieldPath, FieldModel> editedFields = Map.of();
   private List<Write> deletes = List.of();
+  private int lastScanNumber;
 
   RecordModel(Write firstWrite, Edits firstEdits) {
     this.firstWrite = firstWrite;
@@ -55,6 +56,17 @@ final class RecordModel {
     action.accept(firstWrite);
     deletes.forEach(action);
     editedFields.values().forEach(field -> field.forEachWrite(action));
+  }
+
+  /** Returns false if the scan with {@code scanNumber} has returned the record before. */
+  synchronized boolean markScanned(int scanNumber) {
+    boolean isFirst = !isScanned(scanNumber);
+    lastScanNumber = scanNumber;
+    return isFirst;
+  }
+
+  synchronized boolean isScanned(int scanNumber) {
+    return lastScanNumber == scanNumber;
   }
 
   synchronized boolean mayMatch(FieldPath path, Value term, View view) {

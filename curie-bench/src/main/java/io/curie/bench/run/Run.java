@@ -11,16 +11,13 @@ import io.curie.bench.oracle.Visibility;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
-import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,18 +30,16 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a workload on one new table. Only the workload's thread may change phases. */
 public final class Run implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 25;
   private static final int MAX_PRINTED_FAULTS = 20;
-  private static final int SCAN_PAGE_SIZE = 1000;
 
   /**
    * The parameters that all workloads share.
@@ -54,6 +49,11 @@ public final class Run implements AutoCloseable {
    */
   public record Settings(
       String table, long seed, int sessionsPerSite, int checkedHitsPerPage, Duration timeout) {}
+
+  /** Returns what is wrong with a response, or null. Thread-safe. */
+  public interface AnswerCheck {
+    @Nullable String findFault(Request request, Response response);
+  }
 
   private final Testbed testbed;
   private final Settings settings;
@@ -71,6 +71,7 @@ public final class Run implements AutoCloseable {
   private final AtomicLong wrongResultCount = new AtomicLong();
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer").daemon().factory());
+  private volatile AnswerCheck answerCheck = (_, _) -> null;
   private volatile Phase phase;
   private volatile boolean isPhaseOpen;
   private volatile boolean hasCutLinks;
@@ -104,8 +105,9 @@ public final class Run implements AutoCloseable {
     }
     for (String table : List.of(getTable(), getProbeTable())) {
       for (int site = 0; site < getSiteCount(); site++) {
-        call(site, new Request.PutTable(table, false));
-        if (scanTable(site, table).hasNext()) {
+        Driver.Connection connection = setupConnections.get(site);
+        connection.call(new Request.PutTable(table, false));
+        if (connection.scanTable(table).anyMatch(page -> !page.isEmpty())) {
           throw new IllegalArgumentException("table " + table + " is not empty");
         }
       }
@@ -281,13 +283,8 @@ public final class Run implements AutoCloseable {
    */
   public void verify() throws IOException, InterruptedException {
     try (var executor = Executors.newSingleThreadExecutor()) {
-      Future<?> scan =
-          executor.submit(
-              () -> {
-                View view = visibility.openView(0);
-                oracle.checkScan(scanTable(0, getTable()), view);
-              });
-      testbed.verifier().findDifferences(getTable()).forEach(this::reportWrongResult);
+      Future<?> scan = executor.submit(() -> checkScan(setupConnections.getFirst(), (_, _) -> {}));
+      compareReplicas();
       scan.get();
     } catch (ExecutionException e) {
       throw new IOException("the scan of site 0 failed: " + e.getCause(), e);
@@ -304,9 +301,32 @@ public final class Run implements AutoCloseable {
   public long countTombstones() {
 
     return IntStream.range(0, getSiteCount())
-        .mapToObj(site -> administer(site, "verify", Map.of()).asMap())
+        .mapToObj(site -> (Response.Admin) setupConnections.get(site).call(verify))
+        .map(response -> response.result().asMap())
         .mapToLong(result -> Objects.requireNonNull(result.get("tombstone_count")).asLong())
         .sum();
+  }
+
+  /** Compares converged sites with each other, and each index with a full scan. */
+  public void compareReplicas() throws IOException {
+    testbed.verifier().findDifferences(getTable()).forEach(this::reportWrongResult);
+  }
+
+  /**
+   * Scans site 0 through the measured interface, counts its records in the current phase, and
+   * compares them with the writes.
+   *
+   * @param listener receives each record's key and fields, from several threads
+   */
+  public void scanAndCheck(BiConsumer<String, Value.ObjectValue> listener) throws IOException {
+    try (Driver.Connection connection = testbed.trafficDriver().connect(0)) {
+      checkScan(connection, listener.andThen((_, _) -> phase.addOperations(1)));
+    }
+  }
+
+  /** Adds a check of all later reads, queries and counts to those of the {@link Oracle}. */
+  public void setAnswerCheck(AnswerCheck check) {
+    answerCheck = check;
   }
 
   /** Waits for convergence and verifies, without charging the current phase for either. */
@@ -347,6 +367,14 @@ public final class Run implements AutoCloseable {
     }
   }
 
+  void checkAnswer(Request request, Response response, View view) {
+    oracle.checkAnswer(request, response, view);
+    String fault = answerCheck.findFault(request, response);
+    if (fault != null) {
+      reportWrongResult("site " + view.site() + ": " + fault);
+    }
+  }
+
   Visibility getVisibility() {
     return visibility;
   }
@@ -359,29 +387,13 @@ public final class Run implements AutoCloseable {
     return settings.table() + "_probe";
   }
 
-  private Iterator<RecordData> scanTable(int site, String table) {
-    Function<byte @Nullable [], Response.RecordPage> fetchPage =
-        cursor ->
-            (Response.RecordPage) call(site, new Request.Scan(table, SCAN_PAGE_SIZE, cursor, null));
-    return Stream.iterate(
-            fetchPage.apply(null),
-            Objects::nonNull,
-            page -> page.cursor() == null ? null : fetchPage.apply(page.cursor()))
-        .flatMap(page -> page.records().stream())
-        .iterator();
+  private void checkScan(
+      Driver.Connection connection, BiConsumer<String, Value.ObjectValue> listener) {
+    oracle.checkScan(connection.scanTable(getTable()), visibility.openView(0), listener);
   }
 
   private Response send(int site, Request request) {
     return setupConnections.get(site).send(request).join();
-  }
-
-  private Response call(int site, Request request) {
-    Response response = send(site, request);
-    if (response instanceof Response.Failure(ErrorCode code, String message)) {
-      String fault = "site %d answered %s: %s".formatted(site, code.getWireName(), message);
-      throw new UncheckedIOException(fault, new IOException(fault));
-    }
-    return response;
   }
 
   private static void waitUntil(

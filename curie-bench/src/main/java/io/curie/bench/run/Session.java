@@ -66,7 +66,7 @@ public final class Session implements Load.Sender, AutoCloseable {
                             : response);
               }
               if (writes.isEmpty() && getError(request, response) == null) {
-                run.getOracle().checkAnswer(request, response, view);
+                run.checkAnswer(request, response, view);
               }
               return new Answer(response, view);
             });

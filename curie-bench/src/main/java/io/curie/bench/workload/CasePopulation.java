@@ -26,11 +26,9 @@ final class CasePopulation {
   private final AtomicInteger caseCount;
   private final AtomicIntegerArray activeCasesByRank;
   private final Zipf ranks;
-  private final boolean isUniform;
 
   /** Creates a population whose first {@code initialCount} cases the caller is going to write. */
-  CasePopulation(int initialCount, boolean isUniform, RandomGenerator random) {
-    this.isUniform = isUniform;
+  CasePopulation(int initialCount, RandomGenerator random) {
     caseCount = new AtomicInteger(initialCount);
     int activeCount = Math.ceilDiv(initialCount, RECORDS_PER_ACTIVE_CASE);
     activeCasesByRank = new AtomicIntegerArray(random.ints(activeCount, 0, initialCount).toArray());
@@ -42,7 +40,7 @@ final class CasePopulation {
   }
 
   /** Draws the case of a read or an edit, and lets the active set drift. */
-  int drawAccessedCase(RandomGenerator random) {
+  int drawCase(boolean isUniform, RandomGenerator random) {
     if (isUniform || random.nextInt(100) < UNIFORM_ACCESS_PERCENT) {
       return drawAnyCase(random);
     }

@@ -20,7 +20,9 @@ final class Mix {
     PATIENT_PAGE(100),
     COUNT(40),
     MULTI_GET(0),
-    RANGE_PAGE(0);
+    RANGE_PAGE(0),
+    ORDERED_PAGE(0),
+    GROUPED_COUNT(0);
 
     private final int standardWeight;
 

@@ -25,10 +25,10 @@ import java.util.stream.Stream;
 /** Generates the records and requests of a synthetic case registry. Thread-safe. */
 public final class Registry {
   private static final FieldPath POSTCODE = FieldPath.of("postcode");
-  private static final FieldPath STATUS = FieldPath.of("status");
-  private static final FieldPath DISEASE = FieldPath.of("disease");
+  static final FieldPath STATUS = FieldPath.of("status");
+  static final FieldPath DISEASE = FieldPath.of("disease");
   private static final FieldPath PATIENT_ID = FieldPath.of("patient_id");
-  private static final FieldPath ONSET_DATE = FieldPath.of("onset_date");
+  static final FieldPath ONSET_DATE = FieldPath.of("onset_date");
   private static final FieldPath SYMPTOMS = FieldPath.of("symptoms");
   private static final FieldPath CONTACT_COUNT = FieldPath.of("contact_count");
   private static final FieldPath NOTES = FieldPath.of("notes");
@@ -70,8 +70,10 @@ public final class Registry {
   /** Of each six consecutive cases, one patient has one, one has two and one has three. */
   private static final int[] PATIENT_OFFSETS = {0, 1, 1, 2, 2, 2};
 
+  static final Value OPEN = Value.of("open");
+
   private static final List<Value> STATUSES =
-      List.of(Value.of("open"), Value.of("closed"), Value.of("recovered"), Value.of("transferred"));
+      List.of(OPEN, Value.of("closed"), Value.of("recovered"), Value.of("transferred"));
   private static final List<Value> DISEASES = listValues(40, index -> "disease-" + index);
   private static final List<Value> SYMPTOM_NAMES = listValues(16, index -> "symptom-" + index);
   private static final List<Value> DATES =
@@ -79,6 +81,7 @@ public final class Registry {
 
   private final String table;
   private final Mix mix;
+  private final boolean hasUniformKeys;
   private final int notesLength;
   private final CasePopulation population;
   private final List<Value> postcodes;
@@ -88,9 +91,8 @@ public final class Registry {
     this.table = table;
     mix = new Mix(options.mix);
     notesLength = Math.max(0, options.recordBytes - BYTES_WITHOUT_NOTES);
-    population =
-        new CasePopulation(
-            options.recordCount, options.hasUniformKeys, new SplittableRandom(~seed));
+    population = new CasePopulation(options.recordCount, new SplittableRandom(~seed));
+    hasUniformKeys = options.hasUniformKeys;
     int postcodeCount = Math.max(10, options.recordCount / RECORDS_PER_POSTCODE);
     postcodes = listValues(postcodeCount, rank -> Integer.toString(30_000 + rank));
     postcodeRanks = new Zipf(postcodeCount, POSTCODE_EXPONENT);
@@ -108,32 +110,37 @@ public final class Registry {
 
   /** Draws an operation of the mix. Its signature is that of a {@link Load.Source}. */
   Request createRequest(int site, RandomGenerator random) {
-    return createRequest(mix, random);
+    return createRequest(mix, hasUniformKeys, random);
   }
 
   /** Returns a source of the operations in {@code mixTerms}, which {@code --mix} describes. */
   public Load.Source createSource(List<String> mixTerms) {
     var selectedMix = new Mix(mixTerms);
-    return (_, random) -> createRequest(selectedMix, random);
+    return (_, random) -> createRequest(selectedMix, hasUniformKeys, random);
   }
 
-  private Request createRequest(Mix mix, RandomGenerator random) {
+  Load.Source createUniformSource() {
+    return (_, random) -> createRequest(mix, true, random);
+  }
+
+  private Request createRequest(Mix mix, boolean isUniform, RandomGenerator random) {
     return switch (mix.drawOperation(random)) {
       case CREATE -> createCase(population.allocateCase(), random);
       case DELETE ->
           new Request.DeleteRecord(table, getKey(population.drawDeletedCase(random)), null, null);
-      case INDEXED_EDIT -> editIndexedField(drawCase(random), random);
-      case EDIT -> createUpdate(drawCase(random), drawEdits(random));
-      case READ -> new Request.Get(table, drawKey(random), null);
+      case INDEXED_EDIT -> editIndexedField(population.drawCase(isUniform, random), random);
+      case EDIT -> createUpdate(population.drawCase(isUniform, random), drawEdits(random));
+      case READ -> new Request.Get(table, drawKey(isUniform, random), null);
       case POSTCODE_PAGE ->
           createQuery(
               POSTCODE_INDEX,
-              matchValue(POSTCODE, drawPostcode(random))
-                  .and(STATUS, new Condition.Equal(getStatus(CasePopulation.OPEN))),
+              matchValue(POSTCODE, drawPostcode(random)).and(STATUS, new Condition.Equal(OPEN)),
               Order.ANY);
       case PATIENT_PAGE ->
           createQuery(
-              PATIENT_INDEX, matchValue(PATIENT_ID, getPatientId(drawCase(random))), Order.ANY);
+              PATIENT_INDEX,
+              matchValue(PATIENT_ID, getPatientId(population.drawCase(isUniform, random))),
+              Order.ANY);
       case COUNT ->
           random.nextBoolean()
               ? new Request.Count(
@@ -142,8 +149,12 @@ public final class Registry {
                   table, DISEASE_INDEX, matchValue(DISEASE, draw(DISEASES, random)), STATUS);
       case MULTI_GET ->
           new Request.MultiGet(
-              table, Stream.generate(() -> drawKey(random)).limit(MULTI_GET_SIZE).toList(), null);
+              table,
+              Stream.generate(() -> drawKey(isUniform, random)).limit(MULTI_GET_SIZE).toList(),
+              null);
       case RANGE_PAGE -> createRangeQuery(random);
+      case ORDERED_PAGE -> createQuery(DISEASE_INDEX, drawOpenDisease(random), Order.DESCENDING);
+      case GROUPED_COUNT -> new Request.Count(table, DISEASE_INDEX, Where.ALL, DISEASE);
     };
   }
 
@@ -186,7 +197,7 @@ public final class Registry {
   }
 
   int drawCase(RandomGenerator random) {
-    return population.drawAccessedCase(random);
+    return population.drawCase(hasUniformKeys, random);
   }
 
   /** Draws edits of one to three texts, of the set or of the counter. */
@@ -208,18 +219,21 @@ public final class Registry {
   private Request createRangeQuery(RandomGenerator random) {
     int firstDay = random.nextInt(DATES.size() - RANGE_DAYS);
     Where where =
-        matchValue(DISEASE, draw(DISEASES, random))
-            .and(STATUS, new Condition.Equal(getStatus(CasePopulation.OPEN)))
+        drawOpenDisease(random)
             .andRange(ONSET_DATE.toString(), DATES.get(firstDay), DATES.get(firstDay + RANGE_DAYS));
     return createQuery(DISEASE_INDEX, where, Order.ASCENDING);
+  }
+
+  private static Where drawOpenDisease(RandomGenerator random) {
+    return matchValue(DISEASE, draw(DISEASES, random)).and(STATUS, new Condition.Equal(OPEN));
   }
 
   private Request createQuery(String index, Where where, Order order) {
     return new Request.Query(table, index, where, order, PAGE_SIZE, null, null);
   }
 
-  private String drawKey(RandomGenerator random) {
-    return getKey(drawCase(random));
+  private String drawKey(boolean isUniform, RandomGenerator random) {
+    return getKey(population.drawCase(isUniform, random));
   }
 
   private Value drawPostcode(RandomGenerator random) {

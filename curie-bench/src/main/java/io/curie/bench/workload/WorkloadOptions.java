@@ -40,7 +40,8 @@ public final class WorkloadOptions {
       split = ",",
       description =
           "Run only these operations: write, create, delete, indexed_edit, edit, read,"
-              + " postcode_page, patient_page, count, multi_get, range_page.")
+              + " postcode_page, patient_page, count, multi_get, range_page, ordered_page,"
+              + " grouped_count.")
   List<String> mix = new ArrayList<>();
 
   @Option(
@@ -90,6 +91,12 @@ public final class WorkloadOptions {
       description = "large-set: elements of the set (default: ${DEFAULT-VALUE}).")
   int elementCount = 100_000;
 
+  @Option(
+      names = "--pattern-duration",
+      paramLabel = "SECONDS",
+      description = "patterns: length of each phase after the mix (default: ${DEFAULT-VALUE}).")
+  int patternSeconds = 10;
+
   /** Returns the pacing of measured phases. */
   public Pacing getPacing() {
     return rate > 0 ? Pacing.createOpenLoop(rate) : Pacing.createClosedLoop(concurrency);
@@ -120,6 +127,7 @@ public final class WorkloadOptions {
     checkRange("--record-bytes", recordBytes, 848, 4e6);
     checkRange("--warmup", warmupSeconds, 0, 1e6);
     checkRange("--duration", durationSeconds, 1, 1e6);
+    checkRange("--pattern-duration", patternSeconds, 1, 1e6);
     checkRange("--split", splitSeconds, 0, 1e6);
     checkRange("--p99-limit-ms", p99LimitMillis, 0, 1e6);
     checkRange("--changed-keys", changedKeyCount, 0, recordCount);

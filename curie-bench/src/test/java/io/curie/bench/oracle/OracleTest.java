@@ -15,11 +15,11 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -170,7 +170,7 @@ final class OracleTest {
   @Test
   void aScanMustHaveEveryAcknowledgedRecordUnlessOnlyAWipedSiteHeldIt() {
     write(1, setStatus("open"));
-    oracle.checkScan(Collections.emptyIterator(), openView(1));
+    oracle.checkScan(Stream.empty(), openView(1), (_, _) -> {});
     assertThat(faults)
         .containsExactly(
             "scan of site 1: case-1 (absent): field status lacks an acknowledged value");

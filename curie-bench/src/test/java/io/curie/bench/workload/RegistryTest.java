@@ -83,7 +83,7 @@ final class RegistryTest {
 
   @Test
   void statusChangesKeepAFifthOfTheCasesOpen() {
-    var population = new CasePopulation(1, false, random);
+    var population = new CasePopulation(1, random);
     population.drawInitialStatus(0, random);
 
     long openCount =

@@ -109,7 +109,9 @@ public final class Cluster implements CpuMeter {
     return Map.of("all", sumAttribute("java.lang:type=OperatingSystem", "ProcessCpuTime") / 1e9);
   }
 
-  /** Gives each local node {@code cpusPerNode} CPUs of its own, from CPU 0; with 0, all share all. */
+  /**
+   * Gives each local node {@code cpusPerNode} CPUs of its own, from CPU 0; with 0, all share all.
+   */
   void pinNodes(int cpusPerNode) throws IOException, InterruptedException {
     for (int index = 0; index < nodes.size(); index++) {
       int lastCpu = cpusPerNode == 0 ? MAX_CPU : (index + 1) * cpusPerNode - 1;
@@ -176,9 +178,7 @@ public final class Cluster implements CpuMeter {
   }
 
   private long sumAttribute(String pattern, String attribute) {
-    return readAttribute(pattern, attribute)
-        .mapToLong(value -> ((Number) value).longValue())
-        .sum();
+    return readAttribute(pattern, attribute).mapToLong(value -> ((Number) value).longValue()).sum();
   }
 
   /** Reads an attribute of every management bean that matches {@code pattern}, on all nodes. */

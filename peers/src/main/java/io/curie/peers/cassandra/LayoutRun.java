@@ -91,7 +91,8 @@ final class LayoutRun implements AutoCloseable {
   }
 
   /** Loads and warms up on all CPUs, then runs the timed phases {@code roundCount} times. */
-  void execute(List<String> phaseNames, int roundCount, int cpusPerNode) throws IOException, InterruptedException {
+  void execute(List<String> phaseNames, int roundCount, int cpusPerNode)
+      throws IOException, InterruptedException {
     cluster.pinNodes(0);
     createSchema();
     var nextId = new AtomicInteger();
