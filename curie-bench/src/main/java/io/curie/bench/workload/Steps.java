@@ -25,7 +25,7 @@ import java.util.stream.LongStream;
 final class Steps {
   private static final int BULK_BYTES = 200_000;
   private static final int MAX_BULK_SIZE = 1000;
-  private static final int BULKS_IN_FLIGHT_PER_SITE = 8;
+  private static final int BULKS_IN_FLIGHT_PER_SITE = 48;
 
   /** Creates the write with a given number. */
   interface WriteFactory {
