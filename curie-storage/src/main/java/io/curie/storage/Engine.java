@@ -11,6 +11,14 @@ interface Engine extends StoreReader, AutoCloseable {
    */
   void write(List<WriteBuffer> buffers, Runnable onDurable);
 
+  /** Returns whether reads of {@code table} often wait for the disk. */
+  default boolean isReadSlow(StoreTable table) {
+    return false;
+  }
+
+  /** May start to load {@code key} into the engine's cache. */
+  default void prefetch(StoreTable table, byte[] key) {}
+
   StoreSnapshot openSnapshot();
 
   /** Starts to rewrite the files that hold the range, without its deleted and replaced values. */

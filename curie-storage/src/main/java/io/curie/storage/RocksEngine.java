@@ -52,6 +52,7 @@ final class RocksEngine implements Engine {
   private final Executor storeExecutor;
   private final ExecutorService checkpointExecutor = createExecutor("curie-checkpoint");
   private final ExecutorService compactionExecutor = createExecutor("curie-compaction");
+  private final Prefetcher prefetcher = new Prefetcher();
   private final ReadOptions liveOptions = new ReadOptions();
 
   /** Reused, because the page faults of a new batch cost more than filling it. */
@@ -98,7 +99,17 @@ final class RocksEngine implements Engine {
 
   @Override
   public byte @Nullable [] get(StoreTable table, byte[] key) {
-    return getWithOptions(liveOptions, table, key);
+    return prefetcher.readNow(table, () -> getWithOptions(liveOptions, table, key));
+  }
+
+  @Override
+  public boolean isReadSlow(StoreTable table) {
+    return prefetcher.isEnabled(table);
+  }
+
+  @Override
+  public void prefetch(StoreTable table, byte[] key) {
+    prefetcher.prefetch(table, () -> getWithOptions(liveOptions, table, key));
   }
 
   @Override
@@ -171,6 +182,7 @@ final class RocksEngine implements Engine {
       executor.shutdownNow();
       executor.close();
     }
+    prefetcher.close();
     openCursors.forEach(RocksCursor::close);
     openSnapshots.forEach(RocksSnapshot::close);
     liveOptions.close();

@@ -58,6 +58,16 @@ public final class Store implements StoreReader, AutoCloseable {
     return reader.openCursor(table, from, toExclusive, reverse);
   }
 
+  /** Returns whether reads of {@code table} wait for the disk often enough to {@link #prefetch}. */
+  public boolean isReadSlow(StoreTable table) {
+    return engine.isReadSlow(table);
+  }
+
+  /** Announces a {@link #get}, so that the disk can serve it meanwhile. No result depends on it. */
+  public void prefetch(StoreTable table, byte[] key) {
+    engine.prefetch(table, key);
+  }
+
   public void put(StoreTable table, byte[] key, byte[] value) {
     put(table, key, value, false);
   }

@@ -53,6 +53,10 @@ public final class ValueCache {
     return value;
   }
 
+  public boolean contains(byte[] key) {
+    return findSlot(key, KeyHash.compute(key)) >= 0;
+  }
+
   /** Caches a copy of {@code value}, unless it is too large. The old value is gone either way. */
   public void put(byte[] key, byte[] value) {
     long hash = KeyHash.compute(key);

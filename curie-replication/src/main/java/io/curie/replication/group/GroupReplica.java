@@ -322,6 +322,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   @Override
   public long persist(LogUpdate update) {
+    for (Entry entry : update.entries()) {
+      if (stateMachine != null && entry.type() == Entry.Type.COMMAND) {
+        stateMachine.prefetch(entry.data());
+      }
+    }
     return log.appendUpdate(id, update);
   }
 

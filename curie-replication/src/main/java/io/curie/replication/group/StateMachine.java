@@ -7,6 +7,9 @@ package io.curie.replication.group;
  * @param <R> the result of a command
  */
 public interface StateMachine<R> {
+  /** Announces a command that will probably be applied soon. It must not change the state. */
+  default void prefetch(byte[] command) {}
+
   /** Applies a committed command. Every replica applies the same commands in the same order. */
   R apply(byte[] command);
 

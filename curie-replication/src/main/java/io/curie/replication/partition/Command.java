@@ -9,6 +9,7 @@ import io.curie.replication.catchup.CatchUpMessage.RowChunk;
 import io.curie.replication.catchup.ChangeIndex;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.stream.DeltaRun;
+import io.curie.replication.stream.StreamEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,19 @@ sealed interface Command {
           writer.writeByte(18).writeLong(id).writeBoolean(mayFollowRollback);
     }
     return writer.toByteArray();
+  }
+
+  /** Returns the keys whose records the encoded command reads, now or at its admission. */
+  static List<RecordKey> listReadKeys(byte[] bytes) {
+    var reader = new ByteReader(bytes);
+    return switch (reader.readByte()) {
+      case 0 -> List.of(RecordKey.decode(reader));
+      case 2 ->
+          DeltaRun.decode(reader).entries().stream()
+              .map(entry -> StreamEntry.readKey(new ByteReader(entry)))
+              .toList();
+      default -> List.of();
+    };
   }
 
   static Command fromBytes(byte[] bytes) {

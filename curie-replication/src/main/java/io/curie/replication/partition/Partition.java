@@ -40,6 +40,9 @@ public interface Partition {
    */
   void runAtEndOfEpoch(long epoch, Consumer<Boolean> callback);
 
+  /** Announces a {@link #getRecord}, so that the disk can serve it meanwhile. */
+  default void prefetchRecord(RecordKey key) {}
+
   /** Returns the record with all admitted changes, which is empty if nothing is stored. */
   CrdtRecord getRecord(RecordKey key);
 

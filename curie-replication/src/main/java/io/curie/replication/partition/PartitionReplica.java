@@ -103,6 +103,13 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
+  public void prefetch(byte[] command) {
+    if (services.records().isReadSlow()) {
+      Command.listReadKeys(command).forEach(this::prefetchRecord);
+    }
+  }
+
+  @Override
   public Optional<WriteResult> apply(byte[] bytes) {
     Command command = Command.fromBytes(bytes);
     WriteResult result = null;
@@ -206,6 +213,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     if (leader != null && key != null) {
       leader.recordRead();
     }
+    if (key != null) {
+      prefetchRecord(key);
+    }
     readGate.await(key, callback);
   }
 
@@ -216,6 +226,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     } else {
       leader.runAtEndOfEpoch(epoch, callback);
     }
+  }
+
+  @Override
+  public void prefetchRecord(RecordKey key) {
+    services.records().prefetch(partition, key);
   }
 
   @Override

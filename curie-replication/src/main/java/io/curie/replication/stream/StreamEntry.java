@@ -29,7 +29,7 @@ public record StreamEntry(long epoch, long rank, RecordKey key, Delta delta) {
     return reader.readVarLong();
   }
 
-  static RecordKey readKey(ByteReader reader) {
+  public static RecordKey readKey(ByteReader reader) {
     reader.readVarLong();
     reader.readVarLong();
     return RecordKey.decode(reader);

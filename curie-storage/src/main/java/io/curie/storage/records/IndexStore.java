@@ -3,6 +3,7 @@ package io.curie.storage.records;
 import io.curie.crdt.CrdtRecord;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.Where;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
@@ -35,6 +36,7 @@ public final class IndexStore {
   private static final int MIN_BLOCKS_PER_BUFFER = 32;
 
   private static final int BUFFER_BYTES_PER_TERM_LOG_ENTRY = 128;
+  private static final int MAX_PREFETCHED_RANGE_COUNT = 32;
 
   private final Store store;
   private final long bufferBytes;
@@ -144,6 +146,22 @@ public final class IndexStore {
    */
   public byte @Nullable [] scanTerms(IndexPrefix prefix, byte[] position, LongConsumer consumer) {
     return getReadyWriter(prefix.index()).scanTerms(prefix, position, consumer);
+  }
+
+  /** Announces a {@link #createQuery}; see {@link Store#prefetch}. It accepts any arguments. */
+  public void prefetch(IndexDefinition definition, Where where) {
+    IndexWriter writer =
+        store.isReadSlow(StoreTable.POSTING_BLOCKS) ? findWriter(definition) : null;
+    if (writer == null) {
+      return;
+    }
+    try {
+      writer.getLayout().getTerms().createQuery(where).getRanges().stream()
+          .limit(MAX_PREFETCHED_RANGE_COUNT)
+          .forEach(writer.getTree()::prefetch);
+    } catch (CurieException e) {
+      // The query itself reports that the index cannot serve the filter.
+    }
   }
 
   /**

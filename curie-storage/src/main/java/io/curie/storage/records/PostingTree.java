@@ -2,6 +2,7 @@ package io.curie.storage.records;
 
 import static io.curie.storage.StoreKeys.concatenate;
 
+import io.curie.crdt.TermRange;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreTable;
@@ -91,6 +92,15 @@ final class PostingTree {
     return new PostingView(store.openSnapshot(), null, view.idPrefix(), leaves.copy());
   }
 
+  /** Announces a read of the blocks at both ends of {@code range}; see {@link Store#prefetch}. */
+  void prefetch(TermRange range) {
+    int firstIndex = leaves.find(range.from());
+    prefetchBlock(firstIndex);
+    if (leaves.startsBelow(firstIndex + 1, range.toExclusive())) {
+      prefetchBlock(leaves.find(range.toExclusive()));
+    }
+  }
+
   /** Adds a posting that is absent, or applies the removal of one that is present. */
   void applyChange(Posting change) {
     int leafIndex = leaves.find(change.key());
@@ -143,6 +153,13 @@ final class PostingTree {
   void drop() {
     store.deletePrefix(StoreTable.POSTING_BLOCKS, view.idPrefix());
     store.deletePrefix(StoreTable.POSTINGS, view.idPrefix());
+  }
+
+  private void prefetchBlock(int leafIndex) {
+    byte[] key = view.encodeBlockKey(leaves.getLowerBound(leafIndex));
+    if (!blockCache.contains(key)) {
+      store.prefetch(StoreTable.POSTING_BLOCKS, key);
+    }
   }
 
   private void loadLeaves() {

@@ -68,6 +68,10 @@ final class RecordCache {
     }
   }
 
+  boolean contains(RecordKey key) {
+    return objects.containsKey(key) || encodedRecords.contains(key.toBytes());
+  }
+
   void remove(RecordKey key) {
     encodedRecords.remove(key.toBytes());
     removeObject(key);

@@ -45,6 +45,18 @@ public final class RecordStore {
     return indexes;
   }
 
+  /** Returns false if {@link #prefetch} would do nothing. */
+  public boolean isReadSlow() {
+    return store.isReadSlow(StoreTable.RECORDS);
+  }
+
+  /** Announces a {@link #get}; see {@link Store#prefetch}. */
+  public void prefetch(int partition, RecordKey key) {
+    if (isReadSlow() && !cache.contains(key)) {
+      store.prefetch(StoreTable.RECORDS, RecordKeys.encode(partition, key));
+    }
+  }
+
   /** Returns the record, or {@link CrdtRecord#EMPTY}. */
   public CrdtRecord get(int partition, RecordKey key) {
     CrdtRecord record = cache.get(key);

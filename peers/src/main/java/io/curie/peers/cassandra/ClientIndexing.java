@@ -5,8 +5,10 @@ import com.datastax.oss.driver.api.core.cql.BatchType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,7 +22,9 @@ import java.util.stream.Stream;
 final class ClientIndexing implements Indexing {
   private static final String ADD_TO_COUNT =
       "UPDATE counts SET case_count = case_count + ? WHERE value = ? AND status = ?";
-  private static final int INCREMENTS_IN_FLIGHT = 500;
+  private static final int WRITES_PER_WINDOW = 2000;
+  private static final int LOAD_BATCH_SIZE = 64;
+  private static final int MAX_DEFERRED_PARTITION_COUNT = 100_000;
 
   /** A table whose primary key is {@code columns} and then the case's key. */
   private record Lookup(List<String> columns, String definition, String insert, String delete) {
@@ -44,6 +48,10 @@ final class ClientIndexing implements Indexing {
 
   /** The sums of a load's increments by counter, since each counter write reads and locks. */
   private final Map<List<Object>, Long> deferredCounts = new ConcurrentHashMap<>();
+
+  /** A load's lookup rows by partition key, least recently used first. */
+  private final SequencedMap<Object, List<Cql.Call>> deferredWrites =
+      new LinkedHashMap<>(16, 0.75f, true);
 
   private volatile boolean isLoading;
 
@@ -77,17 +85,34 @@ final class ClientIndexing implements Indexing {
   @Override
   public CompletableFuture<?> recordChange(
       Cql cql, String key, Map<String, String> before, Map<String, String> after) {
+    List<Cql.Call> writes = listLookupWrites(key, before, after);
     List<Cql.Call> increments = listCounterWrites(before, after);
-    if (isLoading) {
-      for (Cql.Call increment : increments) {
-        List<Object> values = increment.values();
-        deferredCounts.merge(values.subList(1, 3), (Long) values.getFirst(), Long::sum);
-      }
-      increments = List.of();
+    if (!isLoading) {
+      return CompletableFuture.allOf(
+          cql.executeWrites(writes, BatchType.UNLOGGED),
+          cql.executeWrites(increments, BatchType.COUNTER));
     }
-    return CompletableFuture.allOf(
-        cql.executeWrites(listLookupWrites(key, before, after), BatchType.UNLOGGED),
-        cql.executeWrites(increments, BatchType.COUNTER));
+    for (Cql.Call increment : increments) {
+      List<Object> values = increment.values();
+      deferredCounts.merge(values.subList(1, 3), (Long) values.getFirst(), Long::sum);
+    }
+    return cql.executeWrites(deferWrites(writes), BatchType.UNLOGGED);
+  }
+
+  /** Adds {@code writes} to their partitions' batches, and returns those that are due. */
+  private synchronized List<Cql.Call> deferWrites(List<Cql.Call> writes) {
+    List<Cql.Call> dueWrites = new ArrayList<>();
+    for (Cql.Call write : writes) {
+      Object partition = write.values().getFirst();
+      List<Cql.Call> batch = deferredWrites.computeIfAbsent(partition, _ -> new ArrayList<>());
+      batch.add(write);
+      if (batch.size() == LOAD_BATCH_SIZE) {
+        dueWrites.addAll(deferredWrites.remove(partition));
+      } else if (deferredWrites.size() > MAX_DEFERRED_PARTITION_COUNT) {
+        dueWrites.addAll(deferredWrites.pollFirstEntry().getValue());
+      }
+    }
+    return dueWrites;
   }
 
   @Override
@@ -96,14 +121,20 @@ final class ClientIndexing implements Indexing {
   }
 
   @Override
-  public void endLoad(Cql cql) {
+  public synchronized void endLoad(Cql cql) {
     isLoading = false;
     List<Cql.Call> increments = new ArrayList<>();
     deferredCounts.forEach(
         (term, sum) -> increments.add(new Cql.Call(ADD_TO_COUNT, sum, term.get(0), term.get(1))));
-    increments.stream()
-        .gather(Gatherers.windowFixed(INCREMENTS_IN_FLIGHT))
-        .forEach(window -> cql.executeWrites(window, BatchType.COUNTER).join());
+    executeInWindows(cql, increments.stream(), BatchType.COUNTER);
+    executeInWindows(
+        cql, deferredWrites.values().stream().flatMap(List::stream), BatchType.UNLOGGED);
+  }
+
+  private static void executeInWindows(Cql cql, Stream<Cql.Call> writes, BatchType batchType) {
+    writes
+        .gather(Gatherers.windowFixed(WRITES_PER_WINDOW))
+        .forEach(window -> cql.executeWrites(window, batchType).join());
   }
 
   List<Cql.Call> listLookupWrites(

@@ -98,6 +98,14 @@ public final class Cluster implements CpuMeter {
     }
   }
 
+  /** Turns the commit log of {@code keyspace} on or off. */
+  void setDurableWrites(String keyspace, boolean isDurable) throws InterruptedException {
+    try (CqlSession session = createSessionBuilder(0).build()) {
+      changeSchema(
+          session, "ALTER KEYSPACE %s WITH durable_writes = %s".formatted(keyspace, isDurable));
+    }
+  }
+
   void dropKeyspace(String keyspace) throws InterruptedException {
     try (CqlSession session = createSessionBuilder(0).build()) {
       changeSchema(session, "DROP KEYSPACE " + keyspace);

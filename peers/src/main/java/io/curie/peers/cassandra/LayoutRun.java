@@ -101,6 +101,8 @@ final class LayoutRun implements AutoCloseable {
           int id = nextId.getAndIncrement();
           return id < options.getRecordCount() ? registry.createCase(id, generator) : null;
         };
+    // The load is not measured, so it may skip the commit log.
+    cluster.setDurableWrites(keyspace, false);
     if (indexing != null) {
       indexing.beginLoad();
     }
@@ -108,6 +110,7 @@ final class LayoutRun implements AutoCloseable {
     if (indexing != null) {
       indexing.endLoad(connections.getFirst());
     }
+    cluster.setDurableWrites(keyspace, true);
     boolean hasIndexes = indexing != null;
     warmUp(registry.createSource(hasIndexes ? List.of() : List.of("read=3", "write=1")));
     cluster.pinNodes(cpusPerNode);

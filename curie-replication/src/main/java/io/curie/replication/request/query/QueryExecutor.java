@@ -6,6 +6,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
+import io.curie.protocol.Where;
 import io.curie.replication.partition.Partition;
 import io.curie.replication.request.call.CountQuery;
 import io.curie.replication.request.call.PageSource;
@@ -89,6 +90,7 @@ public final class QueryExecutor {
       case PageSource.Matches source ->
           awaitIndex(
               source.index(),
+              source.where(),
               partitions,
               callback,
               replicas -> new MatchSlice(request, source, replicas, callback).start());
@@ -105,6 +107,7 @@ public final class QueryExecutor {
     CountQuery query = request.query();
     awaitIndex(
         query.index(),
+        query.where(),
         request.partitions(),
         callback,
         replicas -> {
@@ -147,9 +150,11 @@ public final class QueryExecutor {
   /** Runs {@code action} once {@code partitions} are readable, if {@code index} is built here. */
   private void awaitIndex(
       IndexDefinition index,
+      Where where,
       BitSet partitions,
       Consumer<ReplicaReply> callback,
       Consumer<Replicas> action) {
+    indexes.prefetch(index, where);
     Consumer<Replicas> checkedAction =
         replicas -> {
           if (indexes.isReady(index)) {
@@ -324,6 +329,9 @@ public final class QueryExecutor {
         boolean isDelayed) {
       boolean isSelective = isLast && hits.size() <= MAX_SELECTIVE_HIT_COUNT;
       boolean mayOmit = isIndexing && !isSelective && !request.includesRecords();
+      if (request.includesRecords()) {
+        hits.forEach(hit -> records.prefetch(hit.partition(), hit.key()));
+      }
       boolean hasOmitted = false;
       for (int index = 0; index < hits.size() && !isFull(); index++) {
         IndexHit hit = hits.get(index);

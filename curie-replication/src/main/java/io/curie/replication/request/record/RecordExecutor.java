@@ -86,6 +86,7 @@ public final class RecordExecutor {
   }
 
   public void readRecords(ReplicaRequest.ReadRecords request, Consumer<ReplicaReply> callback) {
+    request.keys().forEach(this::prefetchRecord);
     if (request.epoch() == ReplicaRequest.ReadRecords.NOW) {
       readBatcher.read(
           getPartitions(request.keys()), callback, replicas -> render(request, replicas::get));
@@ -103,6 +104,13 @@ public final class RecordExecutor {
                 isAtEnd
                     ? render(request, _ -> replica)
                     : new ReplicaReply.NotLeader(replica.getLeaderNode())));
+  }
+
+  private void prefetchRecord(PartitionKey key) {
+    Partition replica = partitions.get(key.partition());
+    if (replica != null) {
+      replica.prefetchRecord(key.key());
+    }
   }
 
   private ReplicaReply render(ReplicaRequest.ReadRecords request, IntFunction<Partition> replicas) {

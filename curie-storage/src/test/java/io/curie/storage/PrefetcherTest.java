@@ -1,0 +1,58 @@
+package io.curie.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class PrefetcherTest {
+  private static final long DISK_READ_NANOS = 200_000;
+  private static final long CACHED_READ_NANOS = 10_000;
+
+  @Test
+  void isEnabledForATableOnlyWhileManyOfItsReadsAreSlow() {
+    try (var prefetcher = new Prefetcher()) {
+      recordReads(prefetcher, 4);
+      assertThat(prefetcher.isEnabled(StoreTable.RECORDS)).isTrue();
+      assertThat(prefetcher.isEnabled(StoreTable.POSTING_BLOCKS)).isFalse();
+
+      recordReads(prefetcher, 50);
+      assertThat(prefetcher.isEnabled(StoreTable.RECORDS)).isFalse();
+    }
+  }
+
+  @Test
+  void dropsReadsWhenItsQueueIsFullAndWaitsForRunningOnesOnClose() throws InterruptedException {
+    var started = new CountDownLatch(1);
+    var permits = new Semaphore(0);
+    var startedCount = new AtomicInteger();
+    var finishedCount = new AtomicInteger();
+    try (var prefetcher = new Prefetcher()) {
+      for (int index = 0; index < 5000; index++) {
+        prefetcher.prefetch(
+            StoreTable.RECORDS,
+            () -> {
+              startedCount.incrementAndGet();
+              started.countDown();
+              permits.acquireUninterruptibly();
+              return finishedCount.incrementAndGet();
+            });
+      }
+      started.await();
+      permits.release(5000);
+    }
+    assertThat(finishedCount).hasValue(startedCount.get()).hasValueLessThan(2000);
+  }
+
+  /** Records reads of which every {@code period}th is slow. */
+  private static void recordReads(Prefetcher prefetcher, int period) {
+    for (int index = 0; index < 1000; index++) {
+      prefetcher.recordRead(
+          StoreTable.RECORDS, index % period == 0 ? DISK_READ_NANOS : CACHED_READ_NANOS);
+    }
+  }
+}
