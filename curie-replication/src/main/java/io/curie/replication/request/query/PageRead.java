@@ -86,6 +86,8 @@ final class PageRead {
     if (current.isEmpty()) {
       current = selectGroup();
       unvisited.andNot(current);
+    } else if (position != null && !(parameters.source() instanceof PageSource.Matches)) {
+      narrowGroup(position.partition());
     }
     // One row beyond the limit shows whether the page is the last.
     int rowCount = parameters.limit() + 1 - rows.size();
@@ -105,6 +107,16 @@ final class PageRead {
                 parameters.fields()),
         this::mergeParts,
         onFailure);
+  }
+
+  /**
+   * A scan's rows are ordered by partition, so those of later partitions would be read and dropped
+   * in every round until {@code partition} ends.
+   */
+  private void narrowGroup(int partition) {
+    current.stream().filter(other -> other > partition).forEach(unvisited::set);
+    current = new BitSet();
+    current.set(partition);
   }
 
   private BitSet selectGroup() {

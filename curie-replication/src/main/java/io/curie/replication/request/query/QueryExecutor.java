@@ -44,7 +44,7 @@ public final class QueryExecutor {
   private static final int MAX_SLICE_KEY_COUNT = 2048;
   private static final int MAX_SLICE_RECORD_COUNT = 256;
 
-  private static final int SCAN_STEP_RECORD_COUNT = 32;
+  private static final int SCAN_STEP_RECORD_COUNT = 128;
 
   /** So few hits, as of a lookup by a unique field, are checked regardless of the budget. */
   private static final int MAX_SELECTIVE_HIT_COUNT = 16;
@@ -95,11 +95,11 @@ public final class QueryExecutor {
               callback,
               replicas -> new MatchSlice(request, source, replicas, callback).start());
       case PageSource.AllRecords(String table) ->
-          readBatcher.read(
-              partitions, callback, replicas -> readAllRecords(request, table, replicas));
+          readBatcher.await(
+              partitions, callback, replicas -> readAllRecords(request, table, replicas, callback));
       case PageSource.Conflicts(String table) ->
-          readBatcher.read(
-              partitions, callback, replicas -> readConflicts(request, table, replicas));
+          readBatcher.await(
+              partitions, callback, replicas -> readConflicts(request, table, replicas, callback));
     }
   }
 
@@ -185,47 +185,20 @@ public final class QueryExecutor {
     return index.equals(catalogs.get().findIndex(index.table(), index.name()));
   }
 
-  private ReplicaReply readAllRecords(ReadPage request, String table, Replicas replicas) {
+  private void readAllRecords(
+      ReadPage request, String table, Replicas replicas, Consumer<ReplicaReply> callback) {
     KeyLister lister = (id, after, limit) -> replicas.get(id).scanRecords(table, after, limit);
-    return readPartitions(request, replicas, lister, CrdtRecord::isPresent);
+    new ScanSlice(request, replicas, lister, CrdtRecord::isPresent, callback).readStep();
   }
 
-  private ReplicaReply readConflicts(ReadPage request, String table, Replicas replicas) {
+  private void readConflicts(
+      ReadPage request, String table, Replicas replicas, Consumer<ReplicaReply> callback) {
     KeyLister lister =
         (id, after, limit) -> {
           List<RecordKey> keys = records.listConflictKeys(id, table, after, limit);
           return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getRecord);
         };
-    return readPartitions(request, replicas, lister, CrdtRecord::hasConflicts);
-  }
-
-  /** Reads the partitions one after another, each in key order. */
-  private ReplicaReply readPartitions(
-      ReadPage request, Replicas replicas, KeyLister lister, Predicate<CrdtRecord> filter) {
-    var slice = new Slice(request, replicas.isIndexing(request.partitions()));
-    IndexHit start = request.after();
-    int partition = request.partitions().nextSetBit(start == null ? 0 : start.partition());
-    RecordKey after = start != null && start.partition() == partition ? start.key() : null;
-    int examinedCount = 0;
-    while (partition >= 0) {
-      int limit = Math.min(request.limit() - slice.rows.size(), SCAN_STEP_RECORD_COUNT);
-      RecordBatch step = lister.list(partition, after, limit);
-      for (KeyedRecord keyed : step.records()) {
-        after = keyed.key();
-        var hit = new IndexHit(NO_TERM, partition, after);
-        if (filter.test(keyed.record())) {
-          slice.add(hit, keyed.record(), replicas);
-        }
-        if (slice.isFull() || ++examinedCount == MAX_SLICE_RECORD_COUNT) {
-          return slice.finish(hit);
-        }
-      }
-      if (step.isLast()) {
-        partition = request.partitions().nextSetBit(partition + 1);
-        after = null;
-      }
-    }
-    return slice.finish(null);
+    new ScanSlice(request, replicas, lister, CrdtRecord::hasConflicts, callback).readStep();
   }
 
   /** The rows of one reply. */
@@ -256,6 +229,67 @@ public final class QueryExecutor {
 
     ReplicaReply finish(@Nullable IndexHit end) {
       return new ReplicaReply.Page(rows, end, isIndexing);
+    }
+  }
+
+  /** The rows of a scan, which reads the partitions one after another, each in key order. */
+  private final class ScanSlice extends Slice {
+    final Replicas replicas;
+    final KeyLister lister;
+    final Predicate<CrdtRecord> filter;
+    final Consumer<ReplicaReply> callback;
+    int partition;
+    @Nullable RecordKey after;
+    int examinedCount;
+
+    ScanSlice(
+        ReadPage request,
+        Replicas replicas,
+        KeyLister lister,
+        Predicate<CrdtRecord> filter,
+        Consumer<ReplicaReply> callback) {
+      super(request, replicas.isIndexing(request.partitions()));
+      this.replicas = replicas;
+      this.lister = lister;
+      this.filter = filter;
+      this.callback = callback;
+      IndexHit start = request.after();
+      partition = request.partitions().nextSetBit(start == null ? 0 : start.partition());
+      after = start != null && start.partition() == partition ? start.key() : null;
+    }
+
+    /** Examines about {@link #SCAN_STEP_RECORD_COUNT} records; other events run between steps. */
+    void readStep() {
+      BitSet unreadable = replicas.findUnreadable(request.partitions());
+      if (!unreadable.isEmpty()) {
+        callback.accept(new ReplicaReply.Unreadable(unreadable));
+        return;
+      }
+      int stepEnd = examinedCount + SCAN_STEP_RECORD_COUNT;
+      while (partition >= 0 && examinedCount < stepEnd) {
+        int limit = Math.min(request.limit() - rows.size(), SCAN_STEP_RECORD_COUNT);
+        RecordBatch batch = lister.list(partition, after, limit);
+        for (KeyedRecord keyed : batch.records()) {
+          after = keyed.key();
+          var hit = new IndexHit(NO_TERM, partition, after);
+          if (filter.test(keyed.record())) {
+            add(hit, keyed.record(), replicas);
+          }
+          if (isFull() || ++examinedCount == MAX_SLICE_KEY_COUNT) {
+            callback.accept(finish(hit));
+            return;
+          }
+        }
+        if (batch.isLast()) {
+          partition = request.partitions().nextSetBit(partition + 1);
+          after = null;
+        }
+      }
+      if (partition < 0) {
+        callback.accept(finish(null));
+      } else {
+        scheduler.schedule(Duration.ZERO, this::readStep);
+      }
     }
   }
 

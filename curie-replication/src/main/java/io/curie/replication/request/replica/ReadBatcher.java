@@ -35,7 +35,7 @@ public final class ReadBatcher {
     }
 
     /** Returns those of {@code partitions} that cannot be read, and updates {@link #isIndexing}. */
-    BitSet findUnreadable(BitSet partitions) {
+    public BitSet findUnreadable(BitSet partitions) {
       var unreadable = new BitSet();
       for (int id = partitions.nextSetBit(0); id >= 0; id = partitions.nextSetBit(id + 1)) {
         Partition replica = replicas[id];
