@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs blocking requests concurrently. */
@@ -28,6 +29,34 @@ public final class Parallel {
   /** Runs all {@code actions} at once. */
   public static void runAll(List<Action> actions) throws IOException {
     runForEachIndex(actions, index -> actions.get(index).run());
+  }
+
+  /** Runs {@code call} on another thread and {@code action} on this one; returns the result. */
+  public static <T> T callWhileRunning(Callable<T> call, Runnable action) throws IOException {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        Future<T> result = executor.submit(call);
+        action.run();
+        return getResult(result);
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  /** Waits for a task, and throws its failure. */
+  public static <T> T getResult(Future<T> task) throws IOException {
+    try {
+      return task.get();
+    } catch (InterruptedException e) {
+      throw Polling.convertInterruption();
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException cause -> throw cause;
+        case RuntimeException cause -> throw cause;
+        case null, default -> throw new IllegalStateException(e);
+      }
+    }
   }
 
   /** Runs {@code task} for every index of {@code items} at once. */

@@ -52,7 +52,7 @@ final class CsvReader implements RowReader {
   }
 
   @Override
-  public @Nullable Row readRow(long afterLineNumber) throws IOException {
+  public Row.@Nullable Unparsed readRow(long afterLineNumber) throws IOException {
     while (true) {
       long lineNumber = skippedLineCount + parser.getCurrentLineNumber() + 1;
       List<String> cells = readCells(lineNumber);
@@ -62,7 +62,7 @@ final class CsvReader implements RowReader {
       if (lineNumber > afterLineNumber
           && !cells.stream().allMatch(String::isEmpty)
           && !cells.equals(header.getTitles())) {
-        return Row.parse(lineNumber, cells, () -> header.parseRecord(cells));
+        return new Row.Unparsed(lineNumber, cells, () -> header.parseRecord(cells));
       }
     }
   }

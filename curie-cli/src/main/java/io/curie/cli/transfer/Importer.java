@@ -27,6 +27,7 @@ public final class Importer {
   private static final int MAX_BATCH_ROW_COUNT = 500;
   private static final int MAX_BATCH_CHAR_COUNT = 1 << 20;
   private static final int MAX_PRINTED_ERROR_COUNT = 10;
+  private static final int PARSER_COUNT = 4;
 
   /**
    * The files of an import.
@@ -43,6 +44,8 @@ public final class Importer {
    */
   record Checkpoint(
       String site, String job, long lineNumber, long rejectsSize, Map<Status, Long> counts) {}
+
+  private record Batch(List<Row> rows, long endOffset) {}
 
   private record WrittenBatch(List<Row> rows, List<Outcome> outcomes, long endOffset) {}
 
@@ -119,8 +122,6 @@ public final class Importer {
         new ContentWriter(client, options.table(), options.overwrite(), options.isDryRun());
     private final Map<Status, Long> counts = new EnumMap<>(Status.class);
     private final Set<String> unwrittenKeys = new HashSet<>();
-    private final List<Row> batch = new ArrayList<>();
-    private int batchCharCount;
 
     Run(
         TextInput input,
@@ -140,40 +141,56 @@ public final class Importer {
       }
     }
 
+    /** Splits the rows on this thread, and parses and writes them on others. */
     void writeRows(int batchCount) throws IOException {
-      try (var pipeline = new Pipeline<>(batchCount, this::finishBatch)) {
-        for (Row row; (row = reader.readRow(start.lineNumber())) != null; ) {
-          if (row.record() != null) {
-            while (!unwrittenKeys.add(row.record().key())) {
-              if (batch.isEmpty()) {
-                pipeline.finishOldest();
-              } else {
-                submitBatch(pipeline);
-              }
-            }
-          }
-          batch.add(row);
-          batchCharCount += row.getCharCount();
-          if (batch.size() == MAX_BATCH_ROW_COUNT || batchCharCount >= MAX_BATCH_CHAR_COUNT) {
-            submitBatch(pipeline);
-          }
+      try (var writes = new Pipeline<>(batchCount, this::finishBatch);
+          var parses = new Pipeline<Batch>(PARSER_COUNT, batch -> writeBatch(batch, writes))) {
+        for (List<Row.Unparsed> next = readBatch(); !next.isEmpty(); next = readBatch()) {
+          List<Row.Unparsed> rows = next;
+          long endOffset = input.getByteCount();
+          parses.submit(
+              () -> new Batch(rows.stream().map(Row.Unparsed::parse).toList(), endOffset));
         }
-        submitBatch(pipeline);
-        pipeline.finishAll();
+        parses.finishAll();
+        writes.finishAll();
       }
     }
 
-    private void submitBatch(Pipeline<WrittenBatch> pipeline) throws IOException {
-      if (batch.isEmpty()) {
-        return;
+    private List<Row.Unparsed> readBatch() throws IOException {
+      List<Row.Unparsed> rows = new ArrayList<>();
+      int charCount = 0;
+      while (rows.size() < MAX_BATCH_ROW_COUNT && charCount < MAX_BATCH_CHAR_COUNT) {
+        Row.Unparsed row = reader.readRow(start.lineNumber());
+        if (row == null) {
+          break;
+        }
+        rows.add(row);
+        charCount += row.getCharCount();
       }
-      List<Row> rows = List.copyOf(batch);
-      long endOffset = input.getByteCount();
-      batch.clear();
-      batchCharCount = 0;
+      return rows;
+    }
+
+    /** Holds a row back until the earlier ones with its key are written. */
+    private void writeBatch(Batch batch, Pipeline<WrittenBatch> writes) throws IOException {
+      List<Row> rows = new ArrayList<>();
+      for (Row row : batch.rows()) {
+        while (row.record() != null && !unwrittenKeys.add(row.record().key())) {
+          if (rows.isEmpty()) {
+            writes.finishOldest();
+          } else {
+            submitRows(rows, batch.endOffset(), writes);
+            rows = new ArrayList<>();
+          }
+        }
+        rows.add(row);
+      }
+      submitRows(rows, batch.endOffset(), writes);
+    }
+
+    private void submitRows(List<Row> rows, long endOffset, Pipeline<WrittenBatch> writes)
+        throws IOException {
       List<KeyedContent> records = rows.stream().map(Row::record).filter(Objects::nonNull).toList();
-      pipeline.submit(
-          () -> new WrittenBatch(rows, writer.write(records, wasInterrupted), endOffset));
+      writes.submit(() -> new WrittenBatch(rows, writer.write(records, wasInterrupted), endOffset));
     }
 
     private void finishBatch(WrittenBatch written) throws IOException {

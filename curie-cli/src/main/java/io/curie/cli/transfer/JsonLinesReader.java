@@ -29,7 +29,7 @@ final class JsonLinesReader implements RowReader {
   }
 
   @Override
-  public @Nullable Row readRow(long afterLineNumber) throws IOException {
+  public Row.@Nullable Unparsed readRow(long afterLineNumber) throws IOException {
     while (true) {
       String line = input.getReader().readLine();
       if (line == null) {
@@ -43,7 +43,7 @@ final class JsonLinesReader implements RowReader {
                 + " array with jq -c '.[]', and indented objects with jq -c .");
       }
       if (lineNumber > afterLineNumber && !line.isBlank() && !line.startsWith(ERROR_PREFIX)) {
-        return Row.parse(lineNumber, source, () -> parseRecord(RecordJson.parseValue(line)));
+        return new Row.Unparsed(lineNumber, source, () -> parseRecord(RecordJson.parseValue(line)));
       }
     }
   }

@@ -1,13 +1,10 @@
 package io.curie.cli.transfer;
 
-import com.google.common.base.Throwables;
-import io.curie.support.Polling;
+import io.curie.support.Parallel;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -37,16 +34,7 @@ final class Pipeline<T> implements AutoCloseable {
   }
 
   void finishOldest() throws IOException {
-    try {
-      handler.handle(tasks.remove().get());
-    } catch (InterruptedException e) {
-      throw Polling.convertInterruption();
-    } catch (ExecutionException e) {
-      Throwable cause = Objects.requireNonNull(e.getCause());
-      Throwables.throwIfInstanceOf(cause, IOException.class);
-      Throwables.throwIfUnchecked(cause);
-      throw new IllegalStateException(e);
-    }
+    handler.handle(Parallel.getResult(tasks.remove()));
   }
 
   void finishAll() throws IOException {

@@ -14,19 +14,22 @@ import org.jspecify.annotations.Nullable;
 record Row(
     long lineNumber, List<String> source, @Nullable KeyedContent record, @Nullable String error) {
 
-  static Row parse(long lineNumber, List<String> source, Supplier<KeyedContent> parser) {
-    try {
-      return new Row(lineNumber, source, parser.get(), null);
-    } catch (CurieException e) {
-      return new Row(lineNumber, source, null, e.getMessage());
+  /** A row that has been split from the file. Any thread may parse it. */
+  record Unparsed(long lineNumber, List<String> source, Supplier<KeyedContent> parser) {
+    Row parse() {
+      try {
+        return new Row(lineNumber, source, parser.get(), null);
+      } catch (CurieException e) {
+        return new Row(lineNumber, source, null, e.getMessage());
+      }
     }
-  }
 
-  int getCharCount() {
-    int charCount = 0;
-    for (String text : source) {
-      charCount += text.length();
+    int getCharCount() {
+      int charCount = 0;
+      for (String text : source) {
+        charCount += text.length();
+      }
+      return charCount;
     }
-    return charCount;
   }
 }

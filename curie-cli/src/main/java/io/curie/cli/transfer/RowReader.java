@@ -14,7 +14,7 @@ interface RowReader {
    *
    * @throws IllegalArgumentException if the rest of the file cannot be split into rows
    */
-  @Nullable Row readRow(long afterLineNumber) throws IOException;
+  Row.@Nullable Unparsed readRow(long afterLineNumber) throws IOException;
 
   /** Returns the text that precedes the first rejected row. */
   String formatRejectsHeader();

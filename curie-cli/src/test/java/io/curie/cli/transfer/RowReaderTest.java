@@ -134,7 +134,8 @@ final class RowReaderTest {
             ? new CsvReader(input, options, _ -> {})
             : new JsonLinesReader(input, options);
     List<String> rows = new ArrayList<>();
-    for (Row row; (row = reader.readRow(0)) != null; ) {
+    for (Row.Unparsed next; (next = reader.readRow(0)) != null; ) {
+      Row row = next.parse();
       rows.add(
           row.record() == null
               ? row.lineNumber() + ": " + row.error()
