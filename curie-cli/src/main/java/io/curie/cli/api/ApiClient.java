@@ -2,6 +2,7 @@ package io.curie.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.protocol.Limits;
+import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -32,7 +33,7 @@ public final class ApiClient {
   private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(6);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final int PAGE_SIZE = Limits.MAX_ITEM_COUNT / 10;
+  private static final int RECORD_PAGE_SIZE = Limits.MAX_ITEM_COUNT / 10;
 
   private final HttpClient httpClient;
   private final List<String> urls;
@@ -121,19 +122,27 @@ public final class ApiClient {
     forEachPage(request, Long.MAX_VALUE, action);
   }
 
-  /** Follows the cursors of a paged request until {@code maxItemCount} items were requested. */
+  /**
+   * Follows the cursors of a paged request until {@code maxItemCount} items were requested. It
+   * fetches the next page while {@code action} runs.
+   */
   public void forEachPage(ApiRequest request, long maxItemCount, Consumer<JsonNode> action)
       throws IOException {
-    String cursor = null;
-    for (long remainingCount = maxItemCount; remainingCount > 0; remainingCount -= PAGE_SIZE) {
-      long limit = Math.min(remainingCount, PAGE_SIZE);
-      JsonNode page = send(request.withParameter("limit", limit).withParameter("cursor", cursor));
-      action.accept(page);
-      cursor = page.path("cursor").textValue();
-      if (cursor == null) {
-        return;
-      }
+    long limit = Math.min(maxItemCount, RECORD_PAGE_SIZE);
+    JsonNode page = send(request.withParameter("limit", limit));
+    long remainingCount = maxItemCount - limit;
+    while (remainingCount > 0 && page.path("cursor").isTextual()) {
+      JsonNode current = page;
+      int pageSize = current.has("records") ? RECORD_PAGE_SIZE : Limits.MAX_ITEM_COUNT;
+      limit = Math.min(remainingCount, pageSize);
+      remainingCount -= limit;
+      ApiRequest next =
+          request
+              .withParameter("limit", limit)
+              .withParameter("cursor", page.path("cursor").asText());
+      page = Parallel.callWhileRunning(() -> send(next), () -> action.accept(current));
     }
+    action.accept(page);
   }
 
   /** Returns whether this site has finished building an index. */
