@@ -43,6 +43,8 @@ final class PageRead {
   /** So few partitions, as after a directory lookup, are not worth a second round. */
   private static final int MAX_SINGLE_GROUP_PARTITION_COUNT = 4;
 
+  private static final int SPARE_DEVIATION_COUNT = 3;
+
   private final SiteClient siteClient;
   private final Reservation reservation;
   private final Parameters parameters;
@@ -102,11 +104,23 @@ final class PageRead {
                 subset,
                 parameters.source(),
                 after,
-                rowCount,
+                getPartRowCount(rowCount, subset),
                 parameters.includesRecords(),
                 parameters.fields()),
         this::mergeParts,
         onFailure);
+  }
+
+  /**
+   * Keys are hashed to partitions, so a shard's share of the next {@code rowCount} rows of an ordered
+   * read is binomial. A shard that has more than it was asked for costs another round.
+   */
+  private int getPartRowCount(int rowCount, BitSet subset) {
+    if (order == HitOrder.UNORDERED) {
+      return rowCount;
+    }
+    double mean = (double) rowCount * subset.cardinality() / current.cardinality();
+    return Math.min(rowCount, (int) (mean + SPARE_DEVIATION_COUNT * Math.sqrt(mean)) + 3);
   }
 
   /**
