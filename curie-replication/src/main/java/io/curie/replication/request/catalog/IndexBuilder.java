@@ -15,7 +15,8 @@ public final class IndexBuilder {
   /** Bounds how long the postings of deleted records stay stored when few writes follow. */
   private static final Duration FLUSH_INTERVAL = Duration.ofMinutes(5);
 
-  private static final Duration FLUSH_STEP_INTERVAL = Duration.ofMillis(10);
+  /** A flush reads and rewrites nearly every block of a large index that is being written. */
+  private static final Duration FLUSH_STEP_INTERVAL = Duration.ofMillis(200);
 
   private final Scheduler scheduler;
   private final IndexStore indexes;

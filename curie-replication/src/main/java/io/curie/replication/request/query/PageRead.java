@@ -112,8 +112,8 @@ final class PageRead {
   }
 
   /**
-   * Keys are hashed to partitions, so a shard's share of the next {@code rowCount} rows of an ordered
-   * read is binomial. A shard that has more than it was asked for costs another round.
+   * Keys are hashed to partitions, so a shard's share of the next {@code rowCount} rows of an
+   * ordered read is binomial. A shard that has more than it was asked for costs another round.
    */
   private int getPartRowCount(int rowCount, BitSet subset) {
     if (order == HitOrder.UNORDERED) {
