@@ -1,6 +1,5 @@
 package io.curie.bench;
 
-import io.curie.bench.workload.PatternsWorkload;
 import io.curie.bench.measure.PhaseResult;
 import io.curie.bench.run.Run;
 import io.curie.bench.run.Testbed;
@@ -13,6 +12,7 @@ import io.curie.bench.workload.HotTermWorkload;
 import io.curie.bench.workload.LargeSetWorkload;
 import io.curie.bench.workload.MassDeleteWorkload;
 import io.curie.bench.workload.NodeChangesWorkload;
+import io.curie.bench.workload.PatternsWorkload;
 import io.curie.bench.workload.RegistryWorkload;
 import io.curie.bench.workload.WorkloadOptions;
 import java.io.IOException;

@@ -57,7 +57,7 @@ final class BenchCommandTest extends TlsClusterFixture {
                 "--workload patterns --interface http --records 1500 --warmup 0 --duration 1"
                     + " --pattern-duration 1 --rate 200"))
         .filteredOn(phase -> phase.path("timed").asBoolean())
-        .hasSize(9)
+        .hasSize(10)
         .allMatch(phase -> phase.path("operation_count").asLong() > 0);
   }
 

@@ -293,7 +293,8 @@ public final class Run implements AutoCloseable {
 
   /** Returns the result of an administrative operation, or throws {@link UncheckedIOException}. */
   public Value administer(int site, String operation, Map<String, ?> arguments) {
-    return ((Response.Admin) call(site, new Request.Admin(operation, Value.from(arguments))))
+    return ((Response.Admin)
+            setupConnections.get(site).call(new Request.Admin(operation, Value.from(arguments))))
         .result();
   }
 
@@ -301,8 +302,7 @@ public final class Run implements AutoCloseable {
   public long countTombstones() {
 
     return IntStream.range(0, getSiteCount())
-        .mapToObj(site -> (Response.Admin) setupConnections.get(site).call(verify))
-        .map(response -> response.result().asMap())
+        .mapToObj(site -> administer(site, "verify", Map.of()).asMap())
         .mapToLong(result -> Objects.requireNonNull(result.get("tombstone_count")).asLong())
         .sum();
   }

@@ -29,8 +29,12 @@ public final class PatternsWorkload implements Workload {
     Registry registry = Steps.loadRegistry(run, options);
     Steps.runWarmup(run, registry::createRequest, options);
     Pacing pacing = options.getPacing();
-    Steps.runTimedPhase(run, "mix", registry::createRequest, pacing, options.durationSeconds);
+    double rate =
+        Steps.runTimedPhase(run, "mix", registry::createRequest, pacing, options.durationSeconds)
+            .operationsPerSecond();
     int seconds = options.patternSeconds;
+    Pacing halfRate = Pacing.createOpenLoop(Math.max(1, rate / 2));
+    Steps.runTimedPhase(run, "half_rate", registry::createRequest, halfRate, seconds);
     Steps.runTimedPhase(run, "uniform", registry.createUniformSource(), pacing, seconds);
     runBursts(run, registry.createSource(List.of("write=9", "read=1")), seconds);
     Steps.runTimedPhase(
