@@ -51,10 +51,12 @@ final class CheckCommand extends DirectoryCommand {
       names = "--faults",
       paramLabel = "KIND",
       split = ",",
-      description = "Of ${COMPLETION-CANDIDATES} (default: all but MEMBERSHIP).")
+      description = "Of ${COMPLETION-CANDIDATES} (default: those before MEMBERSHIP).")
   private @Nullable Set<FaultKind> faults;
 
-  @Option(names = "--membership", description = "Also add and remove nodes.")
+  @Option(
+      names = "--membership",
+      description = "Also change nodes and sites. It adds a site to the cluster.")
   private boolean includesMembership;
 
   @Option(names = "--external-faults", description = "Inject no faults, even into a local cluster.")
@@ -96,12 +98,12 @@ final class CheckCommand extends DirectoryCommand {
   }
 
   private Set<FaultKind> selectFaults() {
-    Set<FaultKind> kinds =
-        faults == null
-            ? EnumSet.complementOf(EnumSet.of(FaultKind.MEMBERSHIP))
-            : EnumSet.copyOf(faults);
-    if (includesMembership) {
-      kinds.add(FaultKind.MEMBERSHIP);
+    Set<FaultKind> kinds = EnumSet.noneOf(FaultKind.class);
+    for (FaultKind kind : FaultKind.values()) {
+      boolean isListed = faults == null ? !kind.changesMembership() : faults.contains(kind);
+      if (isListed || (includesMembership && kind.changesMembership())) {
+        kinds.add(kind);
+      }
     }
     return kinds;
   }

@@ -5,6 +5,8 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
 
 /** Operations on directory trees. */
 public final class FileTrees {
@@ -14,6 +16,16 @@ public final class FileTrees {
   public static void deleteTree(Path root) throws IOException {
     if (Files.exists(root)) {
       MoreFiles.deleteRecursively(root, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  /** Copies {@code source} to {@code target}, which must not exist. */
+  public static void copyTree(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, target.resolve(source.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
     }
   }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /** One client: a home site, a transport and a retry policy. It records every call that it makes. */
@@ -82,6 +83,16 @@ final class CheckSession {
   }
 
   Reply sendToSite(int targetSite, Call call) throws InterruptedException {
+    Lock gate = recorder.getGate(targetSite).readLock();
+    gate.lockInterruptibly();
+    try {
+      return sendAndRecord(targetSite, call);
+    } finally {
+      gate.unlock();
+    }
+  }
+
+  private Reply sendAndRecord(int targetSite, Call call) throws InterruptedException {
     long startMicros = recorder.getMicros();
     boolean isDuplicated =
         call.kind().isWrite() && mode != Mode.HTTP && draw(DUPLICATE_INTERVAL) == 0;
@@ -104,8 +115,14 @@ final class CheckSession {
 
   /** Follows the cursors of {@code call}, and records the pages as one operation. */
   void sendPaged(Call call) throws InterruptedException {
-    long startMicros = recorder.getMicros();
-    record(site, call, startMicros, fetchPages(call));
+    Lock gate = recorder.getGate(site).readLock();
+    gate.lockInterruptibly();
+    try {
+      long startMicros = recorder.getMicros();
+      record(site, call, startMicros, fetchPages(call));
+    } finally {
+      gate.unlock();
+    }
   }
 
   /** Returns the pages of {@code call} as an array, or the first failure. It is not recorded. */

@@ -24,7 +24,28 @@ public enum FaultKind {
    */
   STALE_MAJORITY,
   /** Adds a node to a site, and removes a random one. */
-  MEMBERSHIP;
+  MEMBERSHIP,
+  /** Stops and starts each node of a site in turn, as for an upgrade. */
+  ROLLING_RESTART,
+  /** Adds a site, once in a run. It has no clients, but must end with the same records. */
+  SITE_ADDITION,
+  /** Destroys a site whose writes have replicated, retires it, and rebuilds it. */
+  SITE_REBUILD,
+  /**
+   * Cuts a site off under load, kills and wipes two of its nodes, and rejoins it with a salvage.
+   */
+  SITE_SALVAGE,
+  /** Starts a site from old copies of its disks, writes to it, and rejoins it with a salvage. */
+  SITE_ROLLBACK;
+
+  /** Returns whether an operator causes this on purpose, or has to repair it. */
+  public boolean changesMembership() {
+    return compareTo(MEMBERSHIP) >= 0;
+  }
+
+  boolean isSiteOperation() {
+    return compareTo(SITE_ADDITION) >= 0;
+  }
 
   boolean isLinkFault() {
     return this == SPLIT || this == FULL_SPLIT || this == ONE_WAY;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Injects faults in rounds. A round has at most one link fault, and node faults in about half of
  * the sites. The next round starts soon after the heal, so its faults hit the catch-up. Every third
- * round cuts no link, so that they also hit live replication.
+ * round cuts no link, so that they also hit live replication. Every third starts with an operation
+ * on a whole site, if any is selected.
  */
 final class FaultScheduler {
   private final ManagedCluster cluster;
@@ -24,9 +25,10 @@ final class FaultScheduler {
   private final Recorder recorder;
   private final Findings findings;
   private final Random random;
-  private final int siteCount;
+  private int siteCount;
   private final List<FaultKind> linkFaults;
   private final List<FaultKind> nodeFaults;
+  private final List<FaultKind> siteOperations;
   private final Queue<CheckReport.Failover> failovers = new ConcurrentLinkedQueue<>();
 
   FaultScheduler(
@@ -43,7 +45,14 @@ final class FaultScheduler {
     random = new Random(options.seed());
     siteCount = cluster.getEndpoints().urlsBySite().size();
     linkFaults = options.faults().stream().filter(FaultKind::isLinkFault).sorted().toList();
-    nodeFaults = options.faults().stream().filter(kind -> !kind.isLinkFault()).sorted().toList();
+    nodeFaults =
+        options.faults().stream()
+            .filter(kind -> !kind.isLinkFault() && !kind.isSiteOperation())
+            .sorted()
+            .toList();
+    siteOperations =
+        new ArrayList<>(
+            options.faults().stream().filter(FaultKind::isSiteOperation).sorted().toList());
   }
 
   List<CheckReport.Failover> listFailovers() {
@@ -54,8 +63,12 @@ final class FaultScheduler {
   void run(long endMicros) throws IOException, InterruptedException {
     Queue<FaultKind> linkQueue = new ArrayDeque<>();
     Queue<FaultKind> nodeQueue = new ArrayDeque<>();
+    Queue<FaultKind> operationQueue = new ArrayDeque<>();
     for (int round = 1; recorder.getMicros() < endMicros; round++) {
       Thread.sleep(random.nextInt(3000));
+      if (!siteOperations.isEmpty() && (round % 3 == 1 || nodeFaults.isEmpty())) {
+        runSiteOperation(drawFault(operationQueue, siteOperations));
+      }
       List<Integer> sites = shuffle(IntStream.range(0, siteCount).boxed().toList());
       List<Parallel.Action> tasks = new ArrayList<>();
       for (int site :
@@ -69,6 +82,14 @@ final class FaultScheduler {
       for (int site : sites) {
         new SiteFault(cluster, site, http, recorder, findings, 0).restartCrashedNodes();
       }
+    }
+  }
+
+  private void runSiteOperation(FaultKind kind) throws IOException, InterruptedException {
+    new SiteOperation(cluster, random.nextInt(siteCount), http, recorder, findings).run(kind);
+    if (kind == FaultKind.SITE_ADDITION) {
+      siteOperations.remove(kind);
+      siteCount++;
     }
   }
 

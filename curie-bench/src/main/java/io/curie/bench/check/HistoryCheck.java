@@ -53,7 +53,11 @@ public final class HistoryCheck {
     this.javaClients = javaClients;
     this.recorder = recorder;
     seeds = new Random(options.seed());
-    for (int site = 0; site < siteCount; site++) {
+    addFinalSessions(siteCount);
+  }
+
+  private void addFinalSessions(int newSiteCount) {
+    for (int site = finalSessions.size(); site < newSiteCount; site++) {
       finalSessions.add(
           new CheckSession(
               Operation.FINAL_CLIENT,
@@ -114,6 +118,9 @@ public final class HistoryCheck {
           defineLateIndex();
         });
     Parallel.runAll(tasks);
+    if (cluster != null) {
+      addFinalSessions(cluster.getEndpoints().urlsBySite().size());
+    }
 
     recorder.printProgress("the load has stopped; waiting for all nodes");
     findings.check(
@@ -125,6 +132,9 @@ public final class HistoryCheck {
     var finalReader = new FinalReader(http, recorder, finalSessions);
     finalReader.checkConvergence(findings);
     double convergenceSeconds = (recorder.getMicros() - convergenceStartMicros) / 1e6;
+    for (int site = siteCount; site < finalSessions.size(); site++) {
+      feedSessions.add(createSession(site, 1));
+    }
     for (CheckSession session : feedSessions) {
       findings.check(
           Promise.CHANGE_FEED,

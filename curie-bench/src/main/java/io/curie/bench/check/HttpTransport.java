@@ -89,6 +89,11 @@ final class HttpTransport implements Transport, AutoCloseable {
     return true;
   }
 
+  /** Returns the state in the status of {@code site}. */
+  String readState(int site) throws InterruptedException {
+    return exchange(buildRequest("GET", selectUrl(site) + "/v1/status", "")).getText("/state");
+  }
+
   /** Compares the replicas within {@code site}. */
   Reply verifyReplicas(int site) throws InterruptedException {
     return exchange(

@@ -21,4 +21,25 @@ public interface ManagedCluster {
   void addNode(int site) throws IOException;
 
   void removeNode(int site, int node) throws IOException;
+
+  /** Restarts the nodes of {@code site} gracefully, one at a time. */
+  void restartInTurn(int site) throws IOException;
+
+  /** Returns once the new site has had its first sync. */
+  void addSite() throws IOException;
+
+  /** Retires {@code site}, whose nodes are down. */
+  void retireSite(int site) throws IOException;
+
+  /** Stops {@code site}, salvages it, rebuilds it with all links up, and merges the salvage. */
+  void salvageAndRejoin(int site) throws IOException;
+
+  /** Copies the disks of {@code site}, whose nodes are down. */
+  void saveDisks(int site) throws IOException;
+
+  /**
+   * Replaces the disks of {@code site}, whose nodes are down, with the copies of {@link
+   * #saveDisks}.
+   */
+  void restoreDisks(int site) throws IOException;
 }

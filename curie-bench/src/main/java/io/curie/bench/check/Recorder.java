@@ -2,8 +2,12 @@ package io.curie.bench.check;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 
 /** The clock and the event log of a run. Thread-safe. */
@@ -11,6 +15,7 @@ final class Recorder {
   private final long startNanos = System.nanoTime();
   private final Queue<Operation> operations = new ConcurrentLinkedQueue<>();
   private final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, ReadWriteLock> gatesBySite = new ConcurrentHashMap<>();
   private final Consumer<String> progress;
 
   Recorder(Consumer<String> progress) {
@@ -28,6 +33,11 @@ final class Recorder {
   /** Records a fault whose effect ends now. */
   void addFault(Fault.Effect effect, List<Integer> sites, long startMicros) {
     faults.add(new Fault(effect, sites, startMicros, getMicros()));
+  }
+
+  /** Clients hold the read lock during a call to {@code site}; the write lock keeps them away. */
+  ReadWriteLock getGate(int site) {
+    return gatesBySite.computeIfAbsent(site, _ -> new ReentrantReadWriteLock());
   }
 
   void printProgress(String message) {

@@ -65,8 +65,8 @@ final class SiteFault {
       case MAJORITY_LOSS -> removeMajority(nodes.subList(1, nodes.size()));
       case STALE_MAJORITY -> leaveStaleMajority(nodes);
       case MEMBERSHIP -> replaceNode(nodes.getFirst());
-      case SPLIT, FULL_SPLIT, ONE_WAY ->
-          throw new IllegalArgumentException("kind=" + kind + " is a link fault");
+      case ROLLING_RESTART -> cluster.restartInTurn(site);
+      default -> throw new IllegalArgumentException("kind=" + kind + " is not a fault of nodes");
     }
     boolean isHealthy =
         Polling.pollUntil(
