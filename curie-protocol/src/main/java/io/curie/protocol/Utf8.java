@@ -32,9 +32,6 @@ public final class Utf8 {
    */
   static int checkEncodable(String parameter, String text) {
     int byteCount = text.length();
-    if (isAscii(text)) {
-      return byteCount;
-    }
     for (int index = 0; index < text.length(); index++) {
       char next = text.charAt(index);
       if (next < 0x80) {
@@ -46,15 +43,6 @@ public final class Utf8 {
       }
     }
     return byteCount;
-  }
-
-  /** The loop has no branch, so the compiler unrolls it. */
-  private static boolean isAscii(String text) {
-    int bits = 0;
-    for (int index = 0; index < text.length(); index++) {
-      bits |= text.charAt(index);
-    }
-    return bits < 0x80;
   }
 
   /** Reads what {@link ByteWriter#writeString} wrote. */
