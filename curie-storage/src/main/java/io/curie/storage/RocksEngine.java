@@ -302,9 +302,11 @@ final class RocksEngine implements Engine {
       batch.deleteRange(family, range.from(), end);
     }
     buffer.forEach(
-        (key, value) -> {
+        (key, value, isSuffix) -> {
           if (value == null) {
             batch.delete(family, key);
+          } else if (isSuffix) {
+            batch.merge(family, key, value);
           } else {
             batch.put(family, key, value);
           }
