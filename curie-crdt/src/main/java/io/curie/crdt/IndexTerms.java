@@ -82,11 +82,6 @@ public final class IndexTerms {
     return (after.getChangedFieldMask(before) & fieldMask) != 0;
   }
 
-  /** Returns false only if {@code delta} changes the terms of no record. */
-  public boolean mayBeChangedBy(Delta delta) {
-    return (delta.getFieldMask() & fieldMask) != 0;
-  }
-
   /**
    * Returns the query for {@code where}.
    *

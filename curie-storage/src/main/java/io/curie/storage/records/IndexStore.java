@@ -1,6 +1,5 @@
 package io.curie.storage.records;
 
-import io.curie.crdt.Delta;
 import io.curie.crdt.CrdtRecord;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -195,10 +194,6 @@ public final class IndexStore {
     List<IndexDefinition> definitions = getDefinitions();
     setDefinitions(definitions.stream().filter(other -> !other.equals(definition)).toList());
     setDefinitions(definitions);
-  }
-
-  boolean mayBeChangedBy(Delta delta) {
-    return writers.stream().anyMatch(writer -> writer.getLayout().getTerms().mayBeChangedBy(delta));
   }
 
   void update(byte[] storeKey, CrdtRecord before, CrdtRecord after) {

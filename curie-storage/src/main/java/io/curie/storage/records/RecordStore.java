@@ -96,16 +96,9 @@ public final class RecordStore {
 
   /** Applies {@code delta}, and stores only the delta if it is small. */
   public void apply(int partition, RecordKey key, Delta delta) {
-    byte[] storeKey = RecordKeys.encode(partition, key);
-    CrdtRecord cached = cache.get(key);
-    // The lists of conflicts and of orphan floors miss what such a delta does.
-    if (cached == null
-        && !indexes.mayBeChangedBy(delta)
-        && store.tryAppend(StoreTable.RECORDS, storeKey, DeltaChain.encodeDelta(delta))) {
-      return;
-    }
-    CrdtRecord before = cached == null ? get(partition, key) : cached;
+    CrdtRecord before = get(partition, key);
     CrdtRecord after = before.apply(delta);
+    byte[] storeKey = RecordKeys.encode(partition, key);
     if (!after.isSegmented()
         && DeltaChain.mayAppend(delta, Math.min(before.getSizeBytes(), after.getSizeBytes()))
         && store.tryAppend(StoreTable.RECORDS, storeKey, DeltaChain.encodeDelta(delta))) {
