@@ -70,14 +70,7 @@ final class MemoryTables implements StoreSnapshot {
     for (KeyRange range : buffer.getDeletedRanges().getRanges()) {
       range.select(rows).clear();
     }
-    buffer.forEach(
-        (key, value, isSuffix) ->
-            rows.compute(
-                key,
-                (_, older) ->
-                    isSuffix && older != null && value != null
-                        ? StoreKeys.concatenate(older, value)
-                        : value));
+    buffer.forEach((key, value) -> rows.compute(key, (_, _) -> value));
   }
 
   private static final class RowCursor implements StoreCursor {

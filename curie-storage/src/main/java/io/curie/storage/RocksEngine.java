@@ -302,11 +302,9 @@ final class RocksEngine implements Engine {
       batch.deleteRange(family, range.from(), end);
     }
     buffer.forEach(
-        (key, value, isSuffix) -> {
+        (key, value) -> {
           if (value == null) {
             batch.delete(family, key);
-          } else if (isSuffix) {
-            batch.merge(family, key, value);
           } else {
             batch.put(family, key, value);
           }

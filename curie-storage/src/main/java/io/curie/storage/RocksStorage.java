@@ -1,6 +1,5 @@
 package io.curie.storage;
 
-import org.rocksdb.StringAppendOperator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,7 +122,6 @@ public final class RocksStorage implements AutoCloseable {
                       DELETION_WINDOW_SIZE, DELETION_TRIGGER_COUNT, 0))));
       return register(new ColumnFamilyOptions(options))
           .setTableFormatConfig(format)
-          .setMergeOperator(register(new StringAppendOperator("")))
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
           .setLevelCompactionDynamicLevelBytes(true)
           .setLevel0FileNumCompactionTrigger(level0FileCount)

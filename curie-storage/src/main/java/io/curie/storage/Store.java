@@ -96,14 +96,6 @@ public final class Store implements StoreReader, AutoCloseable {
     activeBuffer.getTable(table).putDeferred(key, encoder, valueBytes, isAbsent);
   }
 
-  /**
-   * Appends {@code suffix} to the value of {@code key} without reading it, unless the key was
-   * replaced or deleted since the last checkpoint or snapshot. Readers may see suffixes repeated.
-   */
-  public boolean tryAppend(StoreTable table, byte[] key, byte[] suffix) {
-    return activeBuffer.getTable(table).tryAppend(key, suffix);
-  }
-
   public void delete(StoreTable table, byte[] key) {
     activeBuffer.getTable(table).delete(key);
   }

@@ -1,6 +1,7 @@
 package io.curie.bench.workload;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.FieldPath;
@@ -120,11 +121,12 @@ final class ReplicaBenchmark {
   private void runOperation(Operation operation) {
     RecordKey key = operation.key();
     int partition = Math.floorMod(key.hashCode() * 0x9E3779B1 >> 8, PARTITION_COUNT);
+    CrdtRecord before = records.get(partition, key);
     if (operation.delta().length == 0) {
-      contentDigest += records.get(partition, key).getDigest();
+      contentDigest += before.getDigest();
       return;
     }
-    records.apply(partition, key, Delta.fromBytes(operation.delta()));
+    records.put(partition, key, before, before.apply(Delta.fromBytes(operation.delta())));
     loggedBytes += operation.delta().length + 64;
     writeCount++;
   }

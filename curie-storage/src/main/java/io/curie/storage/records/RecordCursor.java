@@ -32,7 +32,7 @@ public final class RecordCursor implements AutoCloseable {
   }
 
   public CrdtRecord getRecord() {
-    return DeltaChain.decode(cursor.getValue());
+    return CrdtRecord.fromBytes(cursor.getValue());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.curie.storage.records;
 
-import io.curie.crdt.Delta;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.storage.Store;
@@ -39,7 +38,7 @@ public final class RecordStore {
   /** Reads a record without the cache, for example from a snapshot. */
   public static CrdtRecord read(StoreReader reader, int partition, RecordKey key) {
     byte[] bytes = reader.get(StoreTable.RECORDS, RecordKeys.encode(partition, key));
-    return bytes == null ? CrdtRecord.EMPTY : DeltaChain.decode(bytes);
+    return bytes == null ? CrdtRecord.EMPTY : CrdtRecord.fromBytes(bytes);
   }
 
   public IndexStore getIndexes() {
@@ -80,33 +79,18 @@ public final class RecordStore {
     byte[] storeKey = RecordKeys.encode(partition, key);
     if (RecordCache.isLarge(after) || (before.isSegmented() && after.isSegmented())) {
       store.putDeferred(
-          StoreTable.RECORDS, storeKey, () -> DeltaChain.encodeRecord(after.toBytes()), after.getSizeBytes(), before.isEmpty());
+          StoreTable.RECORDS, storeKey, after::toBytes, after.getSizeBytes(), before.isEmpty());
       cache.putObject(key, after);
     } else {
       byte[] bytes = after.toBytes();
       if (!after.isEmpty()) {
-        store.put(StoreTable.RECORDS, storeKey, DeltaChain.encodeRecord(bytes), before.isEmpty());
+        store.put(StoreTable.RECORDS, storeKey, bytes, before.isEmpty());
       } else if (!before.isEmpty()) {
         store.delete(StoreTable.RECORDS, storeKey);
       }
       cache.replaceBytes(key, bytes);
     }
     updateDerivedData(storeKey, before, after);
-  }
-
-  /** Applies {@code delta}, and stores only the delta if it is small. */
-  public void apply(int partition, RecordKey key, Delta delta) {
-    CrdtRecord before = get(partition, key);
-    CrdtRecord after = before.apply(delta);
-    byte[] storeKey = RecordKeys.encode(partition, key);
-    if (!after.isSegmented()
-        && DeltaChain.mayAppend(delta, Math.min(before.getSizeBytes(), after.getSizeBytes()))
-        && store.tryAppend(StoreTable.RECORDS, storeKey, DeltaChain.encodeDelta(delta))) {
-      cache.putBytes(key, after.toBytes());
-      updateDerivedData(storeKey, before, after);
-    } else {
-      put(partition, key, before, after);
-    }
   }
 
   /**
@@ -145,7 +129,7 @@ public final class RecordStore {
     try (StoreCursor cursor = store.openPrefixCursor(StoreTable.RECORDS, prefix)) {
       while (!budget.isExhausted() && cursor.next()) {
         byte[] storeKey = cursor.getKey();
-        CrdtRecord record = DeltaChain.decode(cursor.getValue());
+        CrdtRecord record = CrdtRecord.fromBytes(cursor.getValue());
         cache.remove(RecordKeys.decode(storeKey, 0));
         updateDerivedData(storeKey, record, CrdtRecord.EMPTY);
         clearedEnd = StoreKeys.getSuccessor(storeKey);
