@@ -1,6 +1,5 @@
 package io.curie.crdt;
 
-import java.util.ArrayList;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -91,27 +90,6 @@ public final class CrdtRecord {
   /** Returns whether an update shares the unchanged parts of this record instead of copying it. */
   public boolean isSegmented() {
     return segmentList != null;
-  }
-
-  /** The value of the entry with this id occupies {@code length} bytes of {@link #toBytes}. */
-  public record ValueSpan(Dot dot, int ordinal, int offset, int length) {}
-
-  /** Returns an ordinary record's values of at least {@code minimumBytes}, in order. */
-  public List<ValueSpan> listLargeValues(int minimumBytes) {
-    if (isEmpty() || isSegmented()) {
-      return List.of();
-    }
-    List<ValueSpan> spans = new ArrayList<>(1);
-    Segment segment = openReader().getSegment(0);
-    for (int index = 0; index < segment.size(); index++) {
-      int offset = segment.getKeyOffset(index) + segment.getKeyLength(index);
-      int length = segment.getEndOffset(index) - offset;
-      if (length >= minimumBytes) {
-        Entry entry = segment.get(index);
-        spans.add(new ValueSpan(entry.getDot(), entry.ordinal(), offset, length));
-      }
-    }
-    return spans;
   }
 
   /** Returns whether there is nothing to store. */

@@ -190,7 +190,7 @@ public final class Store implements StoreReader, AutoCloseable {
   public void purge(List<Integer> partitions, Runnable onPurged) {
     for (int partition : partitions) {
       byte[] prefix = StoreKeys.getPartitionPrefix(partition);
-      for (StoreTable table : List.of(StoreTable.RECORDS, StoreTable.LARGE_VALUES, StoreTable.STREAMS, StoreTable.STAGING)) {
+      for (StoreTable table : List.of(StoreTable.RECORDS, StoreTable.STREAMS, StoreTable.STAGING)) {
         compactRange(table, prefix, StoreKeys.getPrefixEnd(prefix), () -> {});
       }
     }

@@ -7,8 +7,6 @@ package io.curie.storage;
 public enum StoreTable {
   /** Merged records; written only by {@code RecordStore}. */
   RECORDS,
-  /** The large values of records; written only by {@code RecordStore}. */
-  LARGE_VALUES,
   /**
    * Headers and logs of indexes, and lists of flagged records; written only by {@code RecordStore}.
    */

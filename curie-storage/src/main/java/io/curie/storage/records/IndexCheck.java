@@ -104,7 +104,7 @@ public final class IndexCheck implements IndexTask {
           return;
         }
         lastStoreKey = cursor.getKey();
-        CrdtRecord record = SplitRecords.decode(view.store(), lastStoreKey, cursor.getValue());
+        CrdtRecord record = CrdtRecord.fromBytes(cursor.getValue());
         for (Posting posting : layout.listPostings(lastStoreKey, record)) {
           checksum += hash(posting);
           if (isSecondPass && !isStored(posting, budget)) {

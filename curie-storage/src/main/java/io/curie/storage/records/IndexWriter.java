@@ -78,7 +78,7 @@ final class IndexWriter {
           buildPosition = getNextTableStart(storeKey);
           return;
         }
-        CrdtRecord record = SplitRecords.decode(store, storeKey, cursor.getValue());
+        CrdtRecord record = CrdtRecord.fromBytes(cursor.getValue());
         layout.listPostings(storeKey, record).forEach(tree::applyChange);
         buildPosition = StoreKeys.getSuccessor(storeKey);
         budget.chargeRow(record.getSizeBytes());

@@ -14,14 +14,12 @@ import org.jspecify.annotations.Nullable;
  * StoreCursor}.
  */
 public final class RecordCursor implements AutoCloseable {
-  private final StoreReader reader;
   private final StoreCursor cursor;
 
   /** A null {@code table} means all tables, and a null {@code after} starts at the first key. */
   public RecordCursor(
       StoreReader reader, int partition, @Nullable String table, @Nullable RecordKey after) {
     KeyRange range = RecordKeys.getRange(new byte[0], partition, table, after);
-    this.reader = reader;
     cursor = range.openCursor(reader, StoreTable.RECORDS, false);
   }
 
@@ -34,7 +32,7 @@ public final class RecordCursor implements AutoCloseable {
   }
 
   public CrdtRecord getRecord() {
-    return SplitRecords.decode(reader, cursor.getKey(), cursor.getValue());
+    return CrdtRecord.fromBytes(cursor.getValue());
   }
 
   @Override

@@ -37,9 +37,8 @@ public final class RecordStore {
 
   /** Reads a record without the cache, for example from a snapshot. */
   public static CrdtRecord read(StoreReader reader, int partition, RecordKey key) {
-    byte[] storeKey = RecordKeys.encode(partition, key);
-    byte[] bytes = reader.get(StoreTable.RECORDS, storeKey);
-    return bytes == null ? CrdtRecord.EMPTY : SplitRecords.decode(reader, storeKey, bytes);
+    byte[] bytes = reader.get(StoreTable.RECORDS, RecordKeys.encode(partition, key));
+    return bytes == null ? CrdtRecord.EMPTY : CrdtRecord.fromBytes(bytes);
   }
 
   public IndexStore getIndexes() {
@@ -80,12 +79,12 @@ public final class RecordStore {
     byte[] storeKey = RecordKeys.encode(partition, key);
     if (RecordCache.isLarge(after) || (before.isSegmented() && after.isSegmented())) {
       store.putDeferred(
-          StoreTable.RECORDS, storeKey, () -> SplitRecords.encode(after), after.getSizeBytes(), before.isEmpty());
+          StoreTable.RECORDS, storeKey, after::toBytes, after.getSizeBytes(), before.isEmpty());
       cache.putObject(key, after);
     } else {
       byte[] bytes = after.toBytes();
       if (!after.isEmpty()) {
-        store.put(StoreTable.RECORDS, storeKey, SplitRecords.encode(after), before.isEmpty());
+        store.put(StoreTable.RECORDS, storeKey, bytes, before.isEmpty());
       } else if (!before.isEmpty()) {
         store.delete(StoreTable.RECORDS, storeKey);
       }
@@ -130,7 +129,7 @@ public final class RecordStore {
     try (StoreCursor cursor = store.openPrefixCursor(StoreTable.RECORDS, prefix)) {
       while (!budget.isExhausted() && cursor.next()) {
         byte[] storeKey = cursor.getKey();
-        CrdtRecord record = SplitRecords.decode(store, storeKey, cursor.getValue());
+        CrdtRecord record = CrdtRecord.fromBytes(cursor.getValue());
         cache.remove(RecordKeys.decode(storeKey, 0));
         updateDerivedData(storeKey, record, CrdtRecord.EMPTY);
         clearedEnd = StoreKeys.getSuccessor(storeKey);
@@ -143,7 +142,6 @@ public final class RecordStore {
   }
 
   private void updateDerivedData(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
-    SplitRecords.updateLargeValues(store, storeKey, before, after);
     conflictList.update(storeKey, before, after);
     orphanFloorList.update(storeKey, before, after);
     indexes.update(storeKey, before, after);
