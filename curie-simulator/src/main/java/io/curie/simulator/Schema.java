@@ -38,10 +38,13 @@ final class Schema {
   /** A counter that updates also unset. */
   static final FieldPath CONTACTS = FieldPath.parse("contacts");
 
+  /** A constant that makes a record large enough for the store to append deltas to its row. */
+  private static final FieldPath PADDING = FieldPath.parse("padding");
+
   static final List<FieldPath> LAB_FIELDS =
       List.of(FieldPath.parse("lab.kind"), FieldPath.parse("lab.result"));
   static final List<FieldPath> FIELDS =
-      List.of(TRACE, STATUS, NOTE, ADDRESS, LAB, SYMPTOMS, VISITS, CONTACTS);
+      List.of(TRACE, STATUS, NOTE, ADDRESS, LAB, SYMPTOMS, VISITS, CONTACTS, PADDING);
   static final List<Value> STATUSES =
       List.of(Value.of("new"), Value.of("open"), Value.of("closed"));
 
@@ -68,7 +71,11 @@ final class Schema {
   static List<FieldEdit> drawEdits(RandomSource random, Value uniqueValue) {
     List<FieldEdit> edits = new ArrayList<>();
     for (FieldPath field : FIELDS) {
-      if (!field.equals(TRACE) && random.nextBoolean(0.3)) {
+      if (field.equals(PADDING)) {
+        if (random.nextBoolean(0.05)) {
+          edits.add(new FieldEdit.SetValue(field, Value.of("p".repeat(2000))));
+        }
+      } else if (!field.equals(TRACE) && random.nextBoolean(0.3)) {
         boolean isUnset = !field.equals(VISITS) && random.nextBoolean(0.2);
         edits.add(isUnset ? new FieldEdit.Unset(field) : drawEdit(field, random, uniqueValue));
       }

@@ -70,7 +70,14 @@ final class MemoryTables implements StoreSnapshot {
     for (KeyRange range : buffer.getDeletedRanges().getRanges()) {
       range.select(rows).clear();
     }
-    buffer.forEach((key, value) -> rows.compute(key, (_, _) -> value));
+    buffer.forEach(
+        (key, value, isSuffix) ->
+            rows.compute(
+                key,
+                (_, older) ->
+                    isSuffix && older != null && value != null
+                        ? StoreKeys.concatenate(older, value)
+                        : value));
   }
 
   private static final class RowCursor implements StoreCursor {

@@ -68,6 +68,10 @@ final class OverlayCursor implements StoreCursor {
 
   @Override
   public byte[] getValue() {
+    if (isAtEntry && isAtOlderKey && buffer.isSuffix(entry)) {
+      return StoreKeys.concatenate(
+          requireNonNull(olderCursor).getValue(), requireNonNull(buffer.getValue(entry)));
+    }
     return isAtEntry
         ? requireNonNull(buffer.getValue(entry), "the current key was deleted")
         : requireNonNull(olderCursor).getValue();

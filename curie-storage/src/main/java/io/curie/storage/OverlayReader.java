@@ -12,7 +12,12 @@ record OverlayReader(List<WriteBuffer> buffers, StoreReader base) implements Sto
       TableBuffer buffer = buffers.get(index).getTable(table);
       int entry = buffer.find(key, hash);
       if (entry != EntryTable.NO_ENTRY) {
-        return buffer.getValue(entry);
+        byte[] value = buffer.getValue(entry);
+        byte[] older =
+            buffer.isSuffix(entry)
+                ? new OverlayReader(buffers.subList(0, index), base).get(table, key)
+                : null;
+        return older == null || value == null ? value : StoreKeys.concatenate(older, value);
       }
       if (buffer.getDeletedRanges().contains(key)) {
         return null;

@@ -283,7 +283,7 @@ final class RocksEngine implements Engine {
         appendTable(checkpointBatch, table, buffers.get(index).getTable(table), olderData);
       }
     }
-    // Applying the batch twice is harmless, so it does not matter which step failed.
+    // Applying the batch twice only repeats suffixes, so it does not matter which step failed.
     retryWhileOutOfSpace(() -> writeDurably(checkpointBatch), () -> isOutOfSpace = true);
     isOutOfSpace = false;
   }
@@ -302,9 +302,11 @@ final class RocksEngine implements Engine {
       batch.deleteRange(family, range.from(), end);
     }
     buffer.forEach(
-        (key, value) -> {
+        (key, value, isSuffix) -> {
           if (value == null) {
             batch.delete(family, key);
+          } else if (isSuffix) {
+            batch.merge(family, key, value);
           } else {
             batch.put(family, key, value);
           }

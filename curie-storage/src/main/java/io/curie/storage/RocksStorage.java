@@ -21,6 +21,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.StringAppendOperator;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
 /**
@@ -122,6 +123,7 @@ public final class RocksStorage implements AutoCloseable {
                       DELETION_WINDOW_SIZE, DELETION_TRIGGER_COUNT, 0))));
       return register(new ColumnFamilyOptions(options))
           .setTableFormatConfig(format)
+          .setMergeOperator(register(new StringAppendOperator("")))
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
           .setLevelCompactionDynamicLevelBytes(true)
           .setLevel0FileNumCompactionTrigger(level0FileCount)

@@ -96,6 +96,17 @@ public final class Store implements StoreReader, AutoCloseable {
     activeBuffer.getTable(table).putDeferred(key, encoder, valueBytes, isAbsent);
   }
 
+  /**
+   * Appends {@code suffix} to the value of {@code key}, which must be present, without reading it.
+   * Readers may see a run of earlier suffixes again after the last of them, so the value's format
+   * must identify repetitions.
+   *
+   * @return false, without any effect, if the buffer has the whole value, which is cheap to replace
+   */
+  public boolean tryAppend(StoreTable table, byte[] key, byte[] suffix) {
+    return activeBuffer.getTable(table).tryAppend(key, suffix);
+  }
+
   public void delete(StoreTable table, byte[] key) {
     activeBuffer.getTable(table).delete(key);
   }

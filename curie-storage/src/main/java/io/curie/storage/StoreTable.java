@@ -5,7 +5,7 @@ package io.curie.storage;
  * data that a partition owns start with the partition as two big-endian bytes.
  */
 public enum StoreTable {
-  /** Merged records; written only by {@code RecordStore}. */
+  /** Merged records, each with its latest deltas; written only by {@code RecordStore}. */
   RECORDS,
   /**
    * Headers and logs of indexes, and lists of flagged records; written only by {@code RecordStore}.

@@ -25,8 +25,11 @@ final class TableBuffer {
   /** The entry was canceled, and counts as absent from this buffer. */
   private static final int CANCELED = 3;
 
-  private static final int KIND_MASK = 3;
-  private static final int IS_NEW = 4;
+  /** The value continues the one in older data. */
+  private static final int SUFFIX = 4;
+
+  private static final int KIND_MASK = 7;
+  private static final int IS_NEW = 8;
 
   private record DeferredValue(Supplier<byte[]> encoder, int byteCount) {}
 
@@ -46,11 +49,11 @@ final class TableBuffer {
     return order.openCursor(range, reverse);
   }
 
-  /** Visits each key in ascending order, with its value or null for a deletion. */
+  /** Visits each key in ascending order, with its value or suffix, or null for a deletion. */
   <E extends Exception> void forEach(Visitor<E> visitor) throws E {
     EntryOrder.Cursor cursor = openCursor(new KeyRange(NO_BYTES, null), false);
     for (int entry = cursor.next(); entry != NO_ENTRY; entry = cursor.next()) {
-      visitor.visit(getKey(entry), getValue(entry));
+      visitor.visit(getKey(entry), getValue(entry), isSuffix(entry));
     }
   }
 
@@ -62,14 +65,31 @@ final class TableBuffer {
     return entries.compareKey(entry, key);
   }
 
+  boolean isSuffix(int entry) {
+    return getKind(entry) == SUFFIX;
+  }
+
+  /** Returns false, and does nothing, if this buffer has replaced or deleted the value. */
+  boolean tryAppend(byte[] key, byte[] suffix) {
+    long hash = KeyHash.compute(key);
+    int entry = find(key, hash);
+    if (entry == NO_ENTRY ? deletedRanges.contains(key) : !isSuffix(entry)) {
+      return false;
+    }
+    byte[] value =
+        entry == NO_ENTRY ? suffix : StoreKeys.concatenate(entries.copyValue(entry), suffix);
+    write(key, hash, value, SUFFIX, false);
+    return true;
+  }
+
   boolean isDeletion(int entry) {
     return getKind(entry) == DELETION || getKind(entry) == CANCELED;
   }
 
-  /** Returns the value, or null for a deletion. */
+  /** Returns the value or the suffix, or null for a deletion. */
   byte @Nullable [] getValue(int entry) {
     return switch (getKind(entry)) {
-      case VALUE -> entries.copyValue(entry);
+      case VALUE, SUFFIX -> entries.copyValue(entry);
       case DEFERRED -> Objects.requireNonNull(deferredValues.get(entry)).encoder().get();
       default -> null;
     };
@@ -146,6 +166,6 @@ final class TableBuffer {
 
   /** Receives the entries of a buffer. */
   interface Visitor<E extends Exception> {
-    void visit(byte[] key, byte @Nullable [] value) throws E;
+    void visit(byte[] key, byte @Nullable [] value, boolean isSuffix) throws E;
   }
 }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class ValueCache {
   private static final int SET_SIZE = 8;
   private static final int MIN_SLAB_COUNT = 8;
-  private static final int TAG_BITS = 16;
-  private static final long TAG_MASK = (1 << TAG_BITS) - 1;
+  private static final int CHECK_BITS = 16;
+  private static final long CHECK_MASK = (1 << CHECK_BITS) - 1;
 
   private final long[] slots;
   private final byte[][] slabs;
@@ -48,7 +48,7 @@ public final class ValueCache {
     long slot = slots[index];
     byte[] value = Slab.copyValue(getSlab(slot), getOffset(slot));
     if (getAge(slot) >= slabs.length - slabs.length / 4) {
-      append(index, hash, key, value);
+      append(index, hash, key, value, Slab.getState(getSlab(slot), getOffset(slot)));
     }
     return value;
   }
@@ -57,23 +57,34 @@ public final class ValueCache {
     return findSlot(key, KeyHash.compute(key)) >= 0;
   }
 
+  /** Returns the tag that {@code key} was cached with, or 0 if it is not cached. */
+  public int getTag(byte[] key) {
+    int index = findSlot(key, KeyHash.compute(key));
+    return index < 0 ? 0 : Slab.getState(getSlab(slots[index]), getOffset(slots[index]));
+  }
+
   /** Caches a copy of {@code value}, unless it is too large. The old value is gone either way. */
   public void put(byte[] key, byte[] value) {
+    put(key, value, 0);
+  }
+
+  /** Like {@link #put(byte[], byte[])}, with a number for {@link #getTag}. */
+  public void put(byte[] key, byte[] value, int tag) {
     long hash = KeyHash.compute(key);
     int index = findSlot(key, hash);
     if (index < 0) {
-      append(findOldestSlot(hash), hash, key, value);
+      append(findOldestSlot(hash), hash, key, value, tag);
     } else {
-      replaceEntry(index, hash, key, value);
+      replaceEntry(index, hash, key, value, tag);
     }
   }
 
   /** Like {@link #put}, but only if {@code key} is cached. */
-  public void replace(byte[] key, byte[] value) {
+  public void replace(byte[] key, byte[] value, int tag) {
     long hash = KeyHash.compute(key);
     int index = findSlot(key, hash);
     if (index >= 0) {
-      replaceEntry(index, hash, key, value);
+      replaceEntry(index, hash, key, value, tag);
     }
   }
 
@@ -84,13 +95,15 @@ public final class ValueCache {
     }
   }
 
-  private void replaceEntry(int index, long hash, byte[] key, byte[] value) {
-    if (!Slab.replaceValue(getSlab(slots[index]), getOffset(slots[index]), value)) {
-      append(index, hash, key, value);
+  private void replaceEntry(int index, long hash, byte[] key, byte[] value, int tag) {
+    if (Slab.replaceValue(getSlab(slots[index]), getOffset(slots[index]), value)) {
+      Slab.setState(getSlab(slots[index]), getOffset(slots[index]), tag);
+    } else {
+      append(index, hash, key, value, tag);
     }
   }
 
-  private void append(int index, long hash, byte[] key, byte[] value) {
+  private void append(int index, long hash, byte[] key, byte[] value, int tag) {
     int entryBytes = Slab.getEntryBytes(key, value);
     if (entryBytes > slabBytes) {
       slots[index] = 0;
@@ -104,12 +117,13 @@ public final class ValueCache {
       }
     }
     // When the slab number outgrows its bits, after some 100 TB of appends, the cache starts empty.
-    if (slabNumber >>> (Long.SIZE - 1 - TAG_BITS - Slab.OFFSET_BITS) != 0) {
+    if (slabNumber >>> (Long.SIZE - 1 - CHECK_BITS - Slab.OFFSET_BITS) != 0) {
       Arrays.fill(slots, 0);
       slabNumber = slabNumber % slabs.length + slabs.length;
     }
-    long slot = (slabNumber << Slab.OFFSET_BITS | appendOffset) << TAG_BITS | (hash & TAG_MASK);
+    long slot = (slabNumber << Slab.OFFSET_BITS | appendOffset) << CHECK_BITS | (hash & CHECK_MASK);
     Slab.writeEntry(getSlab(slot), appendOffset, key, value);
+    Slab.setState(getSlab(slot), appendOffset, tag);
     slots[index] = slot;
     appendOffset += entryBytes;
   }
@@ -118,7 +132,7 @@ public final class ValueCache {
     int start = getSetStart(hash);
     for (int index = start; index < start + SET_SIZE; index++) {
       long slot = slots[index];
-      if (((slot ^ hash) & TAG_MASK) == 0
+      if (((slot ^ hash) & CHECK_MASK) == 0
           && getAge(slot) < slabs.length
           && Slab.compareKey(getSlab(slot), getOffset(slot), key) == 0) {
         return index;
@@ -142,14 +156,14 @@ public final class ValueCache {
 
   /** Returns how many slabs were started after the slot's own. */
   private long getAge(long slot) {
-    return slabNumber - (slot >>> (TAG_BITS + Slab.OFFSET_BITS));
+    return slabNumber - (slot >>> (CHECK_BITS + Slab.OFFSET_BITS));
   }
 
   private byte[] getSlab(long slot) {
-    return slabs[(int) ((slot >>> (TAG_BITS + Slab.OFFSET_BITS)) % slabs.length)];
+    return slabs[(int) ((slot >>> (CHECK_BITS + Slab.OFFSET_BITS)) % slabs.length)];
   }
 
   private static int getOffset(long slot) {
-    return (int) (slot >>> TAG_BITS) & ((1 << Slab.OFFSET_BITS) - 1);
+    return (int) (slot >>> CHECK_BITS) & ((1 << Slab.OFFSET_BITS) - 1);
   }
 }

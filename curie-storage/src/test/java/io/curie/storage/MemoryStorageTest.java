@@ -50,7 +50,7 @@ final class MemoryStorageTest {
     buffer.delete(KEY);
 
     List<byte[]> writtenKeys = new ArrayList<>();
-    buffer.forEach((key, _) -> writtenKeys.add(key));
+    buffer.forEach((key, _, _) -> writtenKeys.add(key));
     assertThat(writtenKeys).isEmpty();
   }
 

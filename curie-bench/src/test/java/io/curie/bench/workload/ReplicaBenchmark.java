@@ -126,7 +126,7 @@ final class ReplicaBenchmark {
       contentDigest += before.getDigest();
       return;
     }
-    records.put(partition, key, before, before.apply(Delta.fromBytes(operation.delta())));
+    records.apply(partition, key, before, Delta.fromBytes(operation.delta()));
     loggedBytes += operation.delta().length + 64;
     writeCount++;
   }

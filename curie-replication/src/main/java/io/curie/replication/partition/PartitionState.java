@@ -273,7 +273,7 @@ final class PartitionState {
       return rejection;
     }
     if (!delta.isEmpty()) {
-      writeRecord(key, before, before.apply(delta));
+      applyDelta(key, before, delta);
       deltas.appendLocal(new StreamEntry(current.number(), current.vector().getSum(), key, delta));
       lastWriteEpoch = current.number();
     }
@@ -342,8 +342,7 @@ final class PartitionState {
 
   private void admitDeltas(VersionVector epochs) {
     for (StreamEntry entry : deltas.admit(epochs)) {
-      CrdtRecord before = readForUpdate(entry.key());
-      writeRecord(entry.key(), before, before.apply(entry.delta()));
+      applyDelta(entry.key(), readForUpdate(entry.key()), entry.delta());
     }
   }
 
@@ -364,6 +363,14 @@ final class PartitionState {
   private void purgeIfErased(CrdtRecord record) {
     if (record.isErased()) {
       purges.add(partition);
+    }
+  }
+
+  private void applyDelta(RecordKey key, CrdtRecord before, Delta delta) {
+    CrdtRecord after = records.apply(partition, key, before, delta);
+    purgeIfErased(after);
+    if (!after.equals(before)) {
+      feed.append(key);
     }
   }
 

@@ -104,7 +104,7 @@ public final class IndexCheck implements IndexTask {
           return;
         }
         lastStoreKey = cursor.getKey();
-        CrdtRecord record = CrdtRecord.fromBytes(cursor.getValue());
+        CrdtRecord record = DeltaChain.decode(cursor.getValue()).record();
         for (Posting posting : layout.listPostings(lastStoreKey, record)) {
           checksum += hash(posting);
           if (isSecondPass && !isStored(posting, budget)) {

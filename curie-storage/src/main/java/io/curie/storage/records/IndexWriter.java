@@ -78,7 +78,7 @@ final class IndexWriter {
           buildPosition = getNextTableStart(storeKey);
           return;
         }
-        CrdtRecord record = CrdtRecord.fromBytes(cursor.getValue());
+        CrdtRecord record = DeltaChain.decode(cursor.getValue()).record();
         layout.listPostings(storeKey, record).forEach(tree::applyChange);
         buildPosition = StoreKeys.getSuccessor(storeKey);
         budget.chargeRow(record.getSizeBytes());

@@ -20,10 +20,11 @@ final class RecordCache {
   /** The heap that an object may need beyond its encoding, for its parsed segments. */
   private static final int OBJECT_OVERHEAD_BYTES = 8 << 10;
 
+  /** An entry's tag is the weight of its chain. */
   private final ValueCache encodedRecords;
 
   /** In order of access. No key is also in {@link #encodedRecords}. */
-  private final SequencedMap<RecordKey, CrdtRecord> objects = new LinkedHashMap<>(16, 0.75f, true);
+  private final SequencedMap<RecordKey, DeltaChain> objects = new LinkedHashMap<>(16, 0.75f, true);
 
   private final long maxObjectBytes;
   private long objectBytes;
@@ -38,31 +39,41 @@ final class RecordCache {
   }
 
   @Nullable CrdtRecord get(RecordKey key) {
-    CrdtRecord record = objects.get(key);
-    if (record != null) {
-      return record;
+    DeltaChain chain = objects.get(key);
+    if (chain != null) {
+      return chain.record();
     }
     byte[] bytes = encodedRecords.get(key.toBytes());
     return bytes == null ? null : CrdtRecord.fromBytes(bytes);
   }
 
-  void putBytes(RecordKey key, byte[] bytes) {
-    removeObject(key);
-    encodedRecords.put(key.toBytes(), bytes);
+  /** Returns the {@link DeltaChain#weight} of {@code key}, or 0 if it is empty or not cached. */
+  int getWeight(RecordKey key) {
+    DeltaChain chain = objects.get(key);
+    return chain == null ? encodedRecords.getTag(key.toBytes()) : chain.weight();
+  }
+
+  /** Caches a record that was just read. */
+  void add(RecordKey key, DeltaChain chain) {
+    if (isLarge(chain.record())) {
+      putObject(key, chain);
+    } else {
+      encodedRecords.put(key.toBytes(), chain.record().toBytes(), chain.weight());
+    }
   }
 
   /** Leaves an uncached record uncached, so that bulk writes do not evict the records in use. */
-  void replaceBytes(RecordKey key, byte[] bytes) {
+  void replaceBytes(RecordKey key, DeltaChain chain) {
     removeObject(key);
-    encodedRecords.replace(key.toBytes(), bytes);
+    encodedRecords.replace(key.toBytes(), chain.record().toBytes(), chain.weight());
   }
 
-  void putObject(RecordKey key, CrdtRecord record) {
-    CrdtRecord previous = objects.put(key, record);
+  void putObject(RecordKey key, DeltaChain chain) {
+    DeltaChain previous = objects.put(key, chain);
     if (previous == null) {
       encodedRecords.remove(key.toBytes());
     }
-    objectBytes += getHeapBytes(record) - getHeapBytes(previous);
+    objectBytes += getHeapBytes(chain) - getHeapBytes(previous);
     while (objectBytes > maxObjectBytes) {
       objectBytes -= getHeapBytes(Objects.requireNonNull(objects.pollFirstEntry()).getValue());
     }
@@ -81,7 +92,7 @@ final class RecordCache {
     objectBytes -= getHeapBytes(objects.remove(key));
   }
 
-  private static int getHeapBytes(@Nullable CrdtRecord record) {
-    return record == null ? 0 : record.getSizeBytes() + OBJECT_OVERHEAD_BYTES;
+  private static int getHeapBytes(@Nullable DeltaChain chain) {
+    return chain == null ? 0 : chain.record().getSizeBytes() + OBJECT_OVERHEAD_BYTES;
   }
 }

@@ -32,7 +32,7 @@ public final class RecordCursor implements AutoCloseable {
   }
 
   public CrdtRecord getRecord() {
-    return CrdtRecord.fromBytes(cursor.getValue());
+    return DeltaChain.decode(cursor.getValue()).record();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.curie.storage.records;
 
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
@@ -37,8 +38,7 @@ public final class RecordStore {
 
   /** Reads a record without the cache, for example from a snapshot. */
   public static CrdtRecord read(StoreReader reader, int partition, RecordKey key) {
-    byte[] bytes = reader.get(StoreTable.RECORDS, RecordKeys.encode(partition, key));
-    return bytes == null ? CrdtRecord.EMPTY : CrdtRecord.fromBytes(bytes);
+    return readChain(reader, partition, key).record();
   }
 
   public IndexStore getIndexes() {
@@ -61,35 +61,41 @@ public final class RecordStore {
   public CrdtRecord get(int partition, RecordKey key) {
     CrdtRecord record = cache.get(key);
     if (record == null) {
-      record = read(store, partition, key);
-      if (RecordCache.isLarge(record)) {
-        cache.putObject(key, record);
-      } else {
-        cache.putBytes(key, record.toBytes());
-      }
+      DeltaChain chain = readChain(store, partition, key);
+      record = chain.record();
+      cache.add(key, chain);
     }
     return record;
   }
 
   /**
-   * Replaces {@code before}, which must be what {@link #get} returns, with {@code after}. A large
-   * record, or an edited segmented one, is encoded only on the thread of its checkpoint.
+   * Applies {@code delta} to {@code before}, which must be what {@link #get} returns, and returns
+   * the result. That is {@code before} itself if the delta has no effect.
    */
+  public CrdtRecord apply(int partition, RecordKey key, CrdtRecord before, Delta delta) {
+    CrdtRecord after = before.apply(delta);
+    if (after.equals(before)) {
+      return before;
+    }
+
+    byte[] storeKey = RecordKeys.encode(partition, key);
+    int weight = cache.getWeight(key);
+    var chain = new DeltaChain(after, weight + delta.estimateSize());
+    if (weight > 0
+        && !chain.isTooLong()
+        && store.tryAppend(StoreTable.RECORDS, storeKey, DeltaChain.encodeSuffix(delta))) {
+      updateCache(key, before, chain);
+    } else {
+      replaceRow(storeKey, key, before, after);
+    }
+    updateDerivedData(storeKey, before, after);
+    return after;
+  }
+
+  /** Replaces {@code before}, which must be what {@link #get} returns, with {@code after}. */
   public void put(int partition, RecordKey key, CrdtRecord before, CrdtRecord after) {
     byte[] storeKey = RecordKeys.encode(partition, key);
-    if (RecordCache.isLarge(after) || (before.isSegmented() && after.isSegmented())) {
-      store.putDeferred(
-          StoreTable.RECORDS, storeKey, after::toBytes, after.getSizeBytes(), before.isEmpty());
-      cache.putObject(key, after);
-    } else {
-      byte[] bytes = after.toBytes();
-      if (!after.isEmpty()) {
-        store.put(StoreTable.RECORDS, storeKey, bytes, before.isEmpty());
-      } else if (!before.isEmpty()) {
-        store.delete(StoreTable.RECORDS, storeKey);
-      }
-      cache.replaceBytes(key, bytes);
-    }
+    replaceRow(storeKey, key, before, after);
     updateDerivedData(storeKey, before, after);
   }
 
@@ -129,7 +135,7 @@ public final class RecordStore {
     try (StoreCursor cursor = store.openPrefixCursor(StoreTable.RECORDS, prefix)) {
       while (!budget.isExhausted() && cursor.next()) {
         byte[] storeKey = cursor.getKey();
-        CrdtRecord record = CrdtRecord.fromBytes(cursor.getValue());
+        CrdtRecord record = DeltaChain.decode(cursor.getValue()).record();
         cache.remove(RecordKeys.decode(storeKey, 0));
         updateDerivedData(storeKey, record, CrdtRecord.EMPTY);
         clearedEnd = StoreKeys.getSuccessor(storeKey);
@@ -139,6 +145,39 @@ public final class RecordStore {
     // The next step skips a deleted range in one seek; it would rescan single deletions.
     store.deleteRange(StoreTable.RECORDS, prefix, clearedEnd);
     return !budget.isExhausted();
+  }
+
+  private static DeltaChain readChain(StoreReader reader, int partition, RecordKey key) {
+    return DeltaChain.decode(reader.get(StoreTable.RECORDS, RecordKeys.encode(partition, key)));
+  }
+
+  /** A segmented record that is being edited is neither encoded nor decoded for each edit. */
+  private static boolean isKeptAsObject(CrdtRecord before, CrdtRecord after) {
+    return RecordCache.isLarge(after) || (before.isSegmented() && after.isSegmented());
+  }
+
+  private void replaceRow(byte[] storeKey, RecordKey key, CrdtRecord before, CrdtRecord after) {
+    if (isKeptAsObject(before, after)) {
+      store.putDeferred(
+          StoreTable.RECORDS,
+          storeKey,
+          () -> DeltaChain.encodeRow(after),
+          after.getSizeBytes(),
+          before.isEmpty());
+    } else if (!after.isEmpty()) {
+      store.put(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(after), before.isEmpty());
+    } else if (!before.isEmpty()) {
+      store.delete(StoreTable.RECORDS, storeKey);
+    }
+    updateCache(key, before, DeltaChain.of(after));
+  }
+
+  private void updateCache(RecordKey key, CrdtRecord before, DeltaChain after) {
+    if (isKeptAsObject(before, after.record())) {
+      cache.putObject(key, after);
+    } else {
+      cache.replaceBytes(key, after);
+    }
   }
 
   private void updateDerivedData(byte[] storeKey, CrdtRecord before, CrdtRecord after) {

@@ -69,7 +69,7 @@ final class RecordStoreTest {
   @Test
   void checkNamesKeyWithoutPosting() {
     var key = RecordKey.of(TABLE, "unindexed");
-    byte[] record = records.get(writer.getPartition(KEY), KEY).toBytes();
+    byte[] record = DeltaChain.encodeRow(records.get(writer.getPartition(KEY), KEY));
     store.put(StoreTable.RECORDS, RecordKeys.encode(writer.getPartition(key), key), record);
 
     assertThat(runCheck().isConsistent()).isFalse();
@@ -79,7 +79,7 @@ final class RecordStoreTest {
   @Test
   void liveCheckNamesOneMissingAndOneStalePosting() {
     var key = RecordKey.of(TABLE, "unindexed");
-    byte[] record = records.get(writer.getPartition(KEY), KEY).toBytes();
+    byte[] record = DeltaChain.encodeRow(records.get(writer.getPartition(KEY), KEY));
     store.put(StoreTable.RECORDS, RecordKeys.encode(writer.getPartition(key), key), record);
     store.delete(StoreTable.RECORDS, RecordKeys.encode(writer.getPartition(KEY), KEY));
 

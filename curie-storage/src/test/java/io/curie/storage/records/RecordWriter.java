@@ -1,6 +1,7 @@
 package io.curie.storage.records;
 
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
@@ -77,15 +78,17 @@ public final class RecordWriter {
 
   /** Returns {@code record} after a mutation that observed only {@code observed}. */
   public CrdtRecord mutate(CrdtRecord record, CrdtRecord observed, Mutation mutation) {
+    return record.apply(evaluate(observed, mutation));
+  }
+
+  public Delta evaluate(CrdtRecord observed, Mutation mutation) {
     sequence++;
-    return record.apply(observed.evaluate(mutation, null, new Dot(ACTOR, sequence), sequence));
+    return observed.evaluate(mutation, null, new Dot(ACTOR, sequence), sequence);
   }
 
   public CrdtRecord write(RecordStore records, RecordKey key, Mutation mutation) {
     CrdtRecord before = records.get(getPartition(key), key);
-    CrdtRecord after = mutate(before, before, mutation);
-    records.put(getPartition(key), key, before, after);
-    return after;
+    return records.apply(getPartition(key), key, before, evaluate(before, mutation));
   }
 
   public CrdtRecord write(RecordStore records, RecordKey key, Update.Builder update) {
