@@ -30,6 +30,10 @@ import org.rocksdb.TablePropertiesCollectorFactory;
  */
 public final class RocksStorage implements AutoCloseable {
   private static final long TARGET_FILE_BYTES = 32 << 20;
+
+  /** About the size of a full level 0. A smaller level below it would only add a rewrite. */
+  private static final long BASE_LEVEL_BYTES = 1 << 30;
+
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   // Each checkpoint adds one level-0 file per table. Merging more of them at once saves compaction
@@ -126,6 +130,7 @@ public final class RocksStorage implements AutoCloseable {
           .setMergeOperator(register(new StringAppendOperator("")))
           .setCompressionType(CompressionType.LZ4_COMPRESSION)
           .setLevelCompactionDynamicLevelBytes(true)
+          .setMaxBytesForLevelBase(BASE_LEVEL_BYTES)
           .setLevel0FileNumCompactionTrigger(level0FileCount)
           .setLevel0SlowdownWritesTrigger(level0FileCount + 24)
           .setLevel0StopWritesTrigger(level0FileCount + 44)
