@@ -343,8 +343,7 @@ public final class CrdtRecord {
     VersionVector frontier = getFrontier().including(delta.getDot());
     // Segments refer to actors by their index in the frontier, so a new actor rewrites them all.
     if (frontier.size() != getFrontier().size()
-        || delta.getEntries().size()
-            > Math.max(Segment.MAX_ENTRY_COUNT, list.getEntryCount() / 4)) {
+        || delta.getKeyCount() > Math.max(Segment.MAX_ENTRY_COUNT, list.getEntryCount() / 4)) {
       return rewrite(delta);
     }
 

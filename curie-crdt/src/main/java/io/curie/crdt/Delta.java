@@ -94,6 +94,11 @@ public final class Delta {
     return new Delta(stamp, clearedDots, clearedPrefixes, entries);
   }
 
+  /** Returns how many keys and prefixes the delta names. */
+  int getKeyCount() {
+    return Math.max(clearedPrefixes.size(), entries.size());
+  }
+
   List<byte[]> getClearedPrefixes() {
     return clearedPrefixes;
   }
@@ -129,11 +134,29 @@ public final class Delta {
   /** Applies the delta to a key range that holds {@code existing} and receives {@code added}. */
   List<Entry> applyTo(List<Entry> existing, List<Entry> added) {
     return Entries.merge(
-        clearedPrefixes.isEmpty() ? existing : Entries.filter(existing, entry -> !clears(entry)),
+        clearedPrefixes.isEmpty() || existing.isEmpty() ? existing : removeCleared(existing),
         added);
   }
 
-  private boolean clears(Entry entry) {
+  private List<Entry> removeCleared(List<Entry> entries) {
+    List<Entry> kept = new ArrayList<>(entries.size());
+    int prefixIndex = findLastPrefix(entries.getFirst());
+    for (Entry entry : entries) {
+      while (prefixIndex + 1 < clearedPrefixes.size()
+          && entry.compareKey(clearedPrefixes.get(prefixIndex + 1)) >= 0) {
+        prefixIndex++;
+      }
+      if (!entry.startsWith(clearedPrefixes.get(prefixIndex))
+          || !entry.getDot().isCoveredBy(clearedDots)
+          || entry.isFloor()) {
+        kept.add(entry);
+      }
+    }
+    return kept;
+  }
+
+  /** Returns the index of the last cleared prefix that is not above {@code entry}, or else 0. */
+  private int findLastPrefix(Entry entry) {
     int low = 0;
     int high = clearedPrefixes.size() - 1;
     while (low < high) {
@@ -144,8 +167,6 @@ public final class Delta {
         high = middle - 1;
       }
     }
-    return entry.startsWith(clearedPrefixes.get(low))
-        && entry.getDot().isCoveredBy(clearedDots)
-        && !entry.isFloor();
+    return low;
   }
 }

@@ -144,9 +144,7 @@ final class DeltaBuilder {
       case PLAIN -> addValue(path, value);
       case SET -> {
         byte[] prefix = EntryKey.appendKind(path, EntryKey.ELEMENT);
-        for (Value element : value.asList()) {
-          addElement(EntryKey.concatenate(prefix, TermCodec.encode(element)), element);
-        }
+        encodeElements(prefix, value.asList()).forEach(this::add);
       }
       case COUNTER -> {
         var amount = new BigInteger(((Value.NumberValue) value).text());
@@ -170,19 +168,27 @@ final class DeltaBuilder {
       throw CurieException.tooLarge("field name of add or remove is too long for its elements");
     }
     byte[] prefix = resolveKind(path, EntryKey.ELEMENT, "add or remove");
-    for (Value element : edit.removed()) {
-      clear(EntryKey.concatenate(prefix, TermCodec.encode(element)));
+    for (Entry element : encodeElements(prefix, edit.removed())) {
+      clear(element.copyPrefix(element.keyLength()));
     }
-    for (Value element : edit.added()) {
-      byte[] key = EntryKey.concatenate(prefix, TermCodec.encode(element));
-      clear(key);
-      addElement(key, element);
+    for (Entry element : encodeElements(prefix, edit.added())) {
+      clear(element.copyPrefix(element.keyLength()));
+      add(element);
     }
   }
 
-  private void addElement(byte[] key, Value element) {
-    // The key identifies a number by value, so its exact text is stored too.
-    add(key, element instanceof Value.NumberValue ? element.toBytes() : NO_VALUE);
+  /** Returns the entries in key order, so that their lookups parse each segment only once. */
+  private List<Entry> encodeElements(byte[] prefix, List<Value> elements) {
+    List<Entry> entries = new ArrayList<>(elements.size());
+    for (Value element : elements) {
+      // The key identifies a number by value, so its exact text is stored too.
+      entries.add(
+          createEntry(
+              EntryKey.concatenate(prefix, TermCodec.encode(element)),
+              element instanceof Value.NumberValue ? element.toBytes() : NO_VALUE));
+    }
+    entries.sort(Entry::compareKey);
+    return entries;
   }
 
   private void incrementCounter(byte[] path, FieldEdit.Increment edit) {
@@ -255,8 +261,15 @@ final class DeltaBuilder {
   }
 
   private void add(byte[] key, byte[] value) {
-    Entry entry =
-        Entry.wrap(EntryKey.concatenate(key, value), 0, key.length, value.length, stamp, 0);
+    add(createEntry(key, value));
+  }
+
+  private Entry createEntry(byte[] key, byte[] value) {
+    byte[] bytes = value.length == 0 ? key : EntryKey.concatenate(key, value);
+    return Entry.wrap(bytes, 0, key.length, value.length, stamp, 0);
+  }
+
+  private void add(Entry entry) {
     added.add(entry);
     addedSize += entry.getDataSize();
     // Each entry repeats its path, so a small update could otherwise expand without bound.

@@ -4,7 +4,6 @@ import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 
 /** What an {@link Update} does to one field. */
 public sealed interface FieldEdit {
@@ -70,8 +69,7 @@ public sealed interface FieldEdit {
       added = List.copyOf(added);
       removed = List.copyOf(removed);
       Set<String> strings = new HashSet<>();
-      // Ordered by value, and parsed once per element instead of once per comparison.
-      Set<BigDecimal> numbers = new TreeSet<>();
+      Set<BigDecimal> numbers = new HashSet<>();
       for (Value element : added) {
         checkDistinct(element, strings, numbers);
       }
@@ -85,7 +83,7 @@ public sealed interface FieldEdit {
       if (element instanceof Value.StringValue string) {
         isDistinct = strings.add(string.value());
       } else if (element instanceof Value.NumberValue number) {
-        isDistinct = numbers.add(number.toBigDecimal());
+        isDistinct = numbers.add(number.toBigDecimal().stripTrailingZeros());
       } else {
         throw CurieException.invalidRequest(
             "elements of add and remove must be strings or numbers");
