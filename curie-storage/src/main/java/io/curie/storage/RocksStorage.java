@@ -38,7 +38,7 @@ public final class RocksStorage implements AutoCloseable {
 
   // Each checkpoint adds one level-0 file per table. Merging more of them at once saves compaction
   // work, but a seek reads all of them, whereas a point lookup skips them by their Bloom filters.
-  private static final int LEVEL0_FILE_COUNT = 16;
+  private static final int LEVEL0_FILE_COUNT = 8;
   private static final int SEEK_LEVEL0_FILE_COUNT = 4;
 
   // A file with this many deletions among that many consecutive keys is compacted at once. A ratio
