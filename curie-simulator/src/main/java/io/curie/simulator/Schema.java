@@ -72,8 +72,8 @@ final class Schema {
     List<FieldEdit> edits = new ArrayList<>();
     for (FieldPath field : FIELDS) {
       if (field.equals(PADDING)) {
-        if (random.nextBoolean(0.05)) {
-          edits.add(new FieldEdit.SetValue(field, Value.of("p".repeat(2000))));
+        if (random.nextBoolean(0.1)) {
+          edits.add(new FieldEdit.SetValue(field, Value.of("p".repeat(800))));
         }
       } else if (!field.equals(TRACE) && random.nextBoolean(0.3)) {
         boolean isUnset = !field.equals(VISITS) && random.nextBoolean(0.2);
