@@ -118,17 +118,20 @@ public final class Phase {
     }
   }
 
-  private String describeProgress() {
+  private synchronized String describeProgress() {
     double seconds = Clock.getSecondsSince(startNanos);
     return String.format(
         Locale.ROOT,
-        "[%s] %.0f s, %,d operations (%,.0f/s), %d errors, %d wrong",
+        "[%s] %.0f s, %,d operations (%,.0f/s), %d errors, %d wrong%s",
         name,
         seconds,
         operationCount.sum(),
         operationCount.sum() / seconds,
         countErrors(),
-        wrongResultCount.sum());
+        wrongResultCount.sum(),
+        windows.isEmpty() || windows.getLast().p99Ms().isEmpty()
+            ? ""
+            : ", p99 ms " + windows.getLast().p99Ms());
   }
 
   /** Ends the phase. Later recordings are ignored. */

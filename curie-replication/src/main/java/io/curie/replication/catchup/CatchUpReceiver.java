@@ -128,7 +128,7 @@ public final class CatchUpReceiver {
   public void applyRows() {
     while (rows.getPhase() == StagedRows.Phase.APPLYING && applyEntryCount < PIPELINE_DEPTH) {
       applyEntryCount++;
-      background.submit(
+      background.submitApplying(
           () ->
               proposer.proposeApplyRows(
                   STEP_KEY_COUNT,

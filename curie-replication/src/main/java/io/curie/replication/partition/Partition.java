@@ -58,6 +58,9 @@ public interface Partition {
   /** Returns false only if the postings of {@code key} agree with {@link #getRecord}. */
   boolean mayHaveStalePostings(RecordKey key);
 
+  /** Returns whether the shard has time to check one more key that may have stale postings. */
+  boolean tryAcquireCheck();
+
   /**
    * Returns the records of {@code table} that follow {@code after}, in key order. Some may be
    * absent or empty.

@@ -114,8 +114,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     Command command = Command.fromBytes(bytes);
     WriteResult result = null;
     switch (command) {
-      case Command.StageRows _, Command.ApplyRows _ ->
-          services.background().charge(() -> state.apply(command));
+      case Command.StageRows _ -> services.background().chargeStaging(() -> state.apply(command));
+      case Command.ApplyRows _ -> services.background().chargeApplying(() -> state.apply(command));
       case Command.Advance advance -> {
         if (leader != null) {
           leader.prepareAdvance(advance.epoch());
@@ -251,6 +251,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   @Override
   public boolean isIndexing() {
     return state.getRows().getPhase() == StagedRows.Phase.APPLYING;
+  }
+
+  @Override
+  public boolean tryAcquireCheck() {
+    return services.background().tryAcquireCheck();
   }
 
   @Override

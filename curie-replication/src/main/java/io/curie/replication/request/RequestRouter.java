@@ -121,7 +121,7 @@ public final class RequestRouter {
     executor =
         new ReplicaExecutor(
             new RecordExecutor(partitions, monitor, readBatcher, renderer, limits),
-            new QueryExecutor(environment, readBatcher, renderer, records, catalogs, limits),
+            new QueryExecutor(scheduler, readBatcher, renderer, records, catalogs, limits),
             new SiteCounter(siteClient, epochs),
             new TermDirectory(siteClient, epochs),
             new TermExecutor(environment, readBatcher, records.getIndexes()),

@@ -147,6 +147,11 @@ final class FakeGroup {
     }
 
     @Override
+    public boolean tryAcquireCheck() {
+      return site.remainingCheckCount-- > 0;
+    }
+
+    @Override
     public boolean mayHaveStalePostings(RecordKey key) {
       return isIndexing();
     }

@@ -207,17 +207,15 @@ final class QueryTest {
           .unappliedRecords
           .put(RecordKey.of(TABLE, key), CrdtRecord.EMPTY);
     }
-    List<Integer> keyCounts = new ArrayList<>();
+    Request.Query query = createQuery(OPEN, Order.ASCENDING, 1000, null);
 
-    for (int index = 0; index < 100; index++) {
-      var page = site.execute(createQuery(OPEN, Order.ANY, 1000, null), Response.QueryPage.class);
-      assertThat(page.indexing()).isTrue();
-      assertThat(page.keys()).isSubsetOf(matching).doesNotHaveDuplicates();
-      keyCounts.add(page.keys().size());
-    }
+    var complete = site.execute(query, Response.QueryPage.class);
+    site.remainingCheckCount = 250;
+    var partial = site.execute(query, Response.QueryPage.class);
 
-    assertThat(keyCounts.getFirst()).isEqualTo(matching.size());
-    assertThat(keyCounts).anyMatch(keyCount -> keyCount < matching.size());
+    assertThat(complete.keys()).isEqualTo(matching);
+    assertThat(partial.indexing()).isTrue();
+    assertThat(partial.keys()).isNotEmpty().isSubsetOf(matching).hasSizeLessThan(matching.size());
   }
 
   @Test

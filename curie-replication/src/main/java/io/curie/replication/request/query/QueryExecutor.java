@@ -19,7 +19,6 @@ import io.curie.replication.request.catalog.CatalogCache;
 import io.curie.replication.request.replica.ReadBatcher;
 import io.curie.replication.request.replica.ReadBatcher.Replicas;
 import io.curie.replication.request.replica.RecordRenderer;
-import io.curie.replication.runtime.Environment;
 import io.curie.replication.runtime.Scheduler;
 import io.curie.storage.records.IndexCount;
 import io.curie.storage.records.IndexDefinition;
@@ -65,17 +64,15 @@ public final class QueryExecutor {
   private final RecordStore records;
   private final IndexStore indexes;
   private final CatalogCache catalogs;
-  private final CheckBudget checkBudget;
 
   public QueryExecutor(
-      Environment environment,
+      Scheduler scheduler,
       ReadBatcher readBatcher,
       RecordRenderer renderer,
       RecordStore records,
       CatalogCache catalogs,
       ReplyLimits limits) {
-    scheduler = environment.scheduler();
-    checkBudget = new CheckBudget(environment.clock());
+    this.scheduler = scheduler;
     this.readBatcher = readBatcher;
     this.renderer = renderer;
     this.limits = limits;
@@ -295,8 +292,8 @@ public final class QueryExecutor {
 
   /**
    * The rows of an index page. A hit with a pending catch-up row may no longer match, so it is
-   * checked against its record or, beyond the {@link CheckBudget}, omitted; the reply then reports
-   * {@code indexing}, which allows missing keys.
+   * checked against its record or, if the shard has no time for that, omitted; the reply then
+   * reports {@code indexing}, which allows missing keys.
    */
   private final class MatchSlice extends Slice {
     final PageSource.Matches source;
@@ -371,7 +368,7 @@ public final class QueryExecutor {
         IndexHit hit = hits.get(index);
         Partition replica = current.get(hit.partition());
         boolean isPending = replica.mayHaveStalePostings(hit.key());
-        if (isPending && mayOmit && !checkBudget.tryAcquire()) {
+        if (isPending && mayOmit && !replica.tryAcquireCheck()) {
           hasOmitted = true;
         } else if (isPending || isDelayed || request.includesRecords()) {
           CrdtRecord record = replica.getRecord(hit.key());
