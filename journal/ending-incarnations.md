@@ -64,8 +64,18 @@ A retired site used to be merged again when it returned. With pruned floors that
 ## Detection
 
 Reading the code for this work showed two gaps. Partition leaders streamed before the coordinator had checked for a rollback, so the
-new branch could seal an epoch whose summary another site held from the lost one. And a rollback went unnoticed once the site had
-dropped the reused epoch's summary. Streams now wait for the check, and a site remembers the last epoch that can have left it.
+new branch could seal an epoch whose summary another site held from the lost one. And a rollback went unnoticed once either site had
+dropped the reused epoch's summary. Streams now wait for the check, and term ids are kept as ranges. A first fix for the second gap,
+in which a site remembered the last epoch that could have left it, became redundant and was removed.
 
-One gap remains. If the first site that it reaches has seen nothing since the fork, that site merges the reused dots. Waiting for all
-sites would close it, but then one dead site and one power failure would stop replication.
+If the first site that a rolled-back site reaches has seen nothing since the fork, it merges the reused dots. Waiting for all sites would
+prevent that, but then one dead site and one power failure would stop replication. So all sites compare the terms of all actors, and stop
+merging when they differ. A rejoin renames the dots of every fenced actor, not only the site's own, so both salvages merge exactly.
+
+Not detected: a site whose last admitted epoch of the actor is the very one in the image, and one that takes a part of each branch
+while it is connected to both sides. In the second case the two sides still report each other.
+
+## What the simulator found
+
+A version from a salvaged incarnation at first counted as satisfied once the salvage was merged, to spare clients a permanent
+`site_behind`. Two of 1,500 seeds then served a read whose version named a write that the rollback had lost. The exception was removed.

@@ -22,11 +22,19 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
   }
 
   /**
-   * Returns {@code record} with the dots after the fork renamed, to be joined with {@code other}.
+   * Returns {@code record} with the dots after each fork renamed, to be joined with {@code other}.
    */
-  public RecordDiff rename(CrdtRecord record, CrdtRecord other) {
+  public static RecordDiff rename(List<Fork> forks, CrdtRecord record, CrdtRecord other) {
     List<Entry> entries = record.openReader().listAll();
-    List<Entry> otherEntries = other.openReader().listAll();
+    VersionVector frontier = record.getFrontier();
+    for (Fork fork : forks) {
+      entries = fork.rename(entries, other.openReader().listAll());
+      frontier = fork.rename(frontier);
+    }
+    return RecordDiff.create(entries, frontier, VersionVector.EMPTY);
+  }
+
+  private List<Entry> rename(List<Entry> entries, List<Entry> otherEntries) {
     List<Entry> renamed = new ArrayList<>();
     for (Entry entry : entries) {
       if (spansFork(entry)) {
@@ -40,7 +48,7 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
       }
     }
     renamed.sort(null);
-    return RecordDiff.create(renamed, rename(record.getFrontier()), VersionVector.EMPTY);
+    return renamed;
   }
 
   /**

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,16 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   record Image(String vector, List<PartitionImage> partitions) {}
 
   record PartitionImage(VersionVector sequences, NavigableMap<RecordKey, CrdtRecord> records) {
+    SalvageMerge.Copy toCopy() {
+      return new SalvageMerge.Copy(
+          sequences,
+          records.keySet().stream()
+              .filter(BranchHistory::isHistory)
+              .collect(
+                  Collectors.toMap(
+                      BranchHistory::getActor, key -> BranchHistory.fromRecord(get(key)))));
+    }
+
     CrdtRecord get(RecordKey key) {
       return records.getOrDefault(key, CrdtRecord.EMPTY);
     }
@@ -110,17 +121,22 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   /** Merges {@code salvage} through the rebuilt {@code site}, and retires its incarnation. */
   void rejoin(int site, Salvage salvage) {
     int actor = salvage.actor();
-    admin.callUntil(
-        site,
-        "site.fence",
-        Map.of(
-            "cluster",
-            cluster.getConfig().getFingerprint(),
-            "actor",
-            actor,
-            "vector",
-            salvage.image().vector()),
-        result -> getMember(result, "pending_sites").asList().isEmpty());
+    Map<String, Value> fence =
+        admin.callUntil(
+            site,
+            "site.fence",
+            Map.of(
+                "cluster",
+                cluster.getConfig().getFingerprint(),
+                "actor",
+                actor,
+                "vector",
+                salvage.image().vector()),
+            result -> getMember(result, "pending_sites").asList().isEmpty());
+    List<Integer> finalActors =
+        getMember(fence, "fenced_actors").asList().stream()
+            .map(fenced -> (int) fenced.asLong())
+            .toList();
     Image current = createBackup(site);
     int salvageActor = Actor.getSalvageActor(actor);
     restore(
@@ -133,13 +149,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         (restoreId, partition) -> {
           PartitionImage salvaged = salvage.image().partitions().get(partition);
           PartitionImage existing = current.partitions().get(partition);
-          RecordKey historyKey =
-              BranchHistory.getKey(actor, partition, current.partitions().size());
-          var merge =
-              SalvageMerge.create(
-                  actor,
-                  new SalvageMerge.Copy(salvaged.sequences(), salvaged.get(historyKey)),
-                  new SalvageMerge.Copy(existing.sequences(), existing.get(historyKey)));
+          var merge = SalvageMerge.create(finalActors, salvaged.toCopy(), existing.toCopy());
           cluster.log(() -> "partition=" + partition + " " + merge);
           return createChunks(
               new RestoreChunks(partition, restoreId, merge.salvagedSequences(), false),

@@ -92,6 +92,12 @@ final class SimulatedNetwork {
     return heardNanos[site].clone();
   }
 
+  /** Records that {@code site} may know what the site knew that had heard up to {@code carried}. */
+  void recordHeard(int site, long[] carried) {
+    long[] heard = heardNanos[site];
+    Arrays.setAll(heard, origin -> Math.max(heard[origin], carried[origin]));
+  }
+
   void send(Address source, Address destination, Message message) {
     writer.truncate(0);
     MessageCodec.encode(message, writer);
@@ -142,8 +148,7 @@ final class SimulatedNetwork {
     events.schedule(
         delayNanos,
         () -> {
-          long[] heard = heardNanos[destination.site()];
-          Arrays.setAll(heard, origin -> Math.max(heard[origin], carried[origin]));
+          recordHeard(destination.site(), carried);
           receiver.receive(source, destination, bytes);
         });
   }

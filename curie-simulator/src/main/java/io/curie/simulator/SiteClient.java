@@ -54,7 +54,9 @@ final class SiteClient {
           case UNKNOWN_TABLE -> false;
           case UNKNOWN_INDEX, INDEX_BUILDING ->
               request instanceof Request.DropIndex || cluster.getWipeCount(site) > 0 || !isHealthy;
-          case NO_QUORUM, OUTCOME_UNKNOWN, OVERLOADED, DISK_FULL -> !isHealthy;
+          // A graceful restart may cut one attempt of a write, whose context the next one refuses.
+          case OUTCOME_UNKNOWN -> !isHealthy || failure.message().contains("context has changes");
+          case NO_QUORUM, OVERLOADED, DISK_FULL -> !isHealthy;
           default -> false;
         };
     if (!isAllowed) {

@@ -24,6 +24,8 @@ final class SiteOperations {
     RESTORE,
     /** A site runs from old disks for a while, and is then salvaged, rebuilt and rejoined. */
     ROLLBACK,
+    /** A rolled-back site first merges with one that was cut off, and both must rejoin. */
+    DIVERGENCE,
     /** Two nodes of a site lose their disks, and the site is salvaged, rebuilt and rejoined. */
     MAJORITY_LOSS
   }
@@ -86,6 +88,11 @@ final class SiteOperations {
       case RETIREMENT -> retireAndRebuild(site, start);
       case RESTORE -> restore(site, start);
       case ROLLBACK -> rollBack(site, start);
+      case DIVERGENCE -> {
+        if (cluster.getSiteCount() > 2) {
+          diverge(site, site % (cluster.getSiteCount() - 1) + 1, start);
+        }
+      }
       case MAJORITY_LOSS -> loseMajority(site, start);
     }
   }
@@ -161,9 +168,11 @@ final class SiteOperations {
     int source = random.nextBoolean() ? site : random.nextInt(cluster.getSiteCount());
     History.Read start = history.startRead(source, null);
     Backups.Image backup = backups.createBackup(source);
+    long[] heardNanos = cluster.getNetwork().getHeardNanos(source);
     runForRandomTime();
     Runnable heal = mayIsolate(site);
     rebuild(site, wipe(site));
+    cluster.getNetwork().recordHeard(site, heardNanos);
     backups.restore(site, backup);
     history.recordRestore(site, start);
     runForRandomTime();
@@ -178,7 +187,7 @@ final class SiteOperations {
     startFaults.run();
     Runnable endOutage = faults.startOutage(site);
     cluster.restoreSite(site, image);
-    workload.setRolledBackSite(site);
+    workload.setRolledBackSites(List.of(site));
     incarnationListener.accept(site);
     events.runFor(DOWNTIME);
     Runnable heal = mayIsolate(site);
@@ -190,13 +199,47 @@ final class SiteOperations {
       runForRandomTime();
     }
     heal.run();
+    waitUntilRolledBack(site);
+    salvageAndRejoin(List.of(site), endOutage);
+  }
+
+  private void diverge(int site, int follower, Runnable startFaults) {
+    List<Integer> side = List.of(site, follower);
+    Runnable healFollower = isolate(List.of(follower));
+    workload.setRolledBackSites(List.of(follower));
+    events.runFor(DOWNTIME);
+    var image = cluster.copySite(site);
+    events.runFor(ADMISSION_TIME);
+    runForRandomTime();
+    Runnable endOutage = faults.startOutage(site);
+    cluster.restoreSite(site, image);
+    workload.setRolledBackSites(side);
+    incarnationListener.accept(site);
+    events.runFor(DOWNTIME);
+    Runnable heal = isolate(side);
+    healFollower.run();
+    cluster.getNodes(site).forEach(SimulatedNode::start);
+    events.runFor(ADMISSION_TIME.multipliedBy(2));
+    side.forEach(faults::spareSite);
+    startFaults.run();
+    heal.run();
+    waitUntilRolledBack(site);
+    Runnable endFollowerOutage = faults.startOutage(follower);
+    salvageAndRejoin(
+        side,
+        () -> {
+          endOutage.run();
+          endFollowerOutage.run();
+        });
+  }
+
+  private void waitUntilRolledBack(int site) {
     admin.callUntil(
         site,
         "status",
         Map.of(),
         status -> getMember(status, "state").asString().equals("rolled_back"));
     runForRandomTime();
-    salvageAndRejoin(site, endOutage);
   }
 
   /** The survivor of each partition is given time to receive what the other two acknowledged. */
@@ -218,16 +261,21 @@ final class SiteOperations {
     workload.setPausedSite(-1);
     runForRandomTime();
     heal.run();
-    salvageAndRejoin(site, endOutage);
+    salvageAndRejoin(List.of(site), endOutage);
   }
 
-  private void salvageAndRejoin(int site, Runnable endOutage) {
-    Backups.Salvage salvage = backups.createSalvage(site);
-    history.recordSalvage(site);
-    wipe(site).run();
-    workload.setRolledBackSite(-1);
-    rebuild(site, endOutage);
-    backups.rejoin(site, salvage);
+  private void salvageAndRejoin(List<Integer> sites, Runnable endOutage) {
+    List<Backups.Salvage> salvages = sites.stream().map(backups::createSalvage).toList();
+    for (int site : sites) {
+      history.recordSalvage(site);
+      wipe(site).run();
+    }
+    workload.setRolledBackSites(List.of());
+    sites.forEach(site -> rebuild(site, () -> {}));
+    endOutage.run();
+    for (int index = 0; index < sites.size(); index++) {
+      backups.rejoin(sites.get(index), salvages.get(index));
+    }
   }
 
   /** Returns the action that ends the site's outage. */
@@ -245,9 +293,13 @@ final class SiteOperations {
 
   /** Cuts {@code site} off half of the time, and returns the action that heals it. */
   private Runnable mayIsolate(int site) {
-    return random.nextBoolean()
-        ? () -> {}
-        : cluster.getNetwork().cut((from, to) -> (from.site() == site) != (to.site() == site));
+    return random.nextBoolean() ? () -> {} : isolate(List.of(site));
+  }
+
+  private Runnable isolate(List<Integer> side) {
+    return cluster
+        .getNetwork()
+        .cut((from, to) -> side.contains(from.site()) != side.contains(to.site()));
   }
 
   private void runForRandomTime() {

@@ -38,8 +38,8 @@ final class Workload {
   private final double contextProbability;
   private long endNanos;
 
-  /** The site whose versions and contexts mean something else in the other sites, or -1. */
-  private int rolledBackSite = -1;
+  /** The sites whose versions and contexts mean something else in the others. */
+  private List<Integer> rolledBackSites = List.of();
 
   /** The site that gets no new requests, or -1. */
   private int pausedSite = -1;
@@ -65,11 +65,9 @@ final class Workload {
     pausedSite = site;
   }
 
-  /**
-   * Keeps the clients of {@code site}, unless that is -1, from exchanging versions and contexts.
-   */
-  void setRolledBackSite(int site) {
-    rolledBackSite = site;
+  /** Keeps the clients of {@code sites} from exchanging versions and contexts. */
+  void setRolledBackSites(List<Integer> sites) {
+    rolledBackSites = sites;
     // A version may name writes that the rollback has lost.
     acknowledgments.clear();
   }
@@ -144,7 +142,7 @@ final class Workload {
           if (response instanceof Response.Found(RecordData record)) {
             history.checkRecord(read, key, record);
             Write.Context context = history.createContext(record);
-            if (read.site() != rolledBackSite) {
+            if (!rolledBackSites.contains(read.site())) {
               addRecent(contexts.computeIfAbsent(key, _ -> new ArrayList<>()), context);
             }
           } else if (response instanceof Response.Failure failure
@@ -202,7 +200,7 @@ final class Workload {
             history.recordRejection(write, code);
           } else {
             history.recordSuccess(write);
-            if (write.kind == Write.Kind.UPDATE && write.site != rolledBackSite) {
+            if (write.kind == Write.Kind.UPDATE && !rolledBackSites.contains(write.site)) {
               addRecent(
                   acknowledgments,
                   new Acknowledgment(write, ((Response.Written) response).version()));
@@ -213,7 +211,8 @@ final class Workload {
   }
 
   private Write.Content drawContent(SiteClient client, String key) {
-    List<Write.Context> recent = client.getSite() == rolledBackSite ? null : contexts.get(key);
+    List<Write.Context> recent =
+        rolledBackSites.contains(client.getSite()) ? null : contexts.get(key);
     Write.Context context = null;
     if (recent != null && random.nextBoolean(contextProbability)) {
       context = random.nextBoolean() ? recent.getLast() : random.chooseElement(recent);
@@ -242,7 +241,7 @@ final class Workload {
 
   private @Nullable Acknowledgment drawAcknowledgment(SiteClient client) {
     return acknowledgments.isEmpty()
-            || client.getSite() == rolledBackSite
+            || rolledBackSites.contains(client.getSite())
             || random.nextBoolean(0.9)
         ? null
         : random.chooseElement(acknowledgments);

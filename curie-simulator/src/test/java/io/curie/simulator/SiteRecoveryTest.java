@@ -12,10 +12,12 @@ import io.curie.replication.control.ControlMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scenarios in which a site's incarnation ends. */
 final class SiteRecoveryTest {
@@ -55,6 +57,60 @@ final class SiteRecoveryTest {
     assertThat(records.get("edited").conflicts().get(FieldPath.parse("status")))
         .extracting(RecordBody.Candidate::value)
         .containsExactly(Value.of("closed"), Value.of("open"));
+  }
+
+  /**
+   * Site 1 has missed everything since the image, so it cannot tell that site 2 was rolled back.
+   */
+  @ParameterizedTest(name = "seconds={0}")
+  @ValueSource(ints = {5, 60})
+  void sitesOnDifferentBranchesStopMergingUntilOneRejoins(int secondBranchSeconds) {
+    increment(2, "counted", 1);
+    sites.awaitQuiescence();
+    sites.isolate(1);
+    sites.runSeconds(2);
+    var image = cluster.copySite(2);
+    increment(2, "counted", 20);
+    setStatus(2, "first-branch", "open");
+    sites.runSeconds(30);
+    cluster.restoreSite(2, image);
+    sites.heal();
+    sites.isolate(0);
+    assertThat(cluster.startNodes()).isTrue();
+    increment(2, "counted", 300);
+    // These overflow the backlog, so that site 1 also learns terms from a catch-up.
+    IntStream.range(0, 100).forEach(index -> setStatus(2, "second-branch" + index, "open"));
+    sites.runSeconds(secondBranchSeconds);
+    sites.delete(1, "second-branch0");
+    increment(1, "counted", 4000);
+    increment(0, "counted", 50_000);
+    sites.runSeconds(3);
+    Map<String, RecordBody> firstSide = sites.scan(0);
+    Map<String, RecordBody> secondSide = sites.scan(1);
+
+    sites.heal();
+    sites.runSeconds(10);
+
+    assertThat(new SiteOperator(sites, 0).getStatus("peers", 0, "link"))
+        .isEqualTo(Value.of("diverged"));
+    assertThat(new SiteOperator(sites, 1).getStatus("peers", 0, "link"))
+        .isEqualTo(Value.of("diverged"));
+    assertThat(sites.scan(0)).isEqualTo(firstSide);
+    assertThat(sites.scan(1)).isEqualTo(secondSide);
+
+    List<Backups.Salvage> salvages = List.of(backups.createSalvage(2), backups.createSalvage(1));
+    cluster.wipeSite(1);
+    cluster.wipeSite(2);
+    assertThat(cluster.startNodes()).isTrue();
+    backups.rejoin(2, salvages.get(0));
+    backups.rejoin(1, salvages.get(1));
+    Map<String, RecordBody> records = sites.awaitQuiescence();
+
+    assertThat(getCount(records, "counted")).isEqualTo(54_321);
+    assertThat(records)
+        .hasSize(101)
+        .containsKey("first-branch")
+        .doesNotContainKey("second-branch0");
   }
 
   @Test
@@ -152,7 +208,7 @@ final class SiteRecoveryTest {
   void operationUnderLoadAndFaultsBreaksNoInvariant(SiteOperations.Kind kind) {
     var simulation =
         new Simulation(
-            new SimulatedCluster(1, ClusterSettings.of(2, 3, 2, 1, ScriptedCluster.SMALL_BOUNDS)));
+            new SimulatedCluster(1, ClusterSettings.of(3, 3, 2, 1, ScriptedCluster.SMALL_BOUNDS)));
     simulation.start();
     simulation.runOperation(kind, Duration.ofSeconds(10));
     assertThat(simulation.checkConvergence()).isNotEmpty();

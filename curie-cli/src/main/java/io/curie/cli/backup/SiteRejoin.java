@@ -18,7 +18,9 @@ import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +38,7 @@ public final class SiteRejoin {
   private final Manifest salvage;
   private final int actor;
   private final AtomicLong changedCount = new AtomicLong();
+  private final List<Integer> finalActors = new ArrayList<>();
   private String lastProgress = "";
 
   /** Prepares the merge of the latest salvage in {@code directory}. */
@@ -102,6 +105,7 @@ public final class SiteRejoin {
                   Map.of(
                       "cluster", salvage.cluster(), "actor", actor, "vector", salvage.vector())));
       if (fence.path("pending_sites").isEmpty()) {
+        fence.path("fenced_actors").forEach(fenced -> finalActors.add(fenced.asInt()));
         return true;
       }
       obstacle = fence.path("pending_sites") + "; retire any site that is lost";
@@ -123,7 +127,8 @@ public final class SiteRejoin {
     SalvageMerge merge;
     try {
       merge =
-          SalvageMerge.create(actor, readCopy(salvage, partition), readCopy(current, partition));
+          SalvageMerge.create(
+              finalActors, readCopy(salvage, partition), readCopy(current, partition));
     } catch (CurieException e) {
       throw new IOException(
           e.getMessage() + "; `curie backup restore-table` can still copy the salvage", e);
@@ -163,8 +168,16 @@ public final class SiteRejoin {
 
   private SalvageMerge.Copy readCopy(Manifest manifest, int partition) throws IOException {
     try (PartitionReader reader = openPartition(manifest, partition)) {
-      RecordKey key = BranchHistory.getKey(actor, partition, manifest.partitionCount());
-      return new SalvageMerge.Copy(reader.getSequences(), reader.seekRecord(key));
+      Map<Integer, BranchHistory> histories = new HashMap<>();
+      for (KeyedRecord next = reader.readRecord();
+          next != null && !BranchHistory.followsHistories(next.key());
+          next = reader.readRecord()) {
+        if (BranchHistory.isHistory(next.key())) {
+          histories.put(
+              BranchHistory.getActor(next.key()), BranchHistory.fromRecord(next.record()));
+        }
+      }
+      return new SalvageMerge.Copy(reader.getSequences(), histories);
     }
   }
 

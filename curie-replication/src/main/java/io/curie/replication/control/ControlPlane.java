@@ -173,7 +173,7 @@ public final class ControlPlane implements EpochService {
       coordinatorClient.setCoordinatorNode(source.node());
       directory.setHints(announcement.leaderHints(), announcement.downNodeIds());
     }
-    directory.addCheckedSites(announcement.checkedSites());
+    directory.updateCheckedSites(announcement.checkedSites(), announcement.divergedSites());
     if (announcement.layoutVersion() > layout.version()) {
       coordinatorClient.scheduleReport();
     }

@@ -22,7 +22,10 @@ import java.util.stream.Stream;
  * it reaches other sites and backups together with the deltas that it describes.
  */
 public record BranchHistory(List<Branch> branches) {
+  static final BranchHistory EMPTY = new BranchHistory(List.of());
+
   private static final String TABLE = "_branches";
+
   private static final FieldPath FIELD = FieldPath.parse("branches");
   private static final int MAX_BRANCH_COUNT = 128;
 
@@ -30,13 +33,26 @@ public record BranchHistory(List<Branch> branches) {
   public record Branch(long firstSequence, long id) {}
 
   /** Returns the key of the history of {@code actor}: the first candidate in {@code partition}. */
-  public static RecordKey getKey(int actor, int partition, int partitionCount) {
+  static RecordKey getKey(int actor, int partition, int partitionCount) {
     for (int suffix = 0; ; suffix++) {
       String key = actor + "/" + suffix;
       if (Partitioner.getPartition(TABLE, key, partitionCount) == partition) {
         return RecordKey.of(TABLE, key);
       }
     }
+  }
+
+  public static boolean isHistory(RecordKey key) {
+    return key.getTable().equals(TABLE);
+  }
+
+  /** Returns whether no history follows {@code key} in the order of keys. */
+  public static boolean followsHistories(RecordKey key) {
+    return key.getTable().compareTo(TABLE) > 0;
+  }
+
+  public static int getActor(RecordKey key) {
+    return Integer.parseInt(key.getKey().substring(0, key.getKey().indexOf('/')));
   }
 
   public static BranchHistory fromRecord(CrdtRecord record) {
@@ -73,7 +89,7 @@ public record BranchHistory(List<Branch> branches) {
    *
    * @throws CurieException if one history no longer reaches back to the fork
    */
-  public long findLastCommonSequence(BranchHistory other) {
+  long findLastCommonSequence(BranchHistory other) {
     long commonStart =
         branches.stream()
             .filter(other.branches::contains)

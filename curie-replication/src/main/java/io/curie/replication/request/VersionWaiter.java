@@ -1,6 +1,5 @@
 package io.curie.replication.request;
 
-import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.EpochService;
@@ -32,7 +31,7 @@ final class VersionWaiter {
   /** Calls back with true once a published epoch covers {@code version}, or false on timeout. */
   void awaitVersion(VersionVector version, Consumer<Boolean> callback) {
     Epoch latest = epochs.getLatestEpoch();
-    if (latest != null && isCovered(version, latest)) {
+    if (latest != null && latest.vector().covers(version)) {
       callback.accept(true);
       return;
     }
@@ -45,23 +44,11 @@ final class VersionWaiter {
 
   private void onEpoch(Epoch epoch) {
     for (Waiter waiter : List.copyOf(waiters.values())) {
-      if (isCovered(waiter.version(), epoch)) {
+      if (epoch.vector().covers(waiter.version())) {
         // Deferred, so that the partitions, which also listen, learn the epoch first.
         scheduler.defer(() -> complete(waiter.id(), true));
       }
     }
-  }
-
-  /** A salvage holds all that its incarnation wrote, whatever the epoch. */
-  private static boolean isCovered(VersionVector version, Epoch epoch) {
-    for (int index = 0; index < version.size(); index++) {
-      int actor = version.getActor(index);
-      if (epoch.vector().get(actor) < version.getCounter(index)
-          && epoch.vector().get(Actor.getSalvageActor(actor)) == 0) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private void complete(long id, boolean isCovered) {

@@ -105,7 +105,10 @@ final class CatchUpPlanner {
           ? null
           : catchUp;
     }
-    if (state.isRolledBack() || epoch.vector().covers(catchUp.vectorAfter())) {
+    if (state.isRolledBack()
+        || epoch.vector().covers(catchUp.vectorAfter())
+        || links.stream()
+            .anyMatch(link -> link.getSite() == catchUp.sourceSite() && link.hasDiverged())) {
       return null;
     }
     if (!isStaged(catchUp)) {

@@ -8,6 +8,7 @@ import io.curie.replication.control.ControlCodecs;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.SiteLayout;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of the control group's log. */
 sealed interface ControlCommand {
@@ -16,8 +17,10 @@ sealed interface ControlCommand {
    *
    * @param segments its own summary, and those of the epochs that it admits from streams
    * @param floors per actor, the last epoch whose summary is dropped
+   * @param terms null if they are unchanged
    */
-  record StartEpoch(Epoch epoch, List<HistorySegment> segments, VersionVector floors)
+  record StartEpoch(
+      Epoch epoch, List<HistorySegment> segments, VersionVector floors, @Nullable TermHistory terms)
       implements ControlCommand {}
 
   record SetLayout(SiteLayout layout) implements ControlCommand {}
@@ -25,19 +28,16 @@ sealed interface ControlCommand {
   /** Another site has seen epochs of this incarnation that this log does not hold. */
   record MarkRolledBack() implements ControlCommand {}
 
-  /** Sets {@link ControlState#getExportLimit}. */
-  record LimitExports(long lastEpoch) implements ControlCommand {}
-
   default byte[] toBytes() {
     ByteWriter writer = ControlCodecs.createVersionedWriter();
     switch (this) {
       case StartEpoch command -> {
         command.epoch().encode(writer.writeByte(0));
         command.floors().encode(writer.writeList(command.segments(), HistorySegment::encode));
+        writer.writeNullable(command.terms(), TermHistory::encode);
       }
       case SetLayout command -> command.layout().encode(writer.writeByte(1));
       case MarkRolledBack _ -> writer.writeByte(2);
-      case LimitExports command -> writer.writeByte(3).writeVarLong(command.lastEpoch());
     }
     return writer.toByteArray();
   }
@@ -50,10 +50,11 @@ sealed interface ControlCommand {
           new StartEpoch(
               Epoch.decode(reader),
               reader.readList(HistorySegment::decode),
-              VersionVector.decode(reader));
+              VersionVector.decode(reader),
+              reader.readNullable(TermHistory::decode));
       case 1 -> new SetLayout(SiteLayout.decode(reader));
       case 2 -> new MarkRolledBack();
-      case 3 -> new LimitExports(reader.readVarLong());
+
       default -> throw new MalformedDataException("control command has unknown tag " + tag);
     };
   }

@@ -19,6 +19,7 @@ import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class ControlState {
   static final byte[] KEY_PREFIX = StoreKeys.getPartitionPrefix(GroupHost.CONTROL_GROUP);
 
-  static final long NO_EXPORT_LIMIT = Long.MAX_VALUE;
-
   private static final int HISTORY_CHUNK_BYTES = 16 << 10;
 
   private final Store store;
@@ -39,7 +38,7 @@ final class ControlState {
   private @Nullable SiteLayout layout;
   private @Nullable Epoch epoch;
   private boolean isRolledBack;
-  private long exportLimit;
+  private TermHistory terms = TermHistory.EMPTY;
 
   /** Creates an empty state; {@link #load} reads the stored one. */
   ControlState(Store store) {
@@ -53,14 +52,14 @@ final class ControlState {
       layout = reader.readNullable(SiteLayout::decode);
       epoch = reader.readNullable(Epoch::decode);
       isRolledBack = reader.readBoolean();
-      exportLimit = reader.readVarLong();
+      terms = TermHistory.decode(reader);
     }
   }
 
   void save() {
     ByteWriter writer = ControlCodecs.createVersionedWriter();
     writer.writeNullable(layout, SiteLayout::encode).writeNullable(epoch, Epoch::encode);
-    writer.writeBoolean(isRolledBack).writeVarLong(exportLimit);
+    terms.encode(writer.writeBoolean(isRolledBack));
     store.put(StoreTable.STREAMS, KEY_PREFIX, writer.toByteArray());
     histories.values().forEach(SequenceLog::save);
   }
@@ -70,7 +69,6 @@ final class ControlState {
       case StartEpoch start -> startEpoch(start);
       case SetLayout set -> layout = set.layout();
       case MarkRolledBack _ -> isRolledBack = true;
-      case ControlCommand.LimitExports limit -> exportLimit = limit.lastEpoch();
     }
   }
 
@@ -94,13 +92,8 @@ final class ControlState {
     return isRolledBack;
   }
 
-  /**
-   * Returns the last epoch that can have left this site. It is set when a coordinator starts, and
-   * lifted by the first contact, so that a rollback shows however long the site then stays
-   * isolated.
-   */
-  long getExportLimit() {
-    return exportLimit;
+  TermHistory getTerms() {
+    return terms;
   }
 
   /** Returns, per actor, the last admitted epoch whose summary is not held. */
@@ -114,12 +107,6 @@ final class ControlState {
       }
     }
     return floors;
-  }
-
-  /** Returns the term id of an admitted epoch, or 0 if its summary is not held. */
-  int getTermId(int actor, long epochNumber) {
-    List<byte[]> summaries = readSegment(actor, epochNumber, 1).summaries();
-    return summaries.isEmpty() ? 0 : EpochSummary.fromBytes(summaries.getFirst()).termId();
   }
 
   /**
@@ -145,9 +132,7 @@ final class ControlState {
               .formatted(command.epoch().number(), expectedNumber));
     }
     epoch = command.epoch();
-    if (!epoch.pins().isEmpty()) {
-      exportLimit = NO_EXPORT_LIMIT;
-    }
+    terms = Objects.requireNonNullElse(command.terms(), terms);
     for (HistorySegment segment : command.segments()) {
       long number = segment.firstEpoch();
       for (byte[] summary : segment.summaries()) {

@@ -8,6 +8,7 @@ import io.curie.replication.control.CatchUp;
 import io.curie.replication.control.ControlMessage;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.PartitionProgress;
+import io.curie.replication.control.Pin;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.coordinator.ControlCommand.MarkRolledBack;
 import io.curie.replication.control.coordinator.ControlCommand.StartEpoch;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,12 +135,7 @@ public final class Coordinator {
       return;
     }
     LOG.info("This node is the epoch coordinator in term {}", group.getTerm());
-    Epoch last = state.findEpoch();
-    group.propose(
-        new ControlCommand.LimitExports(
-                Math.min(state.getExportLimit(), last == null ? 0 : last.number()))
-            .toBytes(),
-        null);
+
     layoutManager.commitEdit(
         editor -> editor.addConfiguredSites(environment.cluster()), onCommit(this::proposeEpoch));
     isEpochInFlight = true;
@@ -299,11 +296,13 @@ public final class Coordinator {
             layout.version(),
             nodes.getLeaderHints(layout),
             List.copyOf(nodes.listDownNodes(layout)),
-            links.stream()
-                .filter(link -> link.isHeard() && !state.isRolledBack())
-                .map(SiteLink::getSite)
-                .toList());
+            listSites(link -> link.isHeard() && !state.isRolledBack()),
+            listSites(SiteLink::hasDiverged));
     nodes.listShards(layout).forEach(shard -> environment.network().send(shard, announcement));
+  }
+
+  private List<Integer> listSites(Predicate<SiteLink> filter) {
+    return links.stream().filter(filter).map(SiteLink::getSite).toList();
   }
 
   private void recordCatchUpStep(@Nullable CatchUp before, @Nullable CatchUp after) {
@@ -360,23 +359,28 @@ public final class Coordinator {
                       link.getSite())));
       return;
     }
-    if (state.getExportLimit() != ControlState.NO_EXPORT_LIMIT) {
-      group.propose(
-          new ControlCommand.LimitExports(ControlState.NO_EXPORT_LIMIT).toBytes(),
-          onCommit(() -> receivePeerUpdate(link, update)));
-      return;
-    }
+
     PeerUpdate previous = link.findLiveUpdate();
     boolean wasHeard = link.isHeard();
-    if (!link.recordUpdate(update)) {
+    boolean hadDiverged = link.hasDiverged();
+    if (!link.recordUpdate(update, !exchange.listDivergedActors(update).isEmpty())) {
       return;
     }
-    retirements.adopt(update.endedActors());
-    if (!wasHeard) {
-      // Shards that have restarted wait for this announcement before they stream.
+    if (!wasHeard || hadDiverged != link.hasDiverged()) {
+      // The announcement starts or stops the shards' streams with the site.
       hasNewLeaderHints = true;
       scheduleEpochCheck();
     }
+    if (link.hasDiverged()) {
+      if (!hadDiverged) {
+        LOG.error(
+            "Site {} holds another branch of a rolled-back site; merging with it has stopped",
+            link.getSite());
+        peerUpdateTrigger.run();
+      }
+      return;
+    }
+    retirements.adopt(update.endedActors());
     if (layoutManager.getProposedLayout().isRetired(link.getSite())) {
       layoutManager.editLayout(editor -> editor.setRetired(link.getSite(), false));
     }
@@ -406,6 +410,7 @@ public final class Coordinator {
       int site = link.getSite();
       PeerUpdate last = link.isHeard() ? link.findLastUpdate() : null;
       int knownNodesHash = last == null ? configuredNodes.hashCode() : last.knownNodesHash();
+      Pin pin = PinPlanner.findPin(epoch, site);
       var update =
           new PeerUpdate(
               epoch.actor(),
@@ -413,6 +418,7 @@ public final class Coordinator {
               ++peerUpdateCount,
               link.isHeard(),
               state.isRolledBack(),
+              link.seesDivergence(),
               layout.isOpen(),
               epoch.vector(),
               exchange.createHistory(link, requests.getOrDefault(site, VersionVector.EMPTY)),
@@ -420,7 +426,8 @@ public final class Coordinator {
                   catchUpPlanner.getPinRequestId(site),
                   catchUpPlanner.getHeldPinId(site),
                   isTransferring,
-                  PinPlanner.findPin(epoch, site)),
+                  pin,
+                  pin == null ? TermHistory.EMPTY : state.getTerms()),
               retirements.getAnnounced(),
               layout.siteNodes().get(site).hashCode(),
               knownNodesHash == layout.nodes().hashCode() ? List.of() : layout.nodes());

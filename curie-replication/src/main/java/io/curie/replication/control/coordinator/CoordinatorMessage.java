@@ -21,13 +21,15 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    *
    * @param leaderHints the leader's node of each partition that the preferred replica does not lead
    * @param checkedSites the sites whose updates have shown no rollback of this one
+   * @param divergedSites the sites that hold another branch of some rolled-back site
    */
   record Announcement(
       Epoch epoch,
       long layoutVersion,
       Map<Integer, Integer> leaderHints,
       List<Integer> downNodeIds,
-      List<Integer> checkedSites)
+      List<Integer> checkedSites,
+      List<Integer> divergedSites)
       implements CoordinatorMessage {
     public static final int TAG = 7;
 
@@ -38,6 +40,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       leaderHints.forEach((partition, node) -> writer.writeVarInt(partition).writeVarInt(node));
       ControlCodecs.writeIds(downNodeIds, writer);
       ControlCodecs.writeIds(checkedSites, writer);
+      ControlCodecs.writeIds(divergedSites, writer);
     }
 
     public static Announcement decode(ByteReader reader) {
@@ -51,6 +54,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
           epoch,
           layoutVersion,
           leaderHints,
+          ControlCodecs.readIds(reader),
           ControlCodecs.readIds(reader),
           ControlCodecs.readIds(reader));
     }

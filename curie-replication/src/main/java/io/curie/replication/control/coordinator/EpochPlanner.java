@@ -162,8 +162,13 @@ final class EpochPlanner {
     segments.add(
         new HistorySegment(
             actor, number, List.of(new EpochSummary(vector, wallMillis, termId).toBytes())));
+    TermHistory terms = state.getTerms();
+    for (HistorySegment segment : segments) {
+      terms = terms.append(segment);
+    }
     VersionVector floors = exchange.planFloors(vector);
     if (catchUp != null && catchUp.admittedEpoch() == number) {
+      terms = terms.append(catchUp, getSourceTerms(catchUp), actor);
       // A catch-up brings no summaries, so those before it would precede a gap.
       for (int index = 0; index < vector.size(); index++) {
         int origin = vector.getActor(index);
@@ -181,7 +186,20 @@ final class EpochPlanner {
             catchUp,
             number == 1 ? List.of() : retirements.planClosedActors(),
             planAsOfMillis(vector, admitted, wallMillis));
-    return new StartEpoch(epoch, segments, floors);
+    return new StartEpoch(epoch, segments, floors, terms.equals(state.getTerms()) ? null : terms);
+  }
+
+  private TermHistory getSourceTerms(CatchUp catchUp) {
+    return links.stream()
+        .map(SiteLink::findLastUpdate)
+        .filter(Objects::nonNull)
+        .map(PeerUpdate::catchUp)
+        .filter(
+            source ->
+                source.grantedPin() != null && source.grantedPin().catchUpId() == catchUp.id())
+        .map(PeerUpdate.CatchUpState::terms)
+        .findFirst()
+        .orElse(TermHistory.EMPTY);
   }
 
   /** An epoch holds every write acknowledged before the origin proposed its successor. */

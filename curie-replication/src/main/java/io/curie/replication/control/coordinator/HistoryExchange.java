@@ -1,6 +1,5 @@
 package io.curie.replication.control.coordinator;
 
-import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.replication.control.CatchUp;
 import io.curie.replication.control.Epoch;
@@ -73,13 +72,19 @@ final class HistoryExchange {
    * fenced this incarnation.
    */
   boolean provesRollback(PeerUpdate update) {
-    Epoch epoch = state.getEpoch();
-    long admittedEpoch = update.vector().get(epoch.actor());
-    long admittedTermId = update.history().termIds().get(epoch.actor());
-    int localTermId = admittedTermId == 0 ? 0 : state.getTermId(epoch.actor(), admittedEpoch);
-    return update.endedActors().isFenced(epoch.actor())
-        || admittedEpoch > Math.min(epoch.number(), state.getExportLimit())
-        || (localTermId != 0 && localTermId != admittedTermId);
+    int actor = state.getEpoch().actor();
+    return update.endedActors().isFenced(actor)
+        || update.vector().get(actor) > state.getEpoch().number()
+        || listDivergedActors(update).contains(actor);
+  }
+
+  /**
+   * Returns the actors of which the sender of {@code update} holds another branch than this site.
+   */
+  List<Integer> listDivergedActors(PeerUpdate update) {
+    return state
+        .getTerms()
+        .listMismatches(state.getEpoch().vector(), update.vector(), update.history().termIds());
   }
 
   /** Returns, per site index, the first epoch of each actor to request from that site. */
@@ -118,13 +123,6 @@ final class HistoryExchange {
   /** Returns the history part of the next update for {@code link}. */
   PeerUpdate.History createHistory(SiteLink link, VersionVector requests) {
     VersionVector vector = state.getEpoch().vector();
-    VersionVector termIds = VersionVector.EMPTY;
-    for (int index = 0; index < vector.size(); index++) {
-      int actor = vector.getActor(index);
-      if (Actor.getSite(actor) == link.getSite()) {
-        termIds = termIds.with(actor, state.getTermId(actor, vector.getCounter(index)));
-      }
-    }
     List<HistorySegment> segments = new ArrayList<>();
     PeerUpdate update = link.findLiveUpdate();
     if (update != null && !state.isRolledBack()) {
@@ -140,13 +138,11 @@ final class HistoryExchange {
         }
       }
     }
-    return new PeerUpdate.History(state.getFloors(), termIds, requests, segments);
+    return new PeerUpdate.History(
+        state.getFloors(), state.getTerms().getTermIds(vector), requests, segments);
   }
 
-  /**
-   * Returns, per actor, the last summary to drop once {@code vector} is admitted. The last one that
-   * every site has admitted is kept, for its term id.
-   */
+  /** Returns, per actor, the last summary to drop once {@code vector} is admitted. */
   VersionVector planFloors(VersionVector vector) {
     VersionVector admittedEverywhere = vector;
     for (SiteLink link : links) {
@@ -160,8 +156,7 @@ final class HistoryExchange {
     for (int index = 0; index < vector.size(); index++) {
       int actor = vector.getActor(index);
       long overflow = vector.getCounter(index) - environment.tuning().retainedEpochCount();
-      floors =
-          floors.with(actor, Math.max(0, Math.max(overflow, admittedEverywhere.get(actor) - 1)));
+      floors = floors.with(actor, Math.max(0, Math.max(overflow, admittedEverywhere.get(actor))));
     }
     return floors;
   }

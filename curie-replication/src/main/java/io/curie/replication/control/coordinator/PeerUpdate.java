@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence orders the updates that one coordinator sends within one epoch
  * @param hearsRecipient whether the sender has recently received an update from the recipient
+ * @param seesDivergence whether the recipient's last update had another term id for some epoch
  * @param isOpen whether the sender serves clients
  * @param vector the vector of the sender's last committed epoch
  * @param knownNodesHash the hash of the recipient's node list as the sender knows it
@@ -29,6 +30,7 @@ public record PeerUpdate(
     long sequence,
     boolean hearsRecipient,
     boolean isRolledBack,
+    boolean seesDivergence,
     boolean isOpen,
     VersionVector vector,
     History history,
@@ -43,8 +45,7 @@ public record PeerUpdate(
    * The exchange of epoch summaries.
    *
    * @param floors per actor, the last epoch whose summary the sender cannot supply
-   * @param termIds per actor of the recipient's site, the term id of the epoch in the sender's
-   *     vector
+   * @param termIds per actor, the term id of the epoch in the sender's vector, if it is known
    * @param requests per actor, the first epoch that the sender asks the recipient for
    */
   public record History(
@@ -75,12 +76,17 @@ public record PeerUpdate(
    * @param heldPinId nonzero while the sender transfers from that pin of the recipient
    * @param isTransferring whether the sender is receiving a catch-up from any site
    * @param grantedPin the pin that the sender keeps for the recipient
+   * @param terms the sender's while it keeps that pin, and otherwise empty
    */
   public record CatchUpState(
-      long pinRequestId, long heldPinId, boolean isTransferring, @Nullable Pin grantedPin) {
+      long pinRequestId,
+      long heldPinId,
+      boolean isTransferring,
+      @Nullable Pin grantedPin,
+      TermHistory terms) {
     void encode(ByteWriter writer) {
       writer.writeVarLong(pinRequestId).writeVarLong(heldPinId).writeBoolean(isTransferring);
-      writer.writeNullable(grantedPin, Pin::encode);
+      terms.encode(writer.writeNullable(grantedPin, Pin::encode));
     }
 
     static CatchUpState decode(ByteReader reader) {
@@ -88,7 +94,8 @@ public record PeerUpdate(
           reader.readVarLong(),
           reader.readVarLong(),
           reader.readBoolean(),
-          reader.readNullable(Pin::decode));
+          reader.readNullable(Pin::decode),
+          TermHistory.decode(reader));
     }
   }
 
@@ -112,7 +119,11 @@ public record PeerUpdate(
   public void encode(ByteWriter writer) {
     writer.writeByte(TAG).writeInt(actor).writeVarInt(coordinatorNode).writeVarLong(sequence);
     vector.encode(
-        writer.writeBoolean(hearsRecipient).writeBoolean(isRolledBack).writeBoolean(isOpen));
+        writer
+            .writeBoolean(hearsRecipient)
+            .writeBoolean(isRolledBack)
+            .writeBoolean(seesDivergence)
+            .writeBoolean(isOpen));
     history.encode(writer);
     catchUp.encode(writer);
     endedActors.encode(writer);
@@ -124,6 +135,7 @@ public record PeerUpdate(
         reader.readInt(),
         reader.readVarInt(),
         reader.readVarLong(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),

@@ -101,7 +101,8 @@ final class Retirements {
   }
 
   /**
-   * Serves {@code site.fence}: the sites that must report before the actor's last epoch is final.
+   * Serves {@code site.fence}: the sites that must report before each fenced actor's last epoch is
+   * final.
    */
   Value fence(AdminArguments arguments) {
     if (!arguments.getString("cluster").equals(cluster.getFingerprint())) {
@@ -113,10 +114,13 @@ final class Retirements {
     VersionVector causes = arguments.decode("vector", VersionVector::decode);
     checkStopped(actors);
     adopt(new EndedActors(actors, List.of()));
+    List<Integer> fenced = layoutManager.getProposedLayout().endedActors().fenced();
     return Value.from(
         Map.of(
+            "fenced_actors",
+            fenced,
             "pending_sites",
-            listPendingSites(actors, causes).stream()
+            listPendingSites(fenced, causes).stream()
                 .map(site -> cluster.sites().get(site).name())
                 .toList()));
   }

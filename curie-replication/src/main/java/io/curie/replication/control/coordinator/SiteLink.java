@@ -16,6 +16,7 @@ final class SiteLink {
   private final Environment environment;
   private final int site;
   private @Nullable PeerUpdate lastUpdate;
+  private boolean seesDivergence;
   private long lastUpdateNanos;
   private long lastConnectedNanos;
   private long reconnectionNanos;
@@ -33,8 +34,12 @@ final class SiteLink {
     return site;
   }
 
-  /** Records {@code update} and returns true, unless a later one has arrived recently. */
-  boolean recordUpdate(PeerUpdate update) {
+  /**
+   * Records {@code update} and returns true, unless a later one has arrived recently.
+   *
+   * @param hasOtherTerms whether it has another term id than this site for some epoch
+   */
+  boolean recordUpdate(PeerUpdate update, boolean hasOtherTerms) {
     if (lastUpdate != null && isHeard() && update.precedes(lastUpdate)) {
       return false;
     }
@@ -42,6 +47,7 @@ final class SiteLink {
       reconnectionNanos = getNowNanos();
     }
     lastUpdate = update;
+    seesDivergence = hasOtherTerms;
     lastUpdateNanos = getNowNanos();
     if (findLiveUpdate() != null) {
       lastConnectedNanos = lastUpdateNanos;
@@ -63,9 +69,22 @@ final class SiteLink {
   /** Returns the last update if the link works in both directions and the site can be merged. */
   @Nullable PeerUpdate findLiveUpdate() {
     PeerUpdate update = lastUpdate;
-    return update != null && isHeard() && update.hearsRecipient() && !update.isRolledBack()
+    return update != null
+            && isHeard()
+            && update.hearsRecipient()
+            && !update.isRolledBack()
+            && !hasDiverged()
         ? update
         : null;
+  }
+
+  /** Only the site that has more of an actor can compare its terms, so it tells the other. */
+  boolean seesDivergence() {
+    return isHeard() && seesDivergence;
+  }
+
+  boolean hasDiverged() {
+    return lastUpdate != null && isHeard() && (seesDivergence || lastUpdate.seesDivergence());
   }
 
   boolean isHeard() {

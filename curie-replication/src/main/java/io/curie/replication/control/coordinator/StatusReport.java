@@ -186,6 +186,9 @@ final class StatusReport {
     if (update.isRolledBack()) {
       return "rolled_back";
     }
+    if (link.hasDiverged()) {
+      return "diverged";
+    }
     return update.hearsRecipient() ? "up" : "one_way";
   }
 

@@ -77,8 +77,9 @@ public final class LocalDirectory implements SiteDirectory {
         && !getLayout().endedActors().isFenced(actor);
   }
 
-  public void addCheckedSites(List<Integer> sites) {
-    checkedSites.addAll(sites);
+  public void updateCheckedSites(List<Integer> heardSites, List<Integer> divergedSites) {
+    checkedSites.addAll(heardSites);
+    checkedSites.removeAll(divergedSites);
   }
 
   @Override

@@ -84,8 +84,8 @@ final class NeighborsTest implements Clock {
   private void runSeconds(int seconds, boolean peerAdmits) {
     for (int second = 0; second < seconds; second++) {
       nowNanos += 1_000_000_000;
-      peer.recordUpdate(createUpdate(createVector(peerAdmits ? epochNumber : 0, 100, 500)));
-      origin.recordUpdate(createUpdate(createVector(0, 5000, 504)));
+      peer.recordUpdate(createUpdate(createVector(peerAdmits ? epochNumber : 0, 100, 500)), false);
+      origin.recordUpdate(createUpdate(createVector(0, 5000, 504)), false);
       epochNumber++;
       neighbors.updateLags(createEpoch());
     }
@@ -96,12 +96,13 @@ final class NeighborsTest implements Clock {
   }
 
   private PeerUpdate createUpdate(VersionVector vector) {
-    var catchUp = new PeerUpdate.CatchUpState(0, 0, isTransferring, null);
+    var catchUp = new PeerUpdate.CatchUpState(0, 0, isTransferring, null, TermHistory.EMPTY);
     return new PeerUpdate(
         CURRENT,
         0,
         nowNanos,
         true,
+        false,
         false,
         false,
         vector,
