@@ -136,6 +136,28 @@ final class FaultInjector {
     };
   }
 
+  /**
+   * Crashes one node of each site for most of {@code duration}, often during a membership change.
+   * The crash counts as a fault only at its instant, so the site must recover without that node.
+   */
+  void startNodeOutages(Duration duration) {
+    for (int site = 0; site < cluster.getSiteCount(); site++) {
+      SimulatedNode node = random.chooseElement(cluster.getNodes(site));
+      if (random.nextBoolean(0.7)) {
+        Fault change = random.nextBoolean() ? Fault.NODE_ADDITION : Fault.NODE_REMOVAL;
+        startFault(change, random.chooseElement(cluster.getNodes(site)), Duration.ZERO);
+      }
+      events.schedule(
+          random.nextMillis(0, 2000),
+          () -> {
+            cluster.log(() -> "outage of " + node);
+            node.crash();
+            sites.get(node.getSite()).lastFaultNanos = events.getNowNanos();
+          });
+      events.schedule(duration, node::start);
+    }
+  }
+
   /** Returns whether {@code site} has had no local fault since {@code sinceNanos}. */
   boolean isHealthySince(int site, long sinceNanos) {
     SiteState state = sites.get(site);

@@ -16,6 +16,9 @@ final class Simulation {
   private static final double OPERATION_PROBABILITY =
       Double.parseDouble(System.getProperty("siteOperationProbability", "0.25"));
 
+  /** Leaves time for a request to start after the recovery time, and to fail. */
+  private static final Duration OUTAGE_DURATION = Duration.ofSeconds(16);
+
   private final RandomSource random;
   private final SimulatedCluster cluster;
   private final History history;
@@ -59,6 +62,11 @@ final class Simulation {
       }
       checkConvergence();
     } while (random.nextBoolean(0.15));
+    if (random.nextBoolean(0.25)) {
+      faults.startNodeOutages(OUTAGE_DURATION);
+      runWorkload(OUTAGE_DURATION);
+      checkConvergence();
+    }
   }
 
   void start() {
