@@ -6,6 +6,7 @@ import io.curie.bench.run.Testbed;
 import io.curie.bench.run.Workload;
 import io.curie.bench.trace.TraceWorkload;
 import io.curie.bench.workload.ClassesWorkload;
+import io.curie.bench.workload.FailoverWorkload;
 import io.curie.bench.workload.HealWorkload;
 import io.curie.bench.workload.HotRecordWorkload;
 import io.curie.bench.workload.HotTermWorkload;
@@ -92,11 +93,12 @@ public final class Benchmark {
       case "hot-term" -> new HotTermWorkload(workloadOptions);
       case "mass-delete" -> new MassDeleteWorkload(workloadOptions);
       case "node-changes" -> new NodeChangesWorkload(workloadOptions);
+      case "failover" -> new FailoverWorkload(workloadOptions);
       case "hot-record" -> new HotRecordWorkload(workloadOptions);
       case "large-set" -> new LargeSetWorkload(workloadOptions);
       default ->
           throw new IllegalArgumentException(
-              "--workload is %s, but must be registry, classes, patterns, heal, hot-term, mass-delete, hot-record, large-set or node-changes"
+              "--workload is %s, but must be registry, classes, patterns, heal, failover, hot-term, mass-delete, hot-record, large-set or node-changes"
                   .formatted(options.workloadName));
     };
   }

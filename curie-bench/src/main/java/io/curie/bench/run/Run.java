@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -173,10 +174,17 @@ public final class Run implements AutoCloseable {
 
   /** Starts to send the requests of {@code source} through all sessions. */
   public Load startLoad(Load.Source source, Pacing pacing) {
+    return startLoad(source, pacing, UnaryOperator.identity());
+  }
+
+  /**
+   * Like {@link #startLoad(Load.Source, Pacing)}, with each session wrapped by {@code decorator}.
+   */
+  public Load startLoad(Load.Source source, Pacing pacing, UnaryOperator<Load.Sender> decorator) {
     if (pacing.isOpenLoop()) {
       phase.addFigure("intended_rate", pacing.requestsPerSecond());
     }
-    return new Load(sessions, source, pacing, random.split());
+    return new Load(sessions.stream().map(decorator).toList(), source, pacing, random.split());
   }
 
   /** Defines an index, and waits until it is ready in every site that can be reached. */
