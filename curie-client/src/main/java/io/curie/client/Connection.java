@@ -128,7 +128,9 @@ final class Connection {
   void checkTimeouts(long nowNanos) {
     long probeDelayNanos = options.nodeTimeoutNanos() / 4;
     long silenceNanos = nowNanos - silentSinceNanos;
-    if (isProbing && silenceNanos > options.nodeTimeoutNanos()) {
+    // The first TLS handshake of a JVM is slow.
+    long timeoutNanos = options.nodeTimeoutNanos() * (isEstablished ? 1 : 2);
+    if (isProbing && silenceNanos > timeoutNanos) {
       fail("no response within " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms");
     } else if (!isProbing && !isIdle() && silenceNanos > probeDelayNanos) {
       isProbing = true;

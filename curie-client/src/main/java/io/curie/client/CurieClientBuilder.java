@@ -20,7 +20,7 @@ public final class CurieClientBuilder {
   private String token = "";
   private @Nullable SSLContext sslContext;
   private Duration requestTimeout = Duration.ofSeconds(15);
-  private Duration nodeTimeout = Duration.ofSeconds(1);
+  private Duration nodeTimeout = Duration.ofMillis(500);
   private Duration failoverDelay = Duration.ofSeconds(5);
   private int maxInFlightRequests = 8192;
 
@@ -60,7 +60,8 @@ public final class CurieClientBuilder {
   }
 
   /**
-   * Sets how long a node may be silent before its requests move to another; by default 1 second.
+   * Sets how long a node may be silent before its requests move to another; by default 500 ms, the
+   * time in which its site elects new leaders. A new connection gets twice as long.
    */
   public CurieClientBuilder nodeTimeout(Duration nodeTimeout) {
     this.nodeTimeout = checkPositive("nodeTimeout", nodeTimeout);

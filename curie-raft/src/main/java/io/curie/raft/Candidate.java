@@ -27,11 +27,11 @@ final class Candidate implements Role {
   }
 
   /**
-   * Returns whether this pre-vote started together with the equally good {@code other} and takes
-   * precedence. If both went on, they would split the vote and double the failover time.
+   * Returns whether this pre-vote takes precedence over the equally good {@code other}. If both
+   * went on or both yielded, the failover would take a second election timeout.
    */
   boolean precedes(int otherNode, VoteRequest other) {
-    return elapsedTicks == 0 && local.node < otherNode && request.equals(other);
+    return local.node < otherNode && request.equals(other);
   }
 
   void onVoteReply(int voter, VoteReply reply) {

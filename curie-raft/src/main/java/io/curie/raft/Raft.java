@@ -33,6 +33,9 @@ public final class Raft {
   /** Campaigns since a leader was last known. They back off, in case disks are slow. */
   private int campaignCount;
 
+  /** The tick at which the current series of pre-votes began. */
+  private long preVoteStartTick;
+
   /** Starts a follower. {@code state} must be durable before the host sends any message. */
   public Raft(int node, ReplicaState state, RaftHost host, RandomGenerator random) {
     local = new LocalReplica(node, state, host, random);
@@ -214,7 +217,10 @@ public final class Raft {
         switch (role) {
           case Leader _ -> true;
           case Follower follower -> follower.hasLeaderContact();
-          case Candidate candidate -> candidate.precedes(sender, request);
+          case Candidate candidate ->
+              // A candidate that cannot win, for example because nobody hears it, must give way.
+              local.tickCount - preVoteStartTick < Timeouts.PRECEDENCE_TICKS
+                  && candidate.precedes(sender, request);
         };
     boolean isGranted = !isContested && request.term() > getTerm() && canSupport(request);
     if (isGranted && role instanceof Candidate candidate && candidate.isPreVote()) {
@@ -258,6 +264,9 @@ public final class Raft {
   }
 
   private void startPreVote() {
+    if (!(role instanceof Candidate candidate && candidate.isPreVote())) {
+      preVoteStartTick = local.tickCount;
+    }
     // A pre-vote reply needs no sync, so the retry can be quick. Grants stay valid across retries.
     int timeoutTicks = Timeouts.PRE_VOTE_RETRY_TICKS + local.random.nextInt(2);
     startCampaign(new Candidate(local, true, timeoutTicks));

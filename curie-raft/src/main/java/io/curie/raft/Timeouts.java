@@ -7,12 +7,15 @@ package io.curie.raft;
 final class Timeouts {
   static final int HEARTBEAT_TICKS = 2;
   static final int MIN_ELECTION_TICKS = 8;
-  static final int MAX_ELECTION_TICKS = 12;
+  static final int MAX_ELECTION_TICKS = 10;
 
   /** Pre-votes are denied this long after a heartbeat. It allows for unaligned ticks. */
   static final int LEADER_CONTACT_TICKS = MIN_ELECTION_TICKS - 2;
 
   static final int PRE_VOTE_RETRY_TICKS = 2;
+
+  /** For this long, the lower node id wins between two equal pre-votes. */
+  static final int PRECEDENCE_TICKS = MIN_ELECTION_TICKS;
 
   /** The extra time that the preferred leader of a new group gets to start. */
   static final int PREFERRED_LEADER_TICKS = 20;

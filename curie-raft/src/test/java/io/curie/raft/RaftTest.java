@@ -191,6 +191,24 @@ final class RaftTest implements RaftHost {
   }
 
   @Test
+  void lowerNodeKeepsPrecedenceInDelayedPreVoteButNotForever() {
+    while (getSent(2, VoteRequest.class).isEmpty()) {
+      runHeartbeat();
+    }
+    VoteRequest equalRequest = getSent(2, VoteRequest.class).getFirst();
+    for (int tick = 0; tick < 3; tick++) {
+      raft.tick(++tickCount);
+      receive(2, equalRequest);
+    }
+    assertThat(getSent(2, VoteReply.class)).hasSize(3).noneMatch(VoteReply::isGranted);
+    for (int tick = 0; tick < Timeouts.PRECEDENCE_TICKS; tick++) {
+      raft.tick(++tickCount);
+    }
+    receive(2, equalRequest);
+    assertThat(getSent(2, VoteReply.class).getLast().isGranted()).isTrue();
+  }
+
+  @Test
   void encodesMessagesAndRejectsTruncatedOnes() {
     List<RaftMessage> messages =
         List.of(

@@ -28,6 +28,9 @@ public final class CallClient {
   /** Silence is counted in ticks, so that a pause of this process times out no call. */
   private static final int MAX_SILENT_TICK_COUNT = 6;
 
+  /** A server that has calls sends something within two ticks. */
+  private static final int MAX_PEER_SILENT_TICK_COUNT = 3;
+
   /** A write first confirms a channel that was idle for longer, since its server may be down. */
   private static final long MAX_IDLE_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -39,6 +42,11 @@ public final class CallClient {
     long nextOpenNanos;
     long lastReceiveNanos;
     boolean isSuspected;
+
+    /** The ticks since its last message during which a call was pending. */
+    int silentTickCount;
+
+    long lastCountedTick;
 
     Peer(Address address) {
       this.address = address;
@@ -52,6 +60,7 @@ public final class CallClient {
     final long deadlineNanos;
     final Consumer<ReplicaReply> callback;
     boolean isSent;
+    boolean isReroutable;
     int silentTickCount;
 
     PendingCall(
@@ -75,6 +84,7 @@ public final class CallClient {
   private final Map<Address, Peer> peers = new HashMap<>();
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
   private long lastCallId;
+  private long tickCount;
   private boolean isTickScheduled;
 
   public CallClient(Environment environment, Handler localHandler) {
@@ -85,15 +95,37 @@ public final class CallClient {
     localPeer = new Peer(environment.address());
   }
 
-  /** Starts a call. If {@code destination} is this shard, {@code callback} may run at once. */
+  /**
+   * Starts a call that another replica could serve, so it ends as soon as {@code destination} is
+   * suspected. If that is this shard, {@code callback} may run at once.
+   */
   public void call(
       Address destination,
       ReplicaRequest request,
       long deadlineNanos,
       Consumer<ReplicaReply> callback) {
+    startCall(destination, request, deadlineNanos, /* isReroutable= */ true, callback);
+  }
+
+  /** Starts a call that only {@code destination} can serve, and that outlasts a short stall. */
+  void callFixedShard(
+      Address destination,
+      ReplicaRequest request,
+      long deadlineNanos,
+      Consumer<ReplicaReply> callback) {
+    startCall(destination, request, deadlineNanos, /* isReroutable= */ false, callback);
+  }
+
+  private void startCall(
+      Address destination,
+      ReplicaRequest request,
+      long deadlineNanos,
+      boolean isReroutable,
+      Consumer<ReplicaReply> callback) {
     boolean isLocal = destination.equals(localPeer.address);
     Peer peer = isLocal ? localPeer : peers.computeIfAbsent(destination, Peer::new);
     var call = new PendingCall(++lastCallId, peer, request, deadlineNanos, callback);
+    call.isReroutable = isReroutable;
     pendingCalls.put(call.id, call);
     scheduleTick();
     if (isLocal) {
@@ -125,7 +157,7 @@ public final class CallClient {
     }
     boolean hasServerRestarted =
         peer.channelId != NO_CHANNEL && peer.channelId != opened.channelId();
-    peer.lastReceiveNanos = getNowNanos();
+    recordActivity(peer);
     peer.channelId = opened.channelId();
     peer.isSuspected = false;
     for (PendingCall call : new ArrayList<>(pendingCalls.values())) {
@@ -141,15 +173,21 @@ public final class CallClient {
     PendingCall call = pendingCalls.get(callId);
     if (call != null) {
       call.silentTickCount = 0;
+      recordActivity(call.peer);
     }
   }
 
   public void onReply(RequestMessage.Reply message) {
     PendingCall call = pendingCalls.remove(message.callId());
     if (call != null) {
-      call.peer.lastReceiveNanos = getNowNanos();
+      recordActivity(call.peer);
       call.callback.accept(message.reply());
     }
+  }
+
+  private void recordActivity(Peer peer) {
+    peer.lastReceiveNanos = getNowNanos();
+    peer.silentTickCount = 0;
   }
 
   private long getNowNanos() {
@@ -189,12 +227,24 @@ public final class CallClient {
     }
   }
 
+  /** Counts the current tick, and returns whether {@code call} has been silent for too long. */
+  private boolean countSilence(PendingCall call) {
+    Peer peer = call.peer;
+    if (peer.lastCountedTick != tickCount) {
+      peer.silentTickCount = peer.lastCountedTick == tickCount - 1 ? peer.silentTickCount + 1 : 1;
+      peer.lastCountedTick = tickCount;
+    }
+    return ++call.silentTickCount > MAX_SILENT_TICK_COUNT
+        || (call.isReroutable && peer.silentTickCount > MAX_PEER_SILENT_TICK_COUNT);
+  }
+
   private void expireCalls() {
     isTickScheduled = false;
     long nowNanos = getNowNanos();
+    tickCount++;
     List<PendingCall> expiredCalls = new ArrayList<>();
     for (PendingCall call : pendingCalls.values()) {
-      if (call.peer != localPeer && ++call.silentTickCount > MAX_SILENT_TICK_COUNT) {
+      if (call.peer != localPeer && countSilence(call)) {
         call.peer.channelId = NO_CHANNEL;
         call.peer.isSuspected = true;
         expiredCalls.add(call);

@@ -33,6 +33,10 @@ public final class ReplicaSelector {
   private final Partitions partitions;
   private final CallClient calls;
   private final int[] leaderHints;
+
+  /** Per partition, the directory's leader when the hint was set. A newer one replaces the hint. */
+  private final int[] supersededLeaders;
+
   private final Map<Address, BitSet> partitionsByShard = new HashMap<>();
   private BitSet localPartitions = new BitSet();
 
@@ -48,6 +52,7 @@ public final class ReplicaSelector {
     this.partitions = partitions;
     this.calls = calls;
     leaderHints = new int[environment.cluster().partitionCount()];
+    supersededLeaders = new int[leaderHints.length];
     Arrays.fill(leaderHints, UNKNOWN_NODE);
   }
 
@@ -77,6 +82,7 @@ public final class ReplicaSelector {
 
   /** Records that {@code shard} did not act as the leader, and gave {@code reply} instead. */
   public void reportLeaderMiss(int partition, Address shard, ReplicaReply reply) {
+    supersededLeaders[partition] = directory.getLeaderNode(partition);
     leaderHints[partition] =
         reply instanceof ReplicaReply.NotLeader(int leaderNode) && leaderNode != UNKNOWN_NODE
             ? leaderNode
@@ -305,8 +311,11 @@ public final class ReplicaSelector {
   }
 
   private int getPresumedLeaderNode(int partition) {
-    int hint = leaderHints[partition];
-    return hint == UNKNOWN_NODE ? directory.getLeaderNode(partition) : hint;
+    int announcedNode = directory.getLeaderNode(partition);
+    if (announcedNode != supersededLeaders[partition]) {
+      leaderHints[partition] = UNKNOWN_NODE;
+    }
+    return leaderHints[partition] == UNKNOWN_NODE ? announcedNode : leaderHints[partition];
   }
 
   private int getNextReplicaNode(int partition, int node) {

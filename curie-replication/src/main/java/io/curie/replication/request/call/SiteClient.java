@@ -64,7 +64,7 @@ public record SiteClient(
   /** Repeats the call if {@code shard} has restarted since the last one, and so did not run it. */
   private void callAcrossRestart(
       Address shard, ReplicaRequest request, long deadlineNanos, Consumer<ReplicaReply> callback) {
-    calls.call(
+    calls.callFixedShard(
         shard,
         request,
         deadlineNanos,
@@ -72,7 +72,7 @@ public record SiteClient(
           if (reply instanceof ReplicaReply.Unknown
               && !calls.isSuspected(shard)
               && !hasPassed(deadlineNanos)) {
-            calls.call(shard, request, deadlineNanos, callback);
+            calls.callFixedShard(shard, request, deadlineNanos, callback);
           } else {
             callback.accept(reply);
           }
