@@ -9,7 +9,6 @@ import io.curie.bench.run.Run;
 import io.curie.bench.run.Workload;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
-import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
 import io.curie.protocol.Value;
 import java.io.IOException;
@@ -81,8 +80,12 @@ public final class FailoverWorkload implements Workload {
   }
 
   @Override
-  public void execute(Run run) throws IOException, InterruptedException {
+  public void checkPreconditions(Run run) {
     var _ = run.getFaultInjector();
+  }
+
+  @Override
+  public void execute(Run run) throws IOException, InterruptedException {
     Load.Source source = Steps.loadRegistry(run, options)::createRequest;
     Steps.runWarmup(run, source, options);
     Pacing pacing = options.getPacing();
@@ -104,10 +107,9 @@ public final class FailoverWorkload implements Workload {
   private void runTrial(Run run, Load.Source source, Pacing pacing, NodeFault fault, int nodeId)
       throws IOException, InterruptedException {
     Topology topology = readTopology(run);
-    var status = (Response.Admin) run.call(SITE, new Request.Admin("status", Value.from(Map.of())));
+    Value status = run.administer(SITE, "status", Map.of());
     Phase phase = run.beginPhase(formatPhaseName(fault, nodeId), true);
-    phase.addFigure(
-        "is_coordinator", Value.from(nodeId).equals(status.result().asMap().get("coordinator")));
+    phase.addFigure("is_coordinator", Value.from(nodeId).equals(status.asMap().get("coordinator")));
     Queue<Sample> samples = new ConcurrentLinkedQueue<>();
     long injectionNanos;
     try (Load _ =

@@ -1,0 +1,51 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the timeouts of a failover, in simulated time. Node 0 is the coordinator. */
+final class FailoverScenarioTest {
+  private static final Duration FAILOVER_LIMIT = Duration.ofMillis(800);
+
+  @ParameterizedTest(name = "nodeId={0}")
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void requestsThatStartDuringAFailoverEndWithIt(int nodeId) {
+    var cluster =
+        new SimulatedCluster(nodeId, ClusterSettings.of(1, 7, 28, 1, ScriptedCluster.SMALL_BOUNDS));
+    assertThat(cluster.startNodes()).isTrue();
+    cluster.call(0, new Request.PutTable(Schema.TABLE, false));
+    sendRequests(cluster, Duration.ofSeconds(2), new ArrayList<>());
+    cluster.awaitResponses();
+
+    cluster.getNodes(0).get(nodeId).crash();
+    Duration sendingTime = Duration.ofMillis(600);
+    List<Response> responses = new ArrayList<>();
+    int requestCount = sendRequests(cluster, sendingTime, responses);
+    cluster.getEvents().runFor(FAILOVER_LIMIT.minus(sendingTime));
+    assertThat(responses.size()).isEqualTo(requestCount);
+    assertThat(responses).noneMatch(Response.Failure.class::isInstance);
+  }
+
+  /** Sends a write and a scan to random nodes every millisecond, and returns their number. */
+  private static int sendRequests(
+      SimulatedCluster cluster, Duration duration, List<Response> responses) {
+    Update update = Update.builder().increment("visits", 1).build();
+    for (long millis = 0; millis < duration.toMillis(); millis++) {
+      cluster.submit(
+          0,
+          new Request.UpdateRecord(Schema.TABLE, "case-" + millis % 100, update, null),
+          responses::add);
+      cluster.submit(0, new Request.Scan(Schema.TABLE, 5, null, null), responses::add);
+      cluster.getEvents().runFor(Duration.ofMillis(1));
+    }
+    return 2 * (int) duration.toMillis();
+  }
+}
