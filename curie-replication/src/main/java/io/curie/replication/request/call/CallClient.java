@@ -234,8 +234,9 @@ public final class CallClient {
       peer.silentTickCount = peer.lastCountedTick == tickCount - 1 ? peer.silentTickCount + 1 : 1;
       peer.lastCountedTick = tickCount;
     }
-    return ++call.silentTickCount > MAX_SILENT_TICK_COUNT
-        || (call.isReroutable && peer.silentTickCount > MAX_PEER_SILENT_TICK_COUNT);
+    boolean isPeerSilent =
+        peer.silentTickCount > MAX_PEER_SILENT_TICK_COUNT || (peer.isSuspected && !call.isSent);
+    return ++call.silentTickCount > MAX_SILENT_TICK_COUNT || (call.isReroutable && isPeerSilent);
   }
 
   private void expireCalls() {
