@@ -152,7 +152,7 @@ final class FaultInjector {
           () -> {
             cluster.log(() -> "outage of " + node);
             node.crash();
-            sites.get(node.getSite()).lastFaultNanos = events.getNowNanos();
+            recordFault(node.getSite());
           });
       events.schedule(duration, node::start);
     }
@@ -174,6 +174,10 @@ final class FaultInjector {
           .filter(node -> node.hasAddress(shard))
           .forEach(this::startFault);
     }
+  }
+
+  private void recordFault(int site) {
+    sites.get(site).lastFaultNanos = events.getNowNanos();
   }
 
   private void scheduleFault() {
@@ -283,7 +287,11 @@ final class FaultInjector {
       case REMOTE_CUT -> network.cut(drawDirections(drawRemoteLinks(node)));
       case REMOTE_PACKET_FAULTS -> network.addFault(drawPacketFault(drawRemoteLinks(node)));
       case NODE_ADDITION ->
-          changeMembership(site, cluster.getNodes(site).size() < 8, () -> membership.addNode(site));
+          changeMembership(
+              site,
+              cluster.getNodes(site).size() < 8,
+              // The node gets requests from its start, but can serve them only once it is added.
+              () -> membership.addNode(site, () -> recordFault(site)));
       case NODE_REMOVAL ->
           changeMembership(
               site, cluster.getNodes(site).size() > 3, () -> membership.removeNode(node));

@@ -23,7 +23,7 @@ final class MembershipChanges {
     return pendingCounts[site] > 0;
   }
 
-  SimulatedNode addNode(int site) {
+  SimulatedNode addNode(int site, Runnable onAdded) {
     SimulatedNode node = cluster.createNode(site);
     ClusterConfig.Node description = ClusterSettings.describeNode(site, node.getId());
     node.start();
@@ -33,7 +33,7 @@ final class MembershipChanges {
             "zone", description.zone(),
             "peer_endpoint", description.peerEndpoint(),
             "client_endpoint", description.clientEndpoint());
-    repeatOperation(site, "node.add", arguments, () -> {});
+    repeatOperation(site, "node.add", arguments, onAdded);
     return node;
   }
 

@@ -63,7 +63,7 @@ final class NodeScenarioTest {
             site ->
                 site.getStatus("peers").asList().stream()
                     .anyMatch(peer -> !peer.asMap().get("catch_up").equals(Value.NULL)));
-    membership.addNode(0);
+    membership.addNode(0, () -> {});
     awaitMembership();
     assertThat(sites.awaitQuiescence().keySet())
         .isEqualTo(
@@ -148,7 +148,8 @@ final class NodeScenarioTest {
   @Test
   void setAdditionsSurviveNodesThatJoinAndLeave() {
     var clients = new ConcurrentClients(cluster, 0, 40, NodeScenarioTest::createAddition);
-    List<SimulatedNode> added = List.of(membership.addNode(0), membership.addNode(0));
+    List<SimulatedNode> added =
+        List.of(membership.addNode(0, () -> {}), membership.addNode(0, () -> {}));
     awaitMembership();
     sites.runSeconds(4);
     assertThat(new SiteOperator(sites, 0).listNodeValues("replica_count"))
@@ -230,7 +231,7 @@ final class NodeScenarioTest {
   @ValueSource(strings = {"ANY", "ASCENDING"})
   void pagesReturnEachKeyOnceWhileANodeJoinsAndAnotherLeaves(Order order) {
     writeRecords(0, 2000, key -> createUpdate(key, Update.builder().set("status", "open"), null));
-    membership.addNode(0);
+    membership.addNode(0, () -> {});
     membership.removeNode(nodes.getFirst());
     do {
       List<String> keys = new ArrayList<>();
@@ -252,7 +253,7 @@ final class NodeScenarioTest {
   @Test
   void siteIsRebuiltWhileANodeOfItsPreviousIncarnationRuns() {
     sites.update(0, "k0", Update.builder().set("status", "open"));
-    SimulatedNode survivor = membership.addNode(0);
+    SimulatedNode survivor = membership.addNode(0, () -> {});
     sites.runSeconds(5);
     nodes.forEach(SimulatedNode::wipe);
     nodes.forEach(SimulatedNode::start);

@@ -13,6 +13,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Topology;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.io.IOException;
@@ -304,6 +305,10 @@ public final class Run implements AutoCloseable {
     return ((Response.Admin)
             setupConnections.get(site).call(new Request.Admin(operation, Value.from(arguments))))
         .result();
+  }
+
+  public Topology readTopology(int site) {
+    return (Topology) setupConnections.get(site).call(new Request.GetTopology());
   }
 
   /** Returns the number of deleted records that are still stored, summed over the sites. */

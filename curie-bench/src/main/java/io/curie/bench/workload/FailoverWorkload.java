@@ -24,7 +24,6 @@ import org.HdrHistogram.Histogram;
 /** Kills and pauses each node of site 0 in turn, under the registry's mix in an open loop. */
 public final class FailoverWorkload implements Workload {
   private static final int SITE = 0;
-  private static final double DEFAULT_LOAD_FACTOR = 0.7;
 
   /** The fault takes effect shortly before its injection returns. */
   private static final Duration WINDOW_BEFORE_INJECTION = Duration.ofMillis(500);
@@ -82,6 +81,9 @@ public final class FailoverWorkload implements Workload {
   @Override
   public void checkPreconditions(Run run) {
     var _ = run.getFaultInjector();
+    if (options.rate == 0) {
+      throw new IllegalArgumentException("this workload needs --rate");
+    }
   }
 
   @Override
@@ -89,13 +91,7 @@ public final class FailoverWorkload implements Workload {
     Load.Source source = Steps.loadRegistry(run, options)::createRequest;
     Steps.runWarmup(run, source, options);
     Pacing pacing = options.getPacing();
-    if (!pacing.isOpenLoop()) {
-      double saturationRate =
-          Steps.runTimedPhase(run, "saturation", source, pacing, options.durationSeconds)
-              .operationsPerSecond();
-      pacing = Pacing.createOpenLoop(DEFAULT_LOAD_FACTOR * saturationRate);
-    }
-    for (Topology.Node node : readTopology(run).nodes()) {
+    for (Topology.Node node : run.readTopology(SITE).nodes()) {
       runTrial(run, source, pacing, NodeFault.PAUSE, node.id());
       recoverNode(run, source, pacing, NodeFault.RESUME, node.id());
       runTrial(run, source, pacing, NodeFault.KILL, node.id());
@@ -106,7 +102,7 @@ public final class FailoverWorkload implements Workload {
 
   private void runTrial(Run run, Load.Source source, Pacing pacing, NodeFault fault, int nodeId)
       throws IOException, InterruptedException {
-    Topology topology = readTopology(run);
+    Topology topology = run.readTopology(SITE);
     Value status = run.administer(SITE, "status", Map.of());
     Phase phase = run.beginPhase(formatPhaseName(fault, nodeId), true);
     phase.addFigure("is_coordinator", Value.from(nodeId).equals(status.asMap().get("coordinator")));
@@ -152,10 +148,6 @@ public final class FailoverWorkload implements Workload {
     }
     run.awaitConvergence();
     run.endPhase();
-  }
-
-  private static Topology readTopology(Run run) {
-    return (Topology) run.call(SITE, new Request.GetTopology());
   }
 
   private static String formatPhaseName(NodeFault fault, int nodeId) {
