@@ -59,7 +59,7 @@ public final class Shard {
             records,
             epochs,
             directory,
-            new BackgroundQueue(environment),
+            new BackgroundQueue(environment, this::isStoreBehind),
             new ScrubForwarder(),
             new PurgeQueue(store));
     replicas = new PartitionReplicas(services, this::stopGroups);
@@ -124,6 +124,10 @@ public final class Shard {
   /** Gives up this shard's leaderships before a stop, and runs {@code onDone} within about 2 s. */
   public void handOffLeaderships(Runnable onDone) {
     control.handOffLeaderships(onDone);
+  }
+
+  private boolean isStoreBehind() {
+    return groups.isStoreBehind();
   }
 
   private List<StoppedReplica> stopGroups() {

@@ -6,12 +6,14 @@ import io.curie.replication.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /**
  * Runs a shard's catch-up work in short steps, within its {@link BackgroundShare} of the time.
  *
  * <p>Applying rows has its own, lower priority. Other leaders cause most of that work, so it could
  * otherwise use up the share and starve the transfer to a site that is still waiting for its rows.
+ * It also waits for checkpoints that lag, because a full write buffer would stop live writes.
  */
 public final class BackgroundQueue {
   private static final long MAX_PAUSE_NANOS = Duration.ofMillis(200).toNanos();
@@ -19,6 +21,7 @@ public final class BackgroundQueue {
   /** Without live traffic, this many steps share one flush of the log and the network. */
   private static final int IDLE_BATCH_STEP_COUNT = 16;
 
+  private static final long CHECKPOINT_POLL_NANOS = Duration.ofMillis(20).toNanos();
   private static final int MEAN_SAMPLE_COUNT = 16;
 
   /** Each entry that this shard proposes is matched by entries of its partitions' other leaders. */
@@ -69,6 +72,9 @@ public final class BackgroundQueue {
     void runSteps(long deadlineNanos) {
       long nowNanos = clock.getMonotonicNanos();
       share.recordStepDelay(nowNanos - deadlineNanos);
+      if (equals(applyLane) && isStoreBehind.getAsBoolean()) {
+        resumeNanos = nowNanos + CHECKPOINT_POLL_NANOS;
+      }
       if (nowNanos >= resumeNanos) {
         lastStepNanos = nowNanos;
         int stepCount = share.hasLiveTraffic() ? 1 : IDLE_BATCH_STEP_COUNT;
@@ -84,11 +90,13 @@ public final class BackgroundQueue {
   private final Clock clock;
   private final Scheduler scheduler;
   private final BackgroundShare share;
+  private final BooleanSupplier isStoreBehind;
   private final Lane mainLane = new Lane();
   private final Lane applyLane = new Lane();
   private final CheckBudget checkBudget = new CheckBudget();
 
-  public BackgroundQueue(Environment environment) {
+  public BackgroundQueue(Environment environment, BooleanSupplier isStoreBehind) {
+    this.isStoreBehind = isStoreBehind;
     clock = environment.clock();
     scheduler = environment.scheduler();
     share = new BackgroundShare(clock, scheduler);

@@ -183,6 +183,11 @@ public final class GroupHost {
     driver.requestRun();
   }
 
+  /** Returns whether checkpoints lag so far that background work should not write to the store. */
+  public boolean isStoreBehind() {
+    return log.isStoreBehind();
+  }
+
   /** Returns whether the local replica's log, and so the next checkpoint, may hold that entry. */
   public boolean holdsEntry(int groupId, long index) {
     return requireNonNull(replicasById.get(groupId)).raft.getLog().getBaseIndex() < index;

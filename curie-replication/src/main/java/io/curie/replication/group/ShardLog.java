@@ -96,6 +96,11 @@ final class ShardLog {
     return store.getBufferedBytes() > BUFFER_BUDGET_FACTOR * getTargetBufferBytes();
   }
 
+  /** Returns whether the room that is left before congestion should be kept for live writes. */
+  boolean isStoreBehind() {
+    return store.getBufferedBytes() > BUFFER_BUDGET_FACTOR * getTargetBufferBytes() * 2 / 3;
+  }
+
   /**
    * Buffers shrink by what snapshots retain, or each long transfer would add a full one to the
    * heap.

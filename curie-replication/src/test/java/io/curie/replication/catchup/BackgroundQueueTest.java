@@ -14,9 +14,11 @@ final class BackgroundQueueTest implements Clock {
 
   private long nowNanos;
   private long stepNanos;
+  private boolean isStoreBehind;
   private final Scheduler scheduler = new Scheduler(this);
   private final BackgroundQueue queue =
-      new BackgroundQueue(new Environment(null, null, null, this, scheduler, null, null));
+      new BackgroundQueue(
+          new Environment(null, null, null, this, scheduler, null, null), () -> isStoreBehind);
 
   @Test
   void takesMostOfALightlyUsedShard() {
@@ -43,6 +45,16 @@ final class BackgroundQueueTest implements Clock {
     double share = runLoop(10, 0.5, () -> queue.chargeApplying(() -> advanceClock(4)));
 
     assertThat(share).isGreaterThan(0.05);
+  }
+
+  @Test
+  void applyingWaitsForCheckpoints() {
+    isStoreBehind = true;
+    queue.submitApplying(() -> stepNanos += MILLISECOND_NANOS);
+
+    assertThat(runLoop(1, 0.5, () -> {})).isZero();
+    isStoreBehind = false;
+    assertThat(runLoop(1, 0.5, () -> {})).isPositive();
   }
 
   @Test
