@@ -1,5 +1,12 @@
 package io.curie.crdt;
 
+import static io.curie.crdt.RecordFlags.HAS_CONFLICTS;
+import static io.curie.crdt.RecordFlags.HAS_ORPHAN_FLOORS;
+import static io.curie.crdt.RecordFlags.HAS_OVERLAPS;
+import static io.curie.crdt.RecordFlags.IS_ERASED;
+import static io.curie.crdt.RecordFlags.IS_PRESENT;
+import static io.curie.crdt.RecordFlags.IS_SEGMENTED;
+
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -27,15 +34,6 @@ public final class CrdtRecord {
 
   private static final int FLAGS_OFFSET = 1;
   private static final int FRONTIER_OFFSET = 2;
-
-  private static final int IS_PRESENT = 1;
-  private static final int IS_ERASED = 1 << 1;
-  private static final int HAS_CONFLICTS = 1 << 2;
-  private static final int HAS_ORPHAN_FLOORS = 1 << 3;
-  private static final int IS_SEGMENTED = 1 << 4;
-
-  /** Some field has several values, which may be equal. */
-  private static final int HAS_OVERLAPS = 1 << 5;
 
   /** The whole encoding, or with a {@code segmentList} its part before the segments. */
   private final byte[] bytes;
@@ -397,29 +395,9 @@ public final class CrdtRecord {
 
   /** Completes a new record, before it is published. */
   private void initializeFlags() {
-    bytes[FLAGS_OFFSET] = (byte) ((isSegmented() ? IS_SEGMENTED : 0) | computeContentFlags());
-  }
-
-  private int computeContentFlags() {
-    EntryReader entries = openReader();
-    Summary summary = getSummary();
-    if (summary.visibleCount() == 0) {
-      return HAS_ORPHAN_FLOORS;
-    }
-    if (summary.visibleCount() == 1 && Entries.isErased(entries.getSegment(0))) {
-      return IS_ERASED;
-    }
-
-    boolean hasConflicts =
-        summary.conflictCount() > 0
-            || !entries.hasExistenceEntry()
-            || (summary.overlapCount() > 0
-                && new Field(Entries.removeOrphanFloors(entries.listOutline(), _ -> true), 0)
-                    .hasNestedConflict());
-    return IS_PRESENT
-        | (summary.overlapCount() > 0 ? HAS_OVERLAPS : 0)
-        | (hasConflicts ? HAS_CONFLICTS : 0)
-        | (summary.orphanCount() > 0 ? HAS_ORPHAN_FLOORS : 0);
+    bytes[FLAGS_OFFSET] =
+        (byte)
+            ((isSegmented() ? IS_SEGMENTED : 0) | RecordFlags.compute(openReader(), getSummary()));
   }
 
   private static boolean isUnchanged(List<Entry> before, List<Entry> after) {

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
@@ -158,7 +159,11 @@ final class DeltaBuilder {
       add(EntryKey.appendKind(path, EntryKey.MARKER), NO_VALUE);
       object.members().forEach((name, member) -> addValue(EntryKey.appendName(path, name), member));
     } else {
-      add(EntryKey.appendKind(path, EntryKey.REGISTER), value.toBytes());
+      int valueBytes = value instanceof Value.StringValue text ? text.value().length() : 0;
+      var entry = new ByteWriter(path.length + valueBytes + 16);
+      value.encode(entry.writeRaw(path).writeByte(EntryKey.REGISTER));
+      int keyLength = path.length + 1;
+      add(Entry.wrap(entry.array(), 0, keyLength, entry.size() - keyLength, stamp, 0));
     }
   }
 

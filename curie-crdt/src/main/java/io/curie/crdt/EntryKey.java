@@ -62,8 +62,8 @@ final class EntryKey {
 
   static byte[] appendName(byte[] path, String name) {
     byte[] nameBytes = name.getBytes(UTF_8);
-    var writer = new ByteWriter(path.length + nameBytes.length + 11);
-    return writer.writeRaw(path).writeByte(CHILD).writeBytes(nameBytes).toByteArray();
+    int length = path.length + 1 + ByteWriter.getVarLongLength(nameBytes.length) + nameBytes.length;
+    return new ByteWriter(length).writeRaw(path).writeByte(CHILD).writeBytes(nameBytes).array();
   }
 
   static byte[] appendKind(byte[] path, int kind) {

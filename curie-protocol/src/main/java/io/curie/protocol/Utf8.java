@@ -32,6 +32,9 @@ public final class Utf8 {
    */
   static int checkEncodable(String parameter, String text) {
     int byteCount = text.length();
+    if (isAscii(text)) {
+      return byteCount;
+    }
     for (int index = 0; index < text.length(); index++) {
       char next = text.charAt(index);
       if (next < 0x80) {
@@ -43,6 +46,15 @@ public final class Utf8 {
       }
     }
     return byteCount;
+  }
+
+  /** The loop has no branch, so the compiler can vectorize it. */
+  private static boolean isAscii(String text) {
+    int usedBits = 0;
+    for (int index = 0; index < text.length(); index++) {
+      usedBits |= text.charAt(index);
+    }
+    return usedBits < 0x80;
   }
 
   /** Reads what {@link ByteWriter#writeString} wrote. */

@@ -1,0 +1,36 @@
+package io.curie.crdt;
+
+/** The bits of a record's header, which answer common questions without parsing its entries. */
+final class RecordFlags {
+  static final int IS_PRESENT = 1;
+  static final int IS_ERASED = 1 << 1;
+  static final int HAS_CONFLICTS = 1 << 2;
+  static final int HAS_ORPHAN_FLOORS = 1 << 3;
+  static final int IS_SEGMENTED = 1 << 4;
+
+  /** Some field has several values, which may be equal. */
+  static final int HAS_OVERLAPS = 1 << 5;
+
+  private RecordFlags() {}
+
+  /** Returns all flags but {@link #IS_SEGMENTED} for a record that is not empty. */
+  static int compute(EntryReader entries, Summary summary) {
+    if (summary.visibleCount() == 0) {
+      return HAS_ORPHAN_FLOORS;
+    }
+    if (summary.visibleCount() == 1 && Entries.isErased(entries.getSegment(0))) {
+      return IS_ERASED;
+    }
+
+    boolean hasConflicts =
+        summary.conflictCount() > 0
+            || !entries.hasExistenceEntry()
+            || (summary.overlapCount() > 0
+                && new Field(Entries.removeOrphanFloors(entries.listOutline(), _ -> true), 0)
+                    .hasNestedConflict());
+    return IS_PRESENT
+        | (summary.overlapCount() > 0 ? HAS_OVERLAPS : 0)
+        | (hasConflicts ? HAS_CONFLICTS : 0)
+        | (summary.orphanCount() > 0 ? HAS_ORPHAN_FLOORS : 0);
+  }
+}
