@@ -11,14 +11,42 @@ import java.util.List;
 final class EntryOrder {
   private static final int BLOCK_CAPACITY = 64;
 
-  /** Holds the keys from {@code lowerBound} up to the next block's. It may be empty. */
+  /**
+   * Holds the keys from {@code lowerBound} up to the next block's. It may be empty.
+   *
+   * <p>Reading a key costs a cache miss, so a slot has an abbreviation of its key above the
+   * location: the four bytes after the prefix that all keys share with {@code lowerBound}.
+   */
   private static final class Block {
     final byte[] lowerBound;
-    final int[] locations = new int[BLOCK_CAPACITY];
+    final long[] slots = new long[BLOCK_CAPACITY];
+    int prefixLength;
     int size;
 
     Block(byte[] lowerBound) {
       this.lowerBound = lowerBound;
+    }
+
+    int getLocation(int index) {
+      return (int) slots[index];
+    }
+
+    void setSlot(int index, byte[] key, int location) {
+      slots[index] = (long) abbreviate(key) << Integer.SIZE | location;
+    }
+
+    /** Orders keys as unsigned numbers, except that different keys may be equal. */
+    int abbreviate(byte[] key) {
+      int abbreviation = 0;
+      for (int index = prefixLength; index < prefixLength + Integer.BYTES; index++) {
+        abbreviation = abbreviation << Byte.SIZE | (index < key.length ? key[index] & 0xFF : 0);
+      }
+      return abbreviation;
+    }
+
+    int getSharedLength(byte[] key) {
+      int mismatch = Arrays.mismatch(lowerBound, key);
+      return mismatch < 0 ? key.length : mismatch;
     }
   }
 
@@ -54,7 +82,7 @@ final class EntryOrder {
         }
         index = reverse ? blocks.get(blockIndex).size - 1 : 0;
       }
-      location = blocks.get(blockIndex).locations[index];
+      location = blocks.get(blockIndex).getLocation(index);
       byte[] bound = reverse ? range.from() : range.toExclusive();
       return bound == null || (entries.compareKey(location, bound) < 0) != reverse
           ? location
@@ -86,23 +114,23 @@ final class EntryOrder {
   void add(byte[] key, int location) {
     int blockIndex = findBlock(key);
     Block block = blocks.get(blockIndex);
+    if (block.getSharedLength(key) < block.prefixLength) {
+      setPrefixLength(block, block.getSharedLength(key));
+    }
     int index = findCeiling(block, key);
-    System.arraycopy(block.locations, index, block.locations, index + 1, block.size - index);
-    block.locations[index] = location;
+    System.arraycopy(block.slots, index, block.slots, index + 1, block.size - index);
+    block.setSlot(index, key, location);
     modificationCount++;
+
     if (++block.size == BLOCK_CAPACITY) {
-      block.size /= 2;
-      var upper = new Block(entries.copyKey(block.locations[block.size]));
-      upper.size = BLOCK_CAPACITY - block.size;
-      System.arraycopy(block.locations, block.size, upper.locations, 0, upper.size);
-      blocks.add(blockIndex + 1, upper);
+      blocks.add(blockIndex + 1, split(block));
     }
   }
 
   /** Records that the present {@code key} has moved to {@code location}. */
   void move(byte[] key, int location) {
     Block block = blocks.get(findBlock(key));
-    block.locations[findCeiling(block, key)] = location;
+    block.setSlot(findCeiling(block, key), key, location);
   }
 
   /** Removes the present {@code key}. */
@@ -110,10 +138,38 @@ final class EntryOrder {
     int blockIndex = findBlock(key);
     Block block = blocks.get(blockIndex);
     int index = findCeiling(block, key);
-    System.arraycopy(block.locations, index + 1, block.locations, index, --block.size - index);
+    System.arraycopy(block.slots, index + 1, block.slots, index, --block.size - index);
     modificationCount++;
     if (block.size == 0 && blockIndex > 0) {
       blocks.remove(blockIndex);
+    }
+  }
+
+  /** Moves the upper half of {@code lower} to a new block. */
+  private Block split(Block lower) {
+    lower.size /= 2;
+    var upper = new Block(entries.copyKey(lower.getLocation(lower.size)));
+    upper.size = BLOCK_CAPACITY - lower.size;
+    upper.prefixLength = lower.prefixLength;
+    System.arraycopy(lower.slots, lower.size, upper.slots, 0, upper.size);
+    extendPrefix(lower);
+    extendPrefix(upper);
+    return upper;
+  }
+
+  /** The last key shares the shortest prefix with the bound. */
+  private void extendPrefix(Block block) {
+    int sharedLength = block.getSharedLength(entries.copyKey(block.getLocation(block.size - 1)));
+    // The longer prefix must be worth reading all keys.
+    if (sharedLength > block.prefixLength + 1) {
+      setPrefixLength(block, sharedLength);
+    }
+  }
+
+  private void setPrefixLength(Block block, int prefixLength) {
+    block.prefixLength = prefixLength;
+    for (int index = 0; index < block.size; index++) {
+      block.setSlot(index, entries.copyKey(block.getLocation(index)), block.getLocation(index));
     }
   }
 
@@ -131,13 +187,19 @@ final class EntryOrder {
     return low;
   }
 
-  /** Returns the index of the block's first key that is not below {@code key}. */
+  /** Returns the index of the first key that is not below {@code key}, which is in range. */
   private int findCeiling(Block block, byte[] key) {
+    if (block.getSharedLength(key) < block.prefixLength) {
+      return block.size;
+    }
+    int abbreviation = block.abbreviate(key);
     int low = 0;
     int high = block.size;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (entries.compareKey(block.locations[middle], key) < 0) {
+      int order =
+          Integer.compareUnsigned((int) (block.slots[middle] >>> Integer.SIZE), abbreviation);
+      if (order < 0 || (order == 0 && entries.compareKey(block.getLocation(middle), key) < 0)) {
         low = middle + 1;
       } else {
         high = middle;
