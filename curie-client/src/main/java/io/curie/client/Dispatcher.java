@@ -207,9 +207,10 @@ final class Dispatcher implements EventLoop.Handler {
         sites.get(siteIndex).markTopologyStale();
         failOverIfDue(nowNanos);
       } else {
-        // The site is serving, and another node would only forward to the same leader.
         recordService(nowNanos);
-        node = null;
+        if (!(request.unwrap() instanceof Request.Get)) {
+          node = null; // Another node would only forward a write to the same leader.
+        }
       }
       retryAtNanos = nowNanos + RetryPolicy.computeBackoffNanos(failureCount);
       if (retryAtNanos - deadlineNanos >= 0) {

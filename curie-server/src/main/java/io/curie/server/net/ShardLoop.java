@@ -19,14 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The thread of one shard. Each iteration reads all ready sockets, runs the scheduler's tasks, and
- * then flushes every socket that has output, so batches grow with the load without any delay timer.
- * Methods are confined to this thread unless they state otherwise.
+ * then flushes every socket that has output, so batches grow with the load. Only a {@link
+ * FlushPacer} delays output. Methods are confined to this thread unless they state otherwise.
  */
 public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   private static final long START_NANOS = System.nanoTime();
 
   private final Scheduler scheduler = new Scheduler(this);
   private final Queue<FlushTrigger> pendingFlushes = new ArrayDeque<>();
+  private final FlushPacer pacer = new FlushPacer();
   private final Consumer<Throwable> fatalErrorHandler;
   private @Nullable Future<?> wakeUp;
   private long wakeUpNanos;
@@ -78,7 +79,12 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     };
   }
 
-  /** Returns a trigger that runs {@code flush} once at the end of the current iteration. */
+  /** Tells the {@link FlushPacer} the site's round trip, or 0 if that is unknown. */
+  public void setRoundTripNanos(long nanos) {
+    pacer.setRoundTripNanos(nanos);
+  }
+
+  /** Returns a trigger that runs {@code flush} once, with the loop's next flush. */
   public Runnable createFlushTrigger(Runnable flush) {
     return new FlushTrigger(flush);
   }
@@ -106,16 +112,22 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   protected int runIo() {
     if (!isShuttingDown()) {
       runGuarded(this::finishIteration);
+    } else {
+      runGuarded(this::runFlushes);
     }
     return super.runIo();
   }
 
   private void finishIteration() {
     long deadlineNanos = scheduler.runTasks();
-    while (!pendingFlushes.isEmpty()) {
-      FlushTrigger trigger = pendingFlushes.remove();
-      trigger.isPending = false;
-      trigger.flush.run();
+    if (!pendingFlushes.isEmpty()) {
+      long nowNanos = getMonotonicNanos();
+      if (nowNanos < pacer.getNextFlushNanos()) {
+        deadlineNanos = Math.min(deadlineNanos, pacer.getNextFlushNanos());
+      } else {
+        pacer.recordFlush(pendingFlushes.size(), nowNanos);
+        runFlushes();
+      }
     }
     if (deadlineNanos != Long.MAX_VALUE && (wakeUp == null || deadlineNanos < wakeUpNanos)) {
       if (wakeUp != null) {
@@ -129,6 +141,14 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
               },
               deadlineNanos - getMonotonicNanos(),
               NANOSECONDS);
+    }
+  }
+
+  private void runFlushes() {
+    while (!pendingFlushes.isEmpty()) {
+      FlushTrigger trigger = pendingFlushes.remove();
+      trigger.isPending = false;
+      trigger.flush.run();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.curie.server.net;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -64,6 +65,13 @@ public final class Sockets {
             () -> Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel())
         .handler(createInitializer(initializer))
         .connect(address);
+  }
+
+  /** Returns the kernel's estimate of the round trip of the open {@code channel}, or 0 with NIO. */
+  public static long getRoundTripNanos(Channel channel) {
+    return channel instanceof EpollSocketChannel socket
+        ? MICROSECONDS.toNanos(socket.tcpInfo().rtt())
+        : 0;
   }
 
   private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {

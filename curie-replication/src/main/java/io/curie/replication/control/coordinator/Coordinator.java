@@ -46,11 +46,6 @@ public final class Coordinator {
   /** Shares its wake-ups with Raft's tick, so an idle coordinator adds none. */
   private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
 
-  private static final Duration EPOCH_INTERVAL = Duration.ofMillis(20);
-
-  /** Below the epoch interval, so that an epoch started between two checks skips at most one. */
-  private static final long MIN_EPOCH_NANOS = Duration.ofMillis(15).toNanos();
-
   // The next tick rounds these up to 1 s and 250 ms.
   private static final long MAX_EPOCH_NANOS = Duration.ofMillis(975).toNanos();
   private static final long PEER_UPDATE_INTERVAL_NANOS = Duration.ofMillis(225).toNanos();
@@ -216,7 +211,7 @@ public final class Coordinator {
   private void scheduleEpochCheck() {
     if (!isEpochCheckScheduled) {
       isEpochCheckScheduled = true;
-      environment.scheduler().schedule(EPOCH_INTERVAL, this::checkEpoch);
+      environment.scheduler().schedule(getEpochInterval(), this::checkEpoch);
     }
   }
 
@@ -230,8 +225,17 @@ public final class Coordinator {
         .forEach(shard -> environment.network().send(shard, update));
   }
 
+  private Duration getEpochInterval() {
+    return EpochPace.of(state.getLayout().nodes().size(), environment.cluster().shardCount())
+        .epochInterval();
+  }
+
+  /**
+   * Allows less than the interval, so that an epoch started between two checks skips at most one.
+   */
   private boolean mayStartEpoch() {
-    return !isEpochInFlight && getNowNanos() - epochStartNanos >= MIN_EPOCH_NANOS;
+    return !isEpochInFlight
+        && getNowNanos() - epochStartNanos >= getEpochInterval().toNanos() * 3 / 4;
   }
 
   private void proposeEpoch() {
@@ -339,7 +343,7 @@ public final class Coordinator {
     // After idleness the first write does not wait for the next check.
     if (hasWork
         && mayStartEpoch()
-        && getNowNanos() - epochStartNanos >= 2 * EPOCH_INTERVAL.toNanos()) {
+        && getNowNanos() - epochStartNanos >= 2 * getEpochInterval().toNanos()) {
       proposeEpoch();
     }
   }

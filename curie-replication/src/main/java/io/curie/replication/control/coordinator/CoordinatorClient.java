@@ -15,8 +15,6 @@ import java.util.TreeMap;
 
 /** One shard's connection to its site's coordinator. It coalesces the shard's reports. */
 public final class CoordinatorClient {
-  /** Bounds the coordinator's incoming messages; the first report after a pause is not delayed. */
-  private static final long MIN_REPORT_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   private static final long HEARTBEAT_INTERVAL_NANOS = Duration.ofMillis(400).toNanos();
 
@@ -86,8 +84,11 @@ public final class CoordinatorClient {
       return;
     }
     isReportScheduled = true;
-    long delayNanos =
-        reportNanos + MIN_REPORT_INTERVAL_NANOS - environment.clock().getMonotonicNanos();
+    // The first report after a pause is not delayed.
+    int nodeCount = directory.hasLayout() ? directory.getLayout().nodes().size() : 1;
+    Duration interval =
+        EpochPace.of(nodeCount, environment.cluster().shardCount()).reportInterval();
+    long delayNanos = reportNanos + interval.toNanos() - environment.clock().getMonotonicNanos();
     if (delayNanos > 0) {
       environment.scheduler().schedule(Duration.ofNanos(delayNanos), this::sendReport);
     } else {
