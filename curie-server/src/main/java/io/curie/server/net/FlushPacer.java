@@ -3,24 +3,26 @@ package io.curie.server.net;
 import java.time.Duration;
 
 /**
- * Spaces a shard's flushes on a slow or congested network, so that more messages share a packet.
+ * Spaces a shard's flushes on a slow network, so that more messages share a packet.
  *
- * <p>The pause after a flush grows with the number of sockets that it wrote to, up to one round
- * trip of the site's network. So it is small next to the delay that a message has anyway, and there
- * is none on a fast network. See journal/large-sites.md.
+ * <p>A network with a long round trip inside a site, such as a tunnel, also has a high cost per
+ * packet. So each socket that a flush writes to delays the next flush by a share of the least round
+ * trip. There is no pause on a fast network. See journal/large-sites.md.
  */
 final class FlushPacer {
-  private static final int SOCKETS_PER_ROUND_TRIP = 32;
-  private static final long MAX_ROUND_TRIP_NANOS = Duration.ofMillis(12).toNanos();
+  private static final int SOCKETS_PER_ROUND_TRIP = 3;
+  private static final long MAX_NANOS_PER_SOCKET = 400_000;
+  private static final int MAX_SOCKET_COUNT = 32;
 
   /** A shorter pause would save less than its timer costs. */
-  private static final long MIN_PAUSE_NANOS = 500_000;
+  private static final long MIN_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
 
-  private long roundTripNanos;
+  private long nanosPerSocket = -1;
   private long nextFlushNanos;
 
-  void setRoundTripNanos(long nanos) {
-    roundTripNanos = Math.min(nanos, MAX_ROUND_TRIP_NANOS);
+  void recordRoundTrip(long roundTripNanos) {
+    long limitNanos = nanosPerSocket < 0 ? MAX_NANOS_PER_SOCKET : nanosPerSocket;
+    nanosPerSocket = Math.min(roundTripNanos / SOCKETS_PER_ROUND_TRIP, limitNanos);
   }
 
   long getNextFlushNanos() {
@@ -28,8 +30,7 @@ final class FlushPacer {
   }
 
   void recordFlush(int socketCount, long nowNanos) {
-    long pauseNanos =
-        roundTripNanos * Math.min(socketCount, SOCKETS_PER_ROUND_TRIP) / SOCKETS_PER_ROUND_TRIP;
+    long pauseNanos = nanosPerSocket * Math.min(socketCount, MAX_SOCKET_COUNT);
     nextFlushNanos = pauseNanos < MIN_PAUSE_NANOS ? 0 : nowNanos + pauseNanos;
   }
 }

@@ -79,9 +79,9 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     };
   }
 
-  /** Tells the {@link FlushPacer} the site's round trip, or 0 if that is unknown. */
-  public void setRoundTripNanos(long nanos) {
-    pacer.setRoundTripNanos(nanos);
+  /** Measures the site's network by {@code channel}, which has just connected to a local node. */
+  public void recordRoundTrip(Channel channel) {
+    pacer.recordRoundTrip(Sockets.getRoundTripNanos(channel));
   }
 
   /** Returns a trigger that runs {@code flush} once, with the loop's next flush. */

@@ -67,8 +67,11 @@ public final class Sockets {
         .connect(address);
   }
 
-  /** Returns the kernel's estimate of the round trip of the open {@code channel}, or 0 with NIO. */
-  public static long getRoundTripNanos(Channel channel) {
+  /**
+   * Returns the kernel's estimate of the round trip, or 0 with NIO. It is exact only before any
+   * data is sent, since acknowledgments of data are delayed.
+   */
+  static long getRoundTripNanos(Channel channel) {
     return channel instanceof EpollSocketChannel socket
         ? MICROSECONDS.toNanos(socket.tcpInfo().rtt())
         : 0;

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /** The dialer's end of a connection. */
 final class OutboundConnection extends PeerConnection {
   private final byte[] hello;
+  private final Dialer.Route route;
   private final Consumer<OutboundConnection> onEstablished;
   private boolean isEstablished;
   private boolean isAwaitingAcknowledgment;
@@ -22,6 +23,7 @@ final class OutboundConnection extends PeerConnection {
       Dialer.Route route,
       Consumer<OutboundConnection> onEstablished) {
     super(transport, channel);
+    this.route = route;
     this.onEstablished = onEstablished;
     hello = transport.createHello(route.source(), route.destination(), route.isBulk());
   }
@@ -46,6 +48,9 @@ final class OutboundConnection extends PeerConnection {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    if (route.source().site() == route.destination().site()) {
+      transport.getNetwork(route.source().shard()).getLoop().recordRoundTrip(channel);
+    }
     sendHandshakeFrame(hello);
   }
 

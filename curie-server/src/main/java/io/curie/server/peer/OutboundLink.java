@@ -3,7 +3,6 @@ package io.curie.server.peer;
 import io.curie.protocol.ByteWriter;
 import io.curie.replication.runtime.Message;
 import io.curie.server.net.ShardLoop;
-import io.curie.server.net.Sockets;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +18,6 @@ final class OutboundLink {
 
   private static final int MAX_SILENT_TICK_COUNT = 4;
 
-  /** The kernel's estimate of the round trip averages about this many samples. */
-  private static final int MIN_BUSY_FRAME_COUNT = 8;
-
   private final PeerTransport.Codec codec;
   private final PeerMetrics metrics;
   private final SendBudget budget;
@@ -31,7 +27,6 @@ final class OutboundLink {
   private ByteWriter batch = new ByteWriter();
   private @Nullable OutboundConnection connection;
   private long queuedBytes;
-  private int frameCount;
 
   OutboundLink(PeerTransport transport, ShardLoop loop, Dialer.Route route, SendBudget budget) {
     this.budget = budget;
@@ -54,18 +49,6 @@ final class OutboundLink {
       writeFrame(connection);
     }
     flushTrigger.run();
-  }
-
-  /**
-   * Returns the round trip if the link has been busy since the last call, and otherwise {@link
-   * Long#MAX_VALUE}.
-   */
-  long pollRoundTripNanos() {
-    boolean isBusy = frameCount >= MIN_BUSY_FRAME_COUNT;
-    frameCount = 0;
-    return isBusy && connection != null && connection.isOpen()
-        ? Sockets.getRoundTripNanos(connection.channel)
-        : Long.MAX_VALUE;
   }
 
   void tick() {
@@ -95,7 +78,6 @@ final class OutboundLink {
     int bufferBytes = batch.size();
     metrics.sentBytes().inc(frame.readableBytes());
     resetBatch();
-    frameCount++;
     target.write(frame).addListener(completion -> addQueuedBytes(-bufferBytes));
   }
 

@@ -106,13 +106,5 @@ public final class ShardNetwork implements Network {
   private void tickLinks() {
     liveLinks.values().forEach(OutboundLink::tick);
     bulkLinks.values().forEach(OutboundLink::tick);
-    // The minimum describes the network, where the other values may describe a slow peer.
-    long minNanos = Long.MAX_VALUE;
-    for (var link : liveLinks.entrySet()) {
-      if (link.getKey().site() == address.site()) {
-        minNanos = Math.min(minNanos, link.getValue().pollRoundTripNanos());
-      }
-    }
-    loop.setRoundTripNanos(minNanos == Long.MAX_VALUE ? 0 : minNanos);
   }
 }

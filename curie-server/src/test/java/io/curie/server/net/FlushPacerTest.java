@@ -9,16 +9,17 @@ final class FlushPacerTest {
   @ParameterizedTest
   @CsvSource({
     "0, 100, 0",
-    "400, 100, 0",
-    "2000, 4, 0",
-    "2000, 16, 1000",
-    "2000, 100, 2000",
-    "900000, 100, 12000"
+    "90, 100, 0",
+    "900, 3, 0",
+    "900, 10, 3000",
+    "900, 100, 9600",
+    "90000, 100, 12800"
   })
-  void pauseFollowsTheRoundTripAndTheSocketCount(
+  void pauseFollowsTheLeastRoundTripAndTheSocketCount(
       long roundTripMicros, int socketCount, long expectedMicros) {
     var pacer = new FlushPacer();
-    pacer.setRoundTripNanos(roundTripMicros * 1000);
+    pacer.recordRoundTrip(roundTripMicros * 1000);
+    pacer.recordRoundTrip(2 * roundTripMicros * 1000);
 
     pacer.recordFlush(socketCount, 0);
 
