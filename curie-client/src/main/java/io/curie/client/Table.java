@@ -2,6 +2,7 @@ package io.curie.client;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
@@ -109,7 +110,8 @@ public final class Table {
 
   public CompletableFuture<byte[]> updateAsync(
       String key, Update update, @Nullable String idempotencyKey) {
-    return submitWrite(new Request.UpdateRecord(name, key, update, idempotencyKey));
+    return submitWrite(
+        new Request.UpdateRecord(name, key, update, IdempotencyKey.of(idempotencyKey)));
   }
 
   /** Deletes what the site holds of the record. */

@@ -1,7 +1,5 @@
 package io.curie.protocol;
 
-import org.jspecify.annotations.Nullable;
-
 /** The API's limits, and checks that throw {@link CurieException} when a request exceeds one. */
 public final class Limits {
   public static final int MAX_KEY_BYTES = 1024;
@@ -42,10 +40,8 @@ public final class Limits {
     checkText("key", key, MAX_KEY_BYTES);
   }
 
-  public static void checkIdempotencyKey(@Nullable String idempotencyKey) {
-    if (idempotencyKey != null) {
-      checkText("idempotency key", idempotencyKey, MAX_IDEMPOTENCY_KEY_BYTES);
-    }
+  static void checkIdempotencyKey(String idempotencyKey) {
+    checkText("idempotency key", idempotencyKey, MAX_IDEMPOTENCY_KEY_BYTES);
   }
 
   public static void checkTableName(String table) {

@@ -41,7 +41,7 @@ public sealed interface Request {
 
   /** A change to records. Requests with one idempotency key apply once within a site. */
   sealed interface Write extends TableRequest {
-    @Nullable String idempotencyKey();
+    @Nullable IdempotencyKey idempotencyKey();
 
     /** Returns a 16-byte digest of everything but the idempotency key. */
     default byte[] computeDigest() {
@@ -77,21 +77,25 @@ public sealed interface Request {
   }
 
   /** Creates or updates a record. */
-  record UpdateRecord(String table, String key, Update update, @Nullable String idempotencyKey)
+  record UpdateRecord(
+      String table, String key, Update update, @Nullable IdempotencyKey idempotencyKey)
       implements RecordWrite {
     public UpdateRecord {
-      checkRecordWrite(table, key, idempotencyKey);
+      checkRecordAddress(table, key);
     }
   }
 
   /** Removes what {@code context} saw of a record or, without one, what the site holds. */
   record DeleteRecord(
-      String table, String key, byte @Nullable [] context, @Nullable String idempotencyKey)
+      String table, String key, byte @Nullable [] context, @Nullable IdempotencyKey idempotencyKey)
       implements RecordWrite {
     // Explicit, because a compact constructor loses @Nullable on arrays in the class file.
     public DeleteRecord(
-        String table, String key, byte @Nullable [] context, @Nullable String idempotencyKey) {
-      checkRecordWrite(table, key, idempotencyKey);
+        String table,
+        String key,
+        byte @Nullable [] context,
+        @Nullable IdempotencyKey idempotencyKey) {
+      checkRecordAddress(table, key);
       this.table = table;
       this.key = key;
       this.context = context;
@@ -100,10 +104,10 @@ public sealed interface Request {
   }
 
   /** Removes a record for good, defeating concurrent and later writes. */
-  record EraseRecord(String table, String key, @Nullable String idempotencyKey)
+  record EraseRecord(String table, String key, @Nullable IdempotencyKey idempotencyKey)
       implements RecordWrite {
     public EraseRecord {
-      checkRecordWrite(table, key, idempotencyKey);
+      checkRecordAddress(table, key);
     }
   }
 
@@ -112,11 +116,10 @@ public sealed interface Request {
    *
    * @param operations updates and deletes in {@code table}, without idempotency keys of their own
    */
-  record Bulk(String table, List<RecordWrite> operations, @Nullable String idempotencyKey)
+  record Bulk(String table, List<RecordWrite> operations, @Nullable IdempotencyKey idempotencyKey)
       implements Write {
     public Bulk {
       Limits.checkTableName(table);
-      Limits.checkIdempotencyKey(idempotencyKey);
       Limits.checkItemCount("operation count", operations.size());
       operations = List.copyOf(operations);
       for (RecordWrite operation : operations) {
@@ -293,10 +296,9 @@ public sealed interface Request {
     }
   }
 
-  private static void checkRecordWrite(String table, String key, @Nullable String idempotencyKey) {
+  private static void checkRecordAddress(String table, String key) {
     Limits.checkTableName(table);
     Limits.checkKey(key);
-    Limits.checkIdempotencyKey(idempotencyKey);
   }
 
   private static void checkIndex(String table, String index) {

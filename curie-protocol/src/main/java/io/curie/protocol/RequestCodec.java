@@ -24,6 +24,7 @@ import io.curie.protocol.Request.UpdateRecord;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,7 @@ final class RequestCodec {
   static void write(Request request, ByteWriter writer) {
     CODEC.write(request, writer);
     if (request instanceof Request.Write write) {
-      writer.writeNullable(write.idempotencyKey(), Codecs::writeString);
+      writeIdempotencyKey(write.idempotencyKey(), writer);
     }
   }
 
@@ -268,8 +269,26 @@ final class RequestCodec {
         in -> new After(in.readList(ByteReader::readBytes), readWrapped(in)));
   }
 
-  private static @Nullable String readIdempotencyKey(ByteReader reader) {
-    return reader.readNullable(Utf8::readString);
+  private static void writeIdempotencyKey(@Nullable IdempotencyKey key, ByteWriter writer) {
+    if (key instanceof IdempotencyKey.Serial serial) {
+      writer.writeByte(2).writeLong(serial.source().getMostSignificantBits());
+      writer.writeLong(serial.source().getLeastSignificantBits()).writeVarLong(serial.number());
+    } else if (key instanceof IdempotencyKey.Named named) {
+      writer.writeByte(1).writeString(named.text());
+    } else {
+      writer.writeByte(0);
+    }
+  }
+
+  private static @Nullable IdempotencyKey readIdempotencyKey(ByteReader reader) {
+    return switch (reader.readByte()) {
+      case 0 -> null;
+      case 1 -> new IdempotencyKey.Named(Utf8.readString(reader));
+      case 2 ->
+          new IdempotencyKey.Serial(
+              new UUID(reader.readLong(), reader.readLong()), reader.readVarLong());
+      default -> throw new MalformedDataException("idempotency key has an unknown tag");
+    };
   }
 
   // Nested tags are checked before decoding, which bounds the recursion.

@@ -163,15 +163,21 @@ final class CodecTest {
   @Test
   void computesDigestFromContentOnly() {
     Update update = Update.builder().set("a", 1).set("b", 2).build();
-    byte[] digest = new Request.UpdateRecord("t", "k", update, "first").computeDigest();
+    byte[] digest =
+        new Request.UpdateRecord("t", "k", update, IdempotencyKey.of("first")).computeDigest();
     Update reordered = Update.builder().set("b", 2).set("a", 1).build();
-    assertThat(new Request.UpdateRecord("t", "k", reordered, "second").computeDigest())
+    assertThat(
+            new Request.UpdateRecord("t", "k", reordered, IdempotencyKey.of("second"))
+                .computeDigest())
         .hasSize(16)
         .isEqualTo(digest);
-    assertThat(new Request.UpdateRecord("t", "other", update, "first").computeDigest())
+    assertThat(
+            new Request.UpdateRecord("t", "other", update, IdempotencyKey.of("first"))
+                .computeDigest())
         .isNotEqualTo(digest);
     assertThat(
-            new Request.UpdateRecord("t", "k", Update.builder().set("a", 1).build(), "first")
+            new Request.UpdateRecord(
+                    "t", "k", Update.builder().set("a", 1).build(), IdempotencyKey.of("first"))
                 .computeDigest())
         .isNotEqualTo(digest);
   }

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 
 /** At least one instance of each message type. */
 final class Samples {
@@ -34,11 +35,11 @@ final class Samples {
             List.of(
                 new Request.UpdateRecord("cases", "a", update, null),
                 new Request.DeleteRecord("cases", "b", null, null)),
-            "key");
+            IdempotencyKey.of("key"));
     return List.of(
-        new Request.UpdateRecord("cases", "case-😀\uFFFD", update, "key"),
+        new Request.UpdateRecord("cases", "case-😀\uFFFD", update, IdempotencyKey.of("key")),
         new Request.DeleteRecord("cases", "a", OPAQUE, null),
-        new Request.EraseRecord("cases", "a", "key"),
+        new Request.EraseRecord("cases", "a", new IdempotencyKey.Serial(new UUID(-1, 2), 3)),
         bulk,
         new Request.After(List.of(OPAQUE, OPAQUE), bulk),
         new Request.Get("cases", "a", null),

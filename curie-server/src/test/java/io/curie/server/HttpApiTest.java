@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
@@ -96,7 +97,7 @@ final class HttpApiTest {
         .isEqualTo(
             new Request.After(
                 List.of(new byte[] {3}, new byte[] {4}),
-                new Request.UpdateRecord("cases", "a/b+é%", update, "retry-1")));
+                new Request.UpdateRecord("cases", "a/b+é%", update, IdempotencyKey.of("retry-1"))));
     assertThat(response.body()).isEqualTo("{\"version\":\"__4\"}\n");
   }
 

@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -176,8 +178,14 @@ final class Workload {
         history.startWrite(client.getSite(), content, after == null ? null : after.write());
     cluster.log(() -> "site" + write.site + " starts " + write + " " + content);
     boolean isIdempotent = random.nextBoolean(0.7);
-    Request request = addVersion(write.toRequest(isIdempotent ? write.toString() : null), after);
+    Request request = addVersion(write.toRequest(isIdempotent ? createKey(write) : null), after);
     startAttempt(client, write, request, isIdempotent ? MAX_ATTEMPT_COUNT - 1 : 0, false);
+  }
+
+  private static IdempotencyKey createKey(Write write) {
+    return write.id % 2 == 0
+        ? new IdempotencyKey.Named(write.toString())
+        : new IdempotencyKey.Serial(new UUID(0, 0), write.id);
   }
 
   private void startAttempt(

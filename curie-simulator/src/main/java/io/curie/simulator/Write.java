@@ -1,6 +1,7 @@
 package io.curie.simulator;
 
 import io.curie.protocol.FieldEdit;
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
@@ -66,7 +67,7 @@ final class Write {
     startNanos = cluster.getEvents().getNowNanos();
   }
 
-  Request.RecordWrite toRequest(@Nullable String idempotencyKey) {
+  Request.RecordWrite toRequest(@Nullable IdempotencyKey idempotencyKey) {
     byte[] token = context == null ? null : context.token();
     return switch (kind) {
       case DELETE -> new Request.DeleteRecord(Schema.TABLE, key, token, idempotencyKey);

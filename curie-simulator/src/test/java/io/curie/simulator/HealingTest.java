@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
@@ -120,7 +121,7 @@ final class HealingTest {
                     ScriptedCluster.TABLE,
                     "case-" + index,
                     Update.builder().set("note", "x".repeat(50)).build(),
-                    "w" + index));
+                    IdempotencyKey.of("w" + index)));
     sites.heal();
     sites.runSeconds(10);
     int writeCount = clients.stopClients();

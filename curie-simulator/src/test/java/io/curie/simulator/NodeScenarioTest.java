@@ -5,6 +5,7 @@ import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Order;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
@@ -197,7 +198,8 @@ final class NodeScenarioTest {
             20,
             index ->
                 random.nextBoolean(0.2)
-                    ? new Request.DeleteRecord(TABLE, "k" + random.nextInt(50), null, "w" + index)
+                    ? new Request.DeleteRecord(
+                        TABLE, "k" + random.nextInt(50), null, IdempotencyKey.of("w" + index))
                     : createUpdate(
                         random.nextInt(50),
                         Update.builder().set("status", random.nextBoolean() ? "open" : "closed"),
@@ -297,6 +299,7 @@ final class NodeScenarioTest {
 
   private static Request.RecordWrite createUpdate(
       int keyIndex, Update.Builder update, String idempotencyKey) {
-    return new Request.UpdateRecord(TABLE, "k" + keyIndex, update.build(), idempotencyKey);
+    return new Request.UpdateRecord(
+        TABLE, "k" + keyIndex, update.build(), IdempotencyKey.of(idempotencyKey));
   }
 }

@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
@@ -42,7 +43,9 @@ record SiteOperator(ScriptedCluster sites, int site) {
    */
   void increment(String key, String idempotencyKey) {
     Update update = Update.builder().increment("count", 1).add("writes", idempotencyKey).build();
-    var request = new Request.UpdateRecord(ScriptedCluster.TABLE, key, update, idempotencyKey);
+    var request =
+        new Request.UpdateRecord(
+            ScriptedCluster.TABLE, key, update, IdempotencyKey.of(idempotencyKey));
     waitUntil(_ -> sites.call(site, request) instanceof Response.Written);
   }
 

@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Topology;
@@ -34,7 +35,10 @@ final class UnevenLoadTest {
             16,
             index ->
                 new Request.UpdateRecord(
-                    ScriptedCluster.TABLE, hotKeys.get(index % 2), increment, "write-" + index));
+                    ScriptedCluster.TABLE,
+                    hotKeys.get(index % 2),
+                    increment,
+                    IdempotencyKey.of("write-" + index)));
 
     sites.runSeconds(45);
     assertThat(listLeaders()).isEqualTo(initialLeaders);

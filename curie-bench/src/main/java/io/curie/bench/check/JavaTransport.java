@@ -8,6 +8,7 @@ import io.curie.bench.driver.Endpoints;
 import io.curie.client.CurieClient;
 import io.curie.client.CurieClientBuilder;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Order;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordData;
@@ -41,7 +42,7 @@ final class JavaTransport implements Transport, AutoCloseable {
 
   @Override
   public Reply send(int site, Call call, @Nullable String idempotencyKey) {
-    Request request = toRequest(call, idempotencyKey);
+    Request request = toRequest(call, IdempotencyKey.of(idempotencyKey));
     if (call.after() != null) {
       request = new Request.After(List.of(Base64.getDecoder().decode(call.after())), request);
     }
@@ -53,7 +54,7 @@ final class JavaTransport implements Transport, AutoCloseable {
     clients.forEach(CurieClient::close);
   }
 
-  private Request toRequest(Call call, @Nullable String idempotencyKey) {
+  private Request toRequest(Call call, @Nullable IdempotencyKey idempotencyKey) {
     String table = call.table().getName(tablePrefix);
     JsonNode body = call.body();
     int limit = body.path("limit").asInt();

@@ -18,7 +18,7 @@ import io.curie.replication.catchup.StagedRows;
 import io.curie.replication.control.CatchUp;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.Pin;
-import io.curie.replication.partition.IdempotencyTable.Outcome;
+import io.curie.replication.partition.OutcomeGroup.Outcome;
 import io.curie.replication.runtime.Environment;
 import io.curie.replication.runtime.Tuning;
 import io.curie.replication.stream.DeltaLog;
@@ -214,7 +214,9 @@ final class PartitionState {
   }
 
   private WriteResult applyWrite(WriteCommand write, long timestampMillis) {
-    Outcome outcome = idempotency.find(write.idempotencyKey());
+    WriteId id = write.id();
+    OutcomeGroup outcomes = idempotency.openGroup(id.group());
+    Outcome outcome = outcomes.find(id.slot());
     if (outcome != null) {
       purgeIfErased(records.get(partition, write.key()));
     }
@@ -229,17 +231,16 @@ final class PartitionState {
             "context has changes to this record that this site has not received");
       }
       outcome =
-          new Outcome(
-              write.bodyDigest(),
+          Outcome.of(
+              id.bodyDigest(),
               evaluate(write.key(), before, write.mutation(), context, timestampMillis));
-      idempotency.add(write.idempotencyKey(), outcome);
-    } else if (outcome.bodyDigest() != write.bodyDigest()) {
+      outcomes.add(id.slot(), outcome);
+    } else if (outcome.bodyDigest() != id.bodyDigest()) {
       return WriteResult.reject(
           ErrorCode.IDEMPOTENCY_KEY_REUSED, "Idempotency-Key was used for a different request");
     }
-    return outcome.error() == null
-        ? new WriteResult.Applied(getVersion())
-        : new WriteResult.Rejected(outcome.error());
+    CurieException error = outcome.getError();
+    return error == null ? new WriteResult.Applied(getVersion()) : new WriteResult.Rejected(error);
   }
 
   private void startBranch(Command.StartBranch start) {

@@ -11,21 +11,15 @@ import org.jspecify.annotations.Nullable;
  * A validated write to one record.
  *
  * @param context the client's context, already authenticated
- * @param idempotencyKey at most 32 bytes; commands with equal keys in a partition apply once
- * @param bodyDigest tells a retry from another write that reuses {@code idempotencyKey}
  */
 public record WriteCommand(
-    RecordKey key,
-    Mutation mutation,
-    @Nullable ReadContext context,
-    byte[] idempotencyKey,
-    long bodyDigest) {
+    RecordKey key, Mutation mutation, @Nullable ReadContext context, WriteId id) {
 
   public void encode(ByteWriter writer) {
     key.encode(writer);
     mutation.encode(writer);
     writer.writeNullable(context, ReadContext::encode);
-    writer.writeBytes(idempotencyKey).writeLong(bodyDigest);
+    id.encode(writer);
   }
 
   public static WriteCommand decode(ByteReader reader) {
@@ -33,7 +27,6 @@ public record WriteCommand(
         RecordKey.decode(reader),
         Mutation.decode(reader),
         reader.readNullable(ReadContext::decode),
-        reader.readBytes(),
-        reader.readLong());
+        WriteId.decode(reader));
   }
 }

@@ -12,7 +12,6 @@ import io.curie.replication.partition.WriteResult;
 import io.curie.storage.records.KeyedRecord;
 import io.curie.storage.records.RecordBatch;
 import io.curie.storage.records.RecordStore;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +27,7 @@ final class FakeGroup {
   private final int id;
   final List<Integer> nodes;
   private final List<RecordKey> changes = new ArrayList<>();
-  private final Map<ByteBuffer, Outcome> outcomes = new HashMap<>();
+  private final Map<List<?>, Outcome> outcomes = new HashMap<>();
 
   /** Records that are admitted but neither stored nor indexed yet, as during a catch-up. */
   final Map<RecordKey, CrdtRecord> unappliedRecords = new HashMap<>();
@@ -49,9 +48,9 @@ final class FakeGroup {
   WriteResult apply(WriteCommand command) {
     Outcome outcome =
         outcomes.computeIfAbsent(
-            ByteBuffer.wrap(command.idempotencyKey()),
-            _ -> new Outcome(command.bodyDigest(), evaluate(command)));
-    return outcome.bodyDigest() == command.bodyDigest()
+            List.of(command.id().group(), command.id().slot()),
+            _ -> new Outcome(command.id().bodyDigest(), evaluate(command)));
+    return outcome.bodyDigest() == command.id().bodyDigest()
         ? outcome.result()
         : new WriteResult.Rejected(new CurieException(ErrorCode.IDEMPOTENCY_KEY_REUSED, "reused"));
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +28,7 @@ final class WriteTest {
 
   private static Request.UpdateRecord increment(String key, long amount, String idempotencyKey) {
     Update update = Update.builder().increment("count", amount).build();
-    return new Request.UpdateRecord(TABLE, key, update, idempotencyKey);
+    return new Request.UpdateRecord(TABLE, key, update, IdempotencyKey.of(idempotencyKey));
   }
 
   private static Request.UpdateRecord update(String key, Update.Builder update) {
@@ -103,6 +105,19 @@ final class WriteTest {
   }
 
   @Test
+  void serialKeyOfBulkGivesEachOperationItsOwnNumber() {
+    var source = new UUID(1, 2);
+    List<Request.RecordWrite> operations =
+        List.of(increment("key", 1, null), increment("key", 10, null));
+    for (long number : new long[] {0, 2, 0, 2}) {
+      site.execute(
+          new Request.Bulk(TABLE, operations, new IdempotencyKey.Serial(source, number)),
+          Response.BulkResults.class);
+    }
+    assertThat(getField(site, "key", "count")).isEqualTo(Value.of(22));
+  }
+
+  @Test
   void idempotencyKeyAppliesOnceAcrossGateways() {
     IntStream.range(0, 5).forEach(node -> site.execute(node, increment("key", 2, "once")));
 
@@ -120,7 +135,7 @@ final class WriteTest {
           update("k" + index % 150, Update.builder().set("last", index).increment("n", 1)));
     }
     operations.add(update("absent", Update.builder().set("a", 1).require(Requirement.EXISTS)));
-    var bulk = new Request.Bulk(TABLE, operations, "bulk");
+    var bulk = new Request.Bulk(TABLE, operations, IdempotencyKey.of("bulk"));
 
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThat(site.execute(bulk, Response.BulkResults.class).countFailures()).isOne();
@@ -130,7 +145,9 @@ final class WriteTest {
       assertThat(getField(site, "k" + key, "last")).isEqualTo(Value.of(2850 + key));
       assertThat(getField(site, "k" + key, "n")).isEqualTo(Value.of(20));
     }
-    assertThat(site.executeFailing(new Request.Bulk(TABLE, operations.subList(0, 9), "bulk")))
+    assertThat(
+            site.executeFailing(
+                new Request.Bulk(TABLE, operations.subList(0, 9), IdempotencyKey.of("bulk"))))
         .isEqualTo(ErrorCode.IDEMPOTENCY_KEY_REUSED);
     assertThat(
             site.execute(new Request.Bulk(TABLE, List.of(), null), Response.BulkResults.class)

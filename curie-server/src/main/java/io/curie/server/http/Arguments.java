@@ -2,6 +2,7 @@ package io.curie.server.http;
 
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
@@ -95,12 +96,12 @@ final class Arguments {
     return getPathVariable("index");
   }
 
-  @Nullable String findIdempotencyKey() {
+  @Nullable IdempotencyKey findIdempotencyKey() {
     List<String> values = headers.getAll("Idempotency-Key");
     if (values.size() > 1) {
       throw CurieException.invalidRequest("Idempotency-Key is given twice");
     }
-    return values.isEmpty() ? null : values.getFirst();
+    return values.isEmpty() ? null : new IdempotencyKey.Named(values.getFirst());
   }
 
   /** An empty context is an error, because a delete without one removes more. */

@@ -1,72 +1,67 @@
 package io.curie.replication.request.record;
 
-import com.google.common.hash.Hashing;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
+import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.replication.partition.WriteCommand;
+import io.curie.replication.partition.WriteId;
 import io.curie.replication.request.call.LeaderWrite;
 import io.curie.replication.request.call.ReplicaRequest;
 import io.curie.replication.request.call.SiteClient;
 import io.curie.replication.request.catalog.Catalog;
-import java.util.Arrays;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns write requests into commands and sends them to their partitions' leaders. */
 public final class WriteService {
-  private static final int IDEMPOTENCY_KEY_BYTES = 16;
-
-  /** A client's idempotency key and the digest of the request that carries it. */
-  private record ClientKey(String text, long bodyDigest) {
-    static @Nullable ClientKey of(Request.Write request) {
-      String text = request.idempotencyKey();
-      return text == null
-          ? null
-          : new ClientKey(text, new ByteReader(request.computeDigest()).readLong());
-    }
+  /** Gives each operation of one request its id. */
+  private interface WriteIds {
+    WriteId get(int operationIndex, RecordKey key);
   }
 
   private final SiteClient siteClient;
   private final ContextAuthenticator contextAuthenticator;
-  private final long internalKeyPrefix;
-  private long internalKeyCount;
+  private final UUID keySource;
+  private long nextKeyNumber;
 
   public WriteService(SiteClient siteClient, ContextAuthenticator contextAuthenticator) {
     this.siteClient = siteClient;
     this.contextAuthenticator = contextAuthenticator;
-    internalKeyPrefix = siteClient.environment().random().nextLong();
+    RandomGenerator random = siteClient.environment().random();
+    keySource = new UUID(random.nextLong(), random.nextLong());
   }
 
   public void write(
       Catalog.Table table,
       Request.RecordWrite request,
       Consumer<? super Response.WriteResult> callback) {
-    writeOperation(table, request, ClientKey.of(request), 0, callback);
+    writeOperation(table, request, identify(request, 1), 0, callback);
   }
 
   public void writeBulk(Catalog.Table table, Request.Bulk bulk, Consumer<Response> callback) {
-    ClientKey clientKey = ClientKey.of(bulk);
+    WriteIds ids = identify(bulk, bulk.operations().size());
     BulkWrite.OperationWriter writer =
         (index, onResult) ->
-            writeOperation(table, bulk.operations().get(index), clientKey, index, onResult);
+            writeOperation(table, bulk.operations().get(index), ids, index, onResult);
     new BulkWrite(siteClient, bulk, writer, callback).startOperations();
   }
 
   private void writeOperation(
       Catalog.Table table,
       Request.RecordWrite operation,
-      @Nullable ClientKey clientKey,
+      WriteIds ids,
       int operationIndex,
       Consumer<? super Response.WriteResult> callback) {
     var key = RecordKey.of(table.name(), operation.key());
@@ -78,12 +73,7 @@ public final class WriteService {
       return;
     }
     var command =
-        new WriteCommand(
-            key,
-            toMutation(operation),
-            context,
-            clientKey == null ? createInternalKey() : deriveKey(clientKey, key, operationIndex),
-            clientKey == null ? 0 : clientKey.bodyDigest());
+        new WriteCommand(key, toMutation(operation), context, ids.get(operationIndex, key));
     int partition = siteClient.getPartition(table.name(), operation.key());
     var request = new ReplicaRequest.WriteRecord(partition, command);
     new LeaderWrite(siteClient, request, callback).startAttempt();
@@ -127,16 +117,19 @@ public final class WriteService {
     };
   }
 
-  private byte[] createInternalKey() {
-    var key = new ByteWriter(IDEMPOTENCY_KEY_BYTES);
-    return key.writeLong(internalKeyPrefix).writeLong(++internalKeyCount).array();
-  }
-
-  /** Scopes the client's key to one record, whichever records share its partition. */
-  private static byte[] deriveKey(ClientKey clientKey, RecordKey key, int operationIndex) {
-    var input = new ByteWriter(128).writeString(clientKey.text()).writeVarInt(operationIndex);
-    key.encode(input);
-    byte[] digest = Hashing.sha256().hashBytes(input.array(), 0, input.size()).asBytes();
-    return Arrays.copyOf(digest, IDEMPOTENCY_KEY_BYTES);
+  /** A request without a key gets one here, because this service retries it too. */
+  private WriteIds identify(Request.Write request, int operationCount) {
+    return switch (request.idempotencyKey()) {
+      case IdempotencyKey.Named named -> {
+        long bodyDigest = new ByteReader(request.computeDigest()).readLong();
+        yield (index, key) -> WriteId.of(named, index, key, bodyDigest);
+      }
+      case IdempotencyKey.Serial serial -> (index, _) -> WriteId.of(serial, index);
+      case null -> {
+        var serial = new IdempotencyKey.Serial(keySource, nextKeyNumber);
+        nextKeyNumber += operationCount;
+        yield (index, _) -> WriteId.of(serial, index);
+      }
+    };
   }
 }
