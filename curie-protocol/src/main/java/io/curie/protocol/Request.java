@@ -145,11 +145,26 @@ public sealed interface Request {
     }
   }
 
-  /** Returns a {@link Response.RecordPage} of a full scan. */
-  record Scan(String table, int limit, byte @Nullable [] cursor, @Nullable List<FieldPath> fields)
+  /** Returns a {@link Response.RecordPage} of a scan. A cursor overrides {@code segment}. */
+  record Scan(
+      String table,
+      int limit,
+      byte @Nullable [] cursor,
+      @Nullable List<FieldPath> fields,
+      ScanSegment segment)
       implements TableRequest {
+    /** Scans the whole table. */
     public Scan(
         String table, int limit, byte @Nullable [] cursor, @Nullable List<FieldPath> fields) {
+      this(table, limit, cursor, fields, ScanSegment.WHOLE_TABLE);
+    }
+
+    public Scan(
+        String table,
+        int limit,
+        byte @Nullable [] cursor,
+        @Nullable List<FieldPath> fields,
+        ScanSegment segment) {
       Limits.checkTableName(table);
       Limits.checkPageSize(limit);
       checkProjection(fields);
@@ -157,6 +172,7 @@ public sealed interface Request {
       this.limit = limit;
       this.cursor = cursor;
       this.fields = fields;
+      this.segment = segment;
     }
   }
 

@@ -140,13 +140,15 @@ final class RequestCodec {
           out.writeString(request.table()).writeVarInt(request.limit());
           Codecs.writeNullableBytes(request.cursor(), out);
           Codecs.writeProjection(request.fields(), out);
+          request.segment().encode(out);
         },
         in ->
             new Scan(
                 Utf8.readString(in),
                 in.readVarInt(),
                 Codecs.readNullableBytes(in),
-                Codecs.readProjection(in)));
+                Codecs.readProjection(in),
+                ScanSegment.decode(in)));
     CODEC.register(
         8,
         ListConflicts.class,

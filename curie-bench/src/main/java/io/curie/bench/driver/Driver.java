@@ -1,5 +1,6 @@
 package io.curie.bench.driver;
 
+import io.curie.client.ParallelScan;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
@@ -7,11 +8,10 @@ import io.curie.protocol.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Objects;
+import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.StreamSupport;
 
 /**
  * Connects the benchmark to a store. A driver for another store translates each {@link Request}
@@ -23,8 +23,6 @@ public interface Driver {
 
   /** A thread-safe, pipelined client of one site. */
   interface Connection extends AutoCloseable {
-    int SCAN_PAGE_SIZE = 1000;
-
     /**
      * Starts a request. The future always completes normally, with {@link Response.Failure} for an
      * error or a timeout, and possibly on an I/O thread.
@@ -41,16 +39,9 @@ public interface Driver {
       return response;
     }
 
-    /** Returns the pages of a scan, each of which is fetched when the stream reaches it. */
     default Stream<List<RecordData>> scanTable(String table) {
-      Function<byte @Nullable [], Response.RecordPage> fetchPage =
-          cursor ->
-              (Response.RecordPage) call(new Request.Scan(table, SCAN_PAGE_SIZE, cursor, null));
-      return Stream.iterate(
-              fetchPage.apply(null),
-              Objects::nonNull,
-              page -> page.cursor() == null ? null : fetchPage.apply(page.cursor()))
-          .map(Response.RecordPage::records);
+      var pages = new ParallelScan(this::send, table, null, ParallelScan.START);
+      return StreamSupport.stream(Spliterators.spliteratorUnknownSize(pages, 0), false);
     }
 
     @Override

@@ -67,8 +67,10 @@ final class HttpCodec {
       case Request.Scan scan -> {
         String cursor =
             scan.cursor() == null ? "" : "&cursor=" + JsonValues.formatOpaque(scan.cursor());
-        yield createMessage(
-            HttpMethod.GET, getTablePath(scan) + "/records?limit=" + scan.limit() + cursor, null);
+        String query =
+            "?limit=%d&segment=%d&segment_count=%d%s"
+                .formatted(scan.limit(), scan.segment().index(), scan.segment().count(), cursor);
+        yield createMessage(HttpMethod.GET, getTablePath(scan) + "/records" + query, null);
       }
       case Request.Count count -> {
         Map<String, Object> body = new HashMap<>(Map.of("where", encodeWhere(count.where())));

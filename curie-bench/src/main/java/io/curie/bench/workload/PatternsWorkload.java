@@ -15,9 +15,6 @@ public final class PatternsWorkload implements Workload {
   private static final int BURST_SECONDS = 2;
   private static final int PAUSE_SECONDS = 3;
 
-  /** An answer of these takes the time of a hundred reads or more. */
-  private static final int QUERY_CONCURRENCY = 64;
-
   private final WorkloadOptions options;
 
   public PatternsWorkload(WorkloadOptions options) {
@@ -47,7 +44,7 @@ public final class PatternsWorkload implements Workload {
     run.setAnswerCheck(expected::findFault);
     for (String name : List.of("range_page", "ordered_page", "grouped_count")) {
       Load.Source source = registry.createSource(List.of(name));
-      Steps.runTimedPhase(run, name, source, Pacing.createClosedLoop(QUERY_CONCURRENCY), seconds);
+      Steps.runTimedPhase(run, name, source, pacing, seconds);
     }
 
     Phase build = run.beginPhase("index_build", true);

@@ -3,10 +3,12 @@ package io.curie.cli.transfer;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import io.curie.client.CurieClient;
+import io.curie.client.ParallelScan;
+import io.curie.client.ParallelScan.Position;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
-import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.server.PrivateFiles;
 import io.curie.storage.FileSync;
@@ -20,13 +22,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Streams a table to a file. Pages are fetched in sequence and converted in parallel. */
+/** Streams a table to a file. Pages are fetched and converted in parallel. */
 public final class Exporter {
-  private static final int PAGE_SIZE = 2000;
   private static final int CONVERTER_COUNT = 4;
 
   /**
-   * The state after the page that returned {@code cursor}, or before the first page.
+   * The state after the page that {@code positions} follow, or before the first page.
    *
    * @param job identifies the options
    * @param columnTypes for CSV, the type of each column by its name
@@ -34,18 +35,17 @@ public final class Exporter {
   record Checkpoint(
       String job,
       Map<String, String> columnTypes,
-      byte @Nullable [] cursor,
+      List<Position> positions,
       long rowCount,
       long outputSize) {}
 
-  private record Page<T>(T content, int rowCount, byte @Nullable [] cursor) {}
+  private record Page<T>(T content, int rowCount, List<Position> positions) {}
 
   private final CurieClient client;
   private final String table;
   private final @Nullable List<FieldPath> fields;
   private final Format format;
   private final Progress progress;
-  private int pageSize = PAGE_SIZE;
   private long rowCount;
   private double expectedRowCount = Double.NaN;
 
@@ -67,7 +67,7 @@ public final class Exporter {
   public long exportToStream(Consumer<String> output) throws IOException {
     Map<String, String> columnTypes = chooseColumnTypes();
     output.accept(formatHeader(columnTypes));
-    scanText(columnTypes, null, page -> output.accept(page.content()));
+    scanText(columnTypes, ParallelScan.START, page -> output.accept(page.content()));
     return rowCount;
   }
 
@@ -78,20 +78,24 @@ public final class Exporter {
     var checkpointFile = new CheckpointFile<>(Path.of(file + ".checkpoint"), Checkpoint.class);
     Checkpoint start = chooseStart(checkpointFile.read(), partialFile);
     rowCount = start.rowCount();
-    if (start.cursor() == null) {
+    if (start.outputSize() == 0) {
       checkpointFile.delete();
     }
     try (var output = new AppendFile(partialFile, start.outputSize())) {
-      output.append(start.cursor() == null ? formatHeader(start.columnTypes()) : "");
+      output.append(start.outputSize() == 0 ? formatHeader(start.columnTypes()) : "");
       scanText(
           start.columnTypes(),
-          start.cursor(),
+          start.positions(),
           page -> {
             output.append(page.content());
-            if (page.cursor() != null && checkpointFile.isSaveDue()) {
+            if (checkpointFile.isSaveDue()) {
               checkpointFile.save(
                   new Checkpoint(
-                      start.job(), start.columnTypes(), page.cursor(), rowCount, output.getSize()),
+                      start.job(),
+                      start.columnTypes(),
+                      page.positions(),
+                      rowCount,
+                      output.getSize()),
                   output);
             }
           });
@@ -111,7 +115,7 @@ public final class Exporter {
       progress.printRemark("resuming after " + saved.rowCount() + " records");
       return saved;
     }
-    return new Checkpoint(job, chooseColumnTypes(), null, 0, 0);
+    return new Checkpoint(job, chooseColumnTypes(), ParallelScan.START, 0, 0);
   }
 
   /** CSV needs its columns before the first row, so it takes a scan of its own. */
@@ -119,7 +123,7 @@ public final class Exporter {
     var census = new CsvLayout.Census();
     if (format == Format.CSV) {
       scanPages(
-          null,
+          ParallelScan.START,
           records -> records.stream().map(RecordData::decodeContent).toList(),
           page -> page.content().forEach(census::addRecord));
       expectedRowCount = (double) rowCount;
@@ -135,7 +139,7 @@ public final class Exporter {
 
   private void scanText(
       Map<String, String> columnTypes,
-      byte @Nullable [] cursor,
+      List<Position> positions,
       Pipeline.Handler<Page<String>> handler)
       throws IOException {
     BiFunction<String, RecordContent, String> formatter =
@@ -144,7 +148,7 @@ public final class Exporter {
           case JSONL -> (key, content) -> RecordJson.format(key, content) + "\n";
         };
     scanPages(
-        cursor,
+        positions,
         records -> {
           var text = new StringBuilder();
           records.forEach(data -> text.append(formatter.apply(data.key(), data.decodeContent())));
@@ -154,7 +158,7 @@ public final class Exporter {
   }
 
   private <T> void scanPages(
-      byte @Nullable [] firstCursor,
+      List<Position> positions,
       Function<List<RecordData>, T> converter,
       Pipeline.Handler<Page<T>> handler)
       throws IOException {
@@ -165,26 +169,15 @@ public final class Exporter {
           progress.addRows(page.rowCount(), rowCount / expectedRowCount);
         };
     try (var pipeline = new Pipeline<>(CONVERTER_COUNT, countingHandler)) {
-      byte[] cursor = firstCursor;
-      do {
-        Response.RecordPage page = fetchPage(cursor);
-        pipeline.submit(
-            () ->
-                new Page<>(converter.apply(page.records()), page.records().size(), page.cursor()));
-        cursor = page.cursor();
-      } while (cursor != null);
+      var scan = new ParallelScan(client::executeAsync, table, fields, positions);
+      while (scan.hasNext()) {
+        List<RecordData> records = scan.next();
+        List<Position> nextPositions = scan.getPositions();
+        pipeline.submit(() -> new Page<>(converter.apply(records), records.size(), nextPositions));
+      }
       pipeline.finishAll();
+    } catch (CurieException e) {
+      throw Responses.toException(Response.Failure.of(e));
     }
-  }
-
-  /** Halves the page size while the page exceeds the limit on a response. */
-  private Response.RecordPage fetchPage(byte @Nullable [] cursor) throws IOException {
-    Response response = client.execute(new Request.Scan(table, pageSize, cursor, fields));
-    while (Responses.isTooLarge(response) && pageSize > 1) {
-      pageSize /= 2;
-      response = client.execute(new Request.Scan(table, pageSize, cursor, fields));
-    }
-    pageSize = Math.min(PAGE_SIZE, pageSize + pageSize / 8 + 1);
-    return Responses.cast(response, Response.RecordPage.class);
   }
 }

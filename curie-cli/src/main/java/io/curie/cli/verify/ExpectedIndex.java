@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an index should hold, computed from scanned records by the API's matching rules. It shares
- * no code with the server's term encoding. Not thread-safe.
+ * no code with the server's term encoding. Records may be added concurrently.
  */
 final class ExpectedIndex {
   /** A field with more distinct values than this is queried with several values at a time. */
@@ -51,7 +51,9 @@ final class ExpectedIndex {
     List<Set<JsonNode>> values =
         fields.stream().map(path -> extractValues(recordFields, path)).toList();
     if (!values.getFirst().isEmpty()) {
-      addKey(root, key, values);
+      synchronized (root) {
+        addKey(root, key, values);
+      }
     }
   }
 

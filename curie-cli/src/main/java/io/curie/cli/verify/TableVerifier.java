@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableVerifier {
   private static final int PROBES_IN_FLIGHT_PER_SITE = 8;
+  private static final int SEGMENT_COUNT = 4;
   private static final long ABSENT = 0;
 
   private final String table;
@@ -50,10 +52,8 @@ final class TableVerifier {
   Set<Difference> findDifferences() throws IOException {
     Parallel.runForEachIndex(sites, this::scanSite);
     digestsByKey.forEach(this::compareRecord);
-    for (var entry : expectedIndexes.entrySet()) {
-      List<Probe> probes = entry.getValue().listProbes();
-      Parallel.runForEachIndex(sites, site -> compareIndex(site, entry.getKey(), probes));
-    }
+    List<String> indexes = List.copyOf(expectedIndexes.keySet());
+    Parallel.runForEachIndex(indexes, position -> compareIndex(indexes.get(position)));
     return differences;
   }
 
@@ -62,23 +62,34 @@ final class TableVerifier {
   }
 
   private void scanSite(int site) throws IOException {
+    Parallel.runForRange(SEGMENT_COUNT, SEGMENT_COUNT, segment -> scanSegment(site, segment));
+  }
+
+  private void scanSegment(int site, int segment) throws IOException {
     sites
         .get(site)
         .client()
         .forEachPage(
-            ApiRequest.scanRecords(table),
+            ApiRequest.scanRecords(table)
+                .withParameter("segment", segment)
+                .withParameter("segment_count", SEGMENT_COUNT),
             page -> page.path("records").forEach(record -> addRecord(site, record)));
   }
 
   private void addRecord(int site, JsonNode record) {
     String key = record.path("key").asText();
     long[] digests = digestsByKey.computeIfAbsent(key, _ -> new long[sites.size()]);
-    if (digests[site] != ABSENT) {
+    long digest = computeDigest(record);
+    boolean isRepeated;
+    synchronized (digests) {
+      isRepeated = digests[site] != ABSENT;
+      digests[site] = digest;
+    }
+    if (isRepeated) {
       report(key, "the scan of " + sites.get(site).name() + " returns the key twice");
     } else if (site == 0) {
       expectedIndexes.values().forEach(index -> index.addRecord(key, record.path("fields")));
     }
-    digests[site] = computeDigest(record);
   }
 
   /** Hashes the members that are the same in converged sites; contexts and versions are not. */
@@ -110,6 +121,11 @@ final class TableVerifier {
                         + (group.getKey() == ABSENT ? " (absent)" : ""))
             .collect(Collectors.joining(" | "));
     report(key, "the record differs: " + groups);
+  }
+
+  private void compareIndex(String index) throws IOException {
+    List<Probe> probes = Objects.requireNonNull(expectedIndexes.get(index)).listProbes();
+    Parallel.runForEachIndex(sites, site -> compareIndex(site, index, probes));
   }
 
   private void compareIndex(int site, String index, List<Probe> probes) throws IOException {

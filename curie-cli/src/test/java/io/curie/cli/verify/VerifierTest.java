@@ -105,6 +105,7 @@ final class VerifierTest {
           Map.of(
               "records",
               parsePairs(records)
+                  .filter(_ -> exchange.getRequestURI().getQuery().contains("segment=0"))
                   .map(pair -> Map.of("key", pair[0], "fields", Map.of("status", pair[1])))
                   .toList());
       default -> {

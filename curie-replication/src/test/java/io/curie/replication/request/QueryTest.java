@@ -11,6 +11,7 @@ import io.curie.protocol.Order;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.ScanSegment;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class QueryTest {
   private static final int RECORD_COUNT = 600;
@@ -254,6 +256,25 @@ final class QueryTest {
     } while (cursor != null);
 
     assertThat(keys).containsExactlyInAnyOrderElementsOf(listKeysInIndexOrder(id -> id > 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40})
+  void segmentsOfAScanListEachRecordOnce(int segmentCount) {
+    FakeSite site = createSite(7, 2, 32);
+    List<String> keys = new ArrayList<>();
+    for (int index = 0; index < segmentCount; index++) {
+      var segment = new ScanSegment(index, segmentCount);
+      byte[] cursor = null;
+      do {
+        var request = new Request.Scan(TABLE, 41, cursor, null, segment);
+        var page = site.execute(request, Response.RecordPage.class);
+        page.records().forEach(record -> keys.add(record.key()));
+        cursor = page.cursor();
+      } while (cursor != null);
+    }
+
+    assertThat(keys).containsExactlyInAnyOrderElementsOf(listKeysInIndexOrder(_ -> true));
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.ScanSegment;
 import io.curie.protocol.Value;
 import io.curie.server.json.JsonRequests;
 import io.curie.server.json.JsonValues;
@@ -124,9 +125,22 @@ final class Arguments {
     return JsonRequests.parseLimit(findNumber("limit"));
   }
 
+  ScanSegment getSegment() {
+    return new ScanSegment(getInteger("segment", 0), getInteger("segment_count", 1));
+  }
+
   long getWaitMillis() {
     Value.NumberValue seconds = findNumber("wait_s");
     return seconds == null ? 0 : Math.round(seconds.toBigDecimal().doubleValue() * 1000);
+  }
+
+  private int getInteger(String name, int defaultValue) {
+    String text = findNonEmpty(name);
+    try {
+      return text == null ? defaultValue : Integer.parseInt(text);
+    } catch (NumberFormatException e) {
+      throw CurieException.invalidRequest(name + " must be a 32-bit integer");
+    }
   }
 
   private Value.@Nullable NumberValue findNumber(String name) {

@@ -67,10 +67,17 @@ final class Routes {
               GET,
               TABLE + "/records",
               in ->
-                  new Request.Scan(in.getTable(), in.getLimit(), in.findCursor(), in.findFields()),
+                  new Request.Scan(
+                      in.getTable(),
+                      in.getLimit(),
+                      in.findCursor(),
+                      in.findFields(),
+                      in.getSegment()),
               "limit",
               "cursor",
-              "fields"),
+              "fields",
+              "segment",
+              "segment_count"),
           new Route(
               GET,
               TABLE + "/conflicts",

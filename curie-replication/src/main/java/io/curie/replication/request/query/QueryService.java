@@ -21,6 +21,7 @@ import io.curie.replication.runtime.ClusterConfig;
 import io.curie.storage.records.HitOrder;
 import io.curie.storage.records.IndexDefinition;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,9 +88,7 @@ public final class QueryService {
     var source = new PageSource.Matches(index, request.where(), order);
     readPage(
         new PageRead.Parameters(source, request.limit(), includesRecords, request.fields()),
-        request.cursor() == null
-            ? PageCursor.createInitial(route.partitions())
-            : verifyCursor(source, request.cursor()),
+        openCursor(source, request.cursor(), route.partitions()),
         callback,
         (page, cursor) -> {
           if (cursor != null && page.rows().size() < request.limit()) {
@@ -111,9 +110,13 @@ public final class QueryService {
 
   public void scan(Request.Scan request, Consumer<Response> callback) {
     var source = new PageSource.AllRecords(request.table());
+    var partitions = new BitSet();
+    siteClient.getAllPartitions().stream()
+        .filter(request.segment()::containsPartition)
+        .forEach(partitions::set);
     readPage(
         new PageRead.Parameters(source, request.limit(), true, request.fields()),
-        verifyCursor(source, request.cursor()),
+        openCursor(source, request.cursor(), partitions),
         callback,
         (page, cursor) -> new Response.RecordPage(getRecords(page), cursor));
   }
@@ -122,7 +125,7 @@ public final class QueryService {
     var source = new PageSource.Conflicts(request.table());
     readPage(
         new PageRead.Parameters(source, request.limit(), false, null),
-        verifyCursor(source, request.cursor()),
+        openCursor(source, request.cursor(), siteClient.getAllPartitions()),
         callback,
         (page, cursor) -> new Response.KeyPage(getKeys(page), cursor));
   }
@@ -187,9 +190,10 @@ public final class QueryService {
         .startRound();
   }
 
-  private PageCursor verifyCursor(PageSource source, byte @Nullable [] token) {
+  /** Continues at {@code token}, or if that is null, starts to read {@code partitions}. */
+  private PageCursor openCursor(PageSource source, byte @Nullable [] token, BitSet partitions) {
     return token == null
-        ? PageCursor.createInitial(siteClient.getAllPartitions())
+        ? PageCursor.createInitial(partitions)
         : PageCursor.decode(
             tokens.verify(
                 getScope(source), token, "cursor is malformed or belongs to another query"));
