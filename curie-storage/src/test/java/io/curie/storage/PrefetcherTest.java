@@ -5,22 +5,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 final class PrefetcherTest {
-  private static final long DISK_READ_NANOS = 200_000;
-  private static final long CACHED_READ_NANOS = 10_000;
-
   @Test
-  void isEnabledForATableOnlyWhileManyOfItsReadsAreSlow() {
+  void isEnabledForATableOnlyWhileManyOfItsReadsReachTheDisk() {
     try (var prefetcher = new Prefetcher()) {
-      recordReads(prefetcher, 4);
+      recordReads(prefetcher, 2);
       assertThat(prefetcher.isEnabled(StoreTable.RECORDS)).isTrue();
       assertThat(prefetcher.isEnabled(StoreTable.POSTING_BLOCKS)).isFalse();
 
       recordReads(prefetcher, 50);
+      assertThat(prefetcher.isEnabled(StoreTable.RECORDS)).isFalse();
+    }
+  }
+
+  @Test
+  void staysDisabledWhenReadsWaitWithoutTheDisk() {
+    try (var prefetcher = new Prefetcher()) {
+      for (int index = 0; index < 1000; index++) {
+        prefetcher.readNow(
+            StoreTable.RECORDS,
+            () -> {
+              LockSupport.parkNanos(100_000);
+              return "value";
+            });
+      }
       assertThat(prefetcher.isEnabled(StoreTable.RECORDS)).isFalse();
     }
   }
@@ -48,11 +61,10 @@ final class PrefetcherTest {
     assertThat(finishedCount).hasValue(startedCount.get()).hasValueLessThan(2000);
   }
 
-  /** Records reads of which every {@code period}th is slow. */
+  /** Records reads of which every {@code period}th reaches the disk. */
   private static void recordReads(Prefetcher prefetcher, int period) {
     for (int index = 0; index < 1000; index++) {
-      prefetcher.recordRead(
-          StoreTable.RECORDS, index % period == 0 ? DISK_READ_NANOS : CACHED_READ_NANOS);
+      prefetcher.recordSample(StoreTable.RECORDS, index % period == 0);
     }
   }
 }

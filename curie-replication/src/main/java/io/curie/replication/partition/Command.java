@@ -99,6 +99,7 @@ sealed interface Command {
           DeltaRun.decode(reader).entries().stream()
               .map(entry -> StreamEntry.readKey(new ByteReader(entry)))
               .toList();
+      case 6 -> ((PruneFloors) fromBytes(bytes)).keys();
       default -> List.of();
     };
   }
