@@ -27,7 +27,7 @@ public final class WriteAheadLog {
   public static final int DEFAULT_SEGMENT_BYTES = 8 << 20;
 
   private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9a-f]{16}\\.wal");
-  private static final int MAX_FREE_SEGMENT_COUNT = 8;
+  private static final int MIN_FREE_SEGMENT_LIMIT = 8;
   private static final int MAX_UNSYNCED_BYTES = 64 << 20;
   private static final int MAX_IDLE_BUFFER_BYTES = 4 << 20;
   private static final byte[] BLANK_HEADER = new byte[Frame.HEADER_BYTES];
@@ -64,6 +64,10 @@ public final class WriteAheadLog {
 
   private boolean hasUnsyncedDeletion;
   private long truncatedPosition;
+
+  /** Covers the log between the last two checkpoints, since a new segment is written twice. */
+  private int freeSegmentLimit = MIN_FREE_SEGMENT_LIMIT;
+
   private boolean hasAllocationFailed;
   private boolean hasFreeSpace = true;
 
@@ -152,12 +156,18 @@ public final class WriteAheadLog {
 
   /** Releases the segments that end at or before the durable {@code checkpointPosition}. */
   public void truncate(long checkpointPosition) {
+    if (checkpointPosition > truncatedPosition) {
+      freeSegmentLimit = Math.max(MIN_FREE_SEGMENT_LIMIT, usedSegments.size() + 1);
+    }
     truncatedPosition = checkpointPosition;
+    while (freeSegments.size() > freeSegmentLimit) {
+      disk.deleteFile(freeSegments.remove().name);
+    }
     // A checkpoint may run ahead of the log, and the segment of the write in progress must stay.
     long releasedPosition = Math.min(checkpointPosition, durablePosition);
     while (usedSegments.size() > 1 && usedSegments.element().endPosition <= releasedPosition) {
       Segment segment = usedSegments.remove();
-      if (!segment.isObsolete && freeSegments.size() < MAX_FREE_SEGMENT_COUNT) {
+      if (!segment.isObsolete && freeSegments.size() < freeSegmentLimit) {
         freeSegments.add(segment);
       } else {
         disk.deleteFile(segment.name);
@@ -278,7 +288,7 @@ public final class WriteAheadLog {
     isAllocationDue = false;
     // The free segments are either all obsolete or none is.
     while (!freeSegments.isEmpty()
-        && (freeSegments.element().isObsolete || freeSegments.size() >= MAX_FREE_SEGMENT_COUNT)) {
+        && (freeSegments.element().isObsolete || freeSegments.size() >= freeSegmentLimit)) {
       disk.deleteFile(freeSegments.remove().name);
     }
     if (hasUnsyncedDeletion && !hasLeftObsoleteSegments()) {

@@ -131,6 +131,26 @@ final class WriteAheadLogTest {
   }
 
   @Test
+  void keepsFreeSegmentsForOneCheckpointInterval() {
+    recover(0);
+    List<List<String>> filesByInterval = new ArrayList<>();
+    for (int interval = 0; interval < 5; interval++) {
+      for (int value = 0; value < 20 * SEGMENT_BYTES / Frame.SECTOR_BYTES; value++) {
+        append(value, Frame.SECTOR_BYTES - Frame.HEADER_BYTES - 32);
+        log.flush();
+        runCompletions(100);
+      }
+      log.truncate(log.getEndPosition());
+      filesByInterval.add(disk.listFiles());
+    }
+    assertThat(filesByInterval.get(4)).isEqualTo(filesByInterval.get(2)).hasSizeGreaterThan(20);
+
+    log.truncate(appendAndSync(0));
+    runCompletions(100);
+    assertThat(disk.listFiles()).hasSizeLessThanOrEqualTo(10);
+  }
+
+  @Test
   void replacesUsedAndRecycledSegments() {
     recover(0);
     IntStream.range(0, 40).forEach(this::appendAndSync);
