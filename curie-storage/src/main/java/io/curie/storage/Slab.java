@@ -16,7 +16,7 @@ import java.util.Arrays;
 final class Slab {
   static final int OFFSET_BITS = 22;
 
-  /** With its array header, a slab fills whole regions of the G1 collector. */
+  /** With its array header, a slab fills whole pages of the garbage collector. */
   static final int MAX_BYTES = (1 << OFFSET_BITS) - 64;
 
   private static final VarHandle INT =

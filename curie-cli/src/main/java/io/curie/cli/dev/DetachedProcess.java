@@ -36,14 +36,21 @@ record DetachedProcess(Path directory) {
           .limit(1)
           .toList();
 
-  /** Starts {@code mainClass} from this JVM's class path. It inherits no pipe. */
-  void start(List<String> jvmOptions, Class<?> mainClass, String... arguments) throws IOException {
+  /**
+   * Starts {@code mainClass} from this JVM's class path. It inherits no pipe.
+   *
+   * @param commandPrefix a command that executes the JVM, such as {@code taskset}, or nothing
+   */
+  void start(
+      List<String> commandPrefix, List<String> jvmOptions, Class<?> mainClass, String... arguments)
+      throws IOException {
     // Native libraries are extracted here, and a killed JVM leaves them behind.
     Path temporaryDirectory = directory.resolve("tmp");
     FileTrees.deleteTree(temporaryDirectory);
     PrivateFiles.createDirectories(temporaryDirectory);
 
     List<String> command = new ArrayList<>(SESSION_LAUNCHER);
+    command.addAll(commandPrefix);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(getMarker());
     command.add("--enable-native-access=ALL-UNNAMED");

@@ -26,7 +26,7 @@ record Launcher(DevDirectory directory) {
     Json.writeFile(configFile, state.toProxyConfig());
     DetachedProcess process = directory.getProxyProcess();
     if (!process.isRunning()) {
-      process.start(PROXY_JVM_OPTIONS, ProxyProcess.class, configFile.toString());
+      process.start(List.of(), PROXY_JVM_OPTIONS, ProxyProcess.class, configFile.toString());
     }
     int controlPort = state.getPorts().getControlPort();
     Polling.waitUntil("the link proxy responds", START_TIMEOUT, () -> tryReload(controlPort));
@@ -34,6 +34,7 @@ record Launcher(DevDirectory directory) {
 
   /** Starts those of {@code nodes} that are not running, without waiting for them. */
   void startNodes(DevState state, List<NodeId> nodes) throws IOException {
+    CoreAssignment cores = CoreAssignment.read();
     for (NodeId id : nodes) {
       DetachedProcess process = directory.getNodeProcess(id);
       if (!process.isRunning()) {
@@ -43,7 +44,13 @@ record Launcher(DevDirectory directory) {
             .withDialOverrides(state.getPorts().listDialOverrides(id.site()))
             .write(configFile);
         process.start(
-            getNodeJvmOptions(state), Main.class, "server", "--config", configFile.toString());
+            cores.getCommandPrefix(
+                state.nodes().indexOf(id), state.nodes().size(), state.shape().shardCount()),
+            getNodeJvmOptions(state),
+            Main.class,
+            "server",
+            "--config",
+            configFile.toString());
       }
     }
   }
@@ -66,9 +73,10 @@ record Launcher(DevDirectory directory) {
     // Otherwise every node sizes its collector and compiler pools for the whole machine.
     options.add("-XX:ActiveProcessorCount=" + (state.shape().shardCount() + 1));
     if (extraOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.add("-XX:+UseG1GC");
-      options.add("-XX:MaxGCPauseMillis=10");
+      options.add("-XX:+UseZGC");
     }
+    options.add("-XX:+UseCompactObjectHeaders");
+    options.add("-XX:+AlwaysPreTouch");
     options.addAll(extraOptions);
     return options;
   }

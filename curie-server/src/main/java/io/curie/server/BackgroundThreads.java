@@ -1,0 +1,117 @@
+package io.curie.server;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Lowers the Linux scheduling priority of the threads that no request waits for. At equal priority
+ * a flush or a compilation takes half of a shard's core; see journal/tail-latency.md.
+ *
+ * <p>The JVM and RocksDB start such threads by themselves, so they are found by name.
+ */
+final class BackgroundThreads {
+  private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
+  private static final Duration SCAN_PERIOD = Duration.ofSeconds(5);
+
+  /** Leaves each thread a tenth of a busy core, so that overload starves none of them. */
+  static final int NICE_INCREMENT = 10;
+
+  /** Until the compilers have run this long, they speed requests up more than they delay them. */
+  private static final Duration WARM_UP_COMPILATION_TIME = Duration.ofSeconds(60);
+
+  /** Linux truncates thread names to 15 characters. */
+  private static final Pattern BACKGROUND_NAME =
+      Pattern.compile("audit|curie-(checkpoin|compactio|wal-alloc)|rocksdb:|ZWorker|G1 Conc");
+
+  private static final Pattern COMPILER_NAME = Pattern.compile("C[12] Compiler");
+  private static final int PRIO_PROCESS = 0;
+
+  private final MethodHandle getPriority = findFunction("getpriority", 2);
+  private final MethodHandle setPriority = findFunction("setpriority", 3);
+  private final Set<String> classifiedThreadIds = new HashSet<>();
+
+  /** Starts a daemon thread that scans periodically. It does nothing on other systems. */
+  static void startScanning() {
+    if (Files.isDirectory(THREAD_DIRECTORY)) {
+      Thread.ofPlatform()
+          .name("curie-priority")
+          .daemon()
+          .start(() -> new BackgroundThreads().scanUntilInterrupted());
+    }
+  }
+
+  private void scanUntilInterrupted() {
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    try {
+      while (true) {
+        lowerPriorities(
+            compiler != null
+                && compiler.getTotalCompilationTime() > WARM_UP_COMPILATION_TIME.toMillis());
+        Thread.sleep(SCAN_PERIOD);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Lowers the priority of the background threads that have started since the last call. */
+  void lowerPriorities(boolean includesCompilers) {
+    String[] listing = new File(THREAD_DIRECTORY.toString()).list();
+    List<String> threadIds = listing == null ? List.of() : List.of(listing);
+    classifiedThreadIds.retainAll(threadIds);
+    for (String threadId : threadIds) {
+      String name = classifiedThreadIds.contains(threadId) ? "" : readName(threadId);
+      boolean isCompiler = COMPILER_NAME.matcher(name).lookingAt();
+      if (isCompiler ? includesCompilers : BACKGROUND_NAME.matcher(name).lookingAt()) {
+        lowerPriority(Integer.parseInt(threadId));
+      }
+      if (!isCompiler || includesCompilers) {
+        classifiedThreadIds.add(threadId);
+      }
+    }
+  }
+
+  /** Returns an empty string if the thread has exited. */
+  private static String readName(String threadId) {
+    try {
+      return Files.readString(THREAD_DIRECTORY.resolve(threadId).resolve("comm"));
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  /** A refusal only costs latency, so the result is ignored. */
+  private void lowerPriority(int threadId) {
+    try {
+      int ownNice = (int) getPriority.invokeExact(PRIO_PROCESS, 0);
+      int _ = (int) setPriority.invokeExact(PRIO_PROCESS, threadId, ownNice + NICE_INCREMENT);
+    } catch (Throwable e) {
+      throw new IllegalStateException("setpriority failed for threadId=" + threadId, e);
+    }
+  }
+
+  /** Returns a function of the C library whose parameters and result are all {@code int}. */
+  @SuppressWarnings("restricted")
+  private static MethodHandle findFunction(String name, int parameterCount) {
+    var descriptor = FunctionDescriptor.of(JAVA_INT);
+    for (int index = 0; index < parameterCount; index++) {
+      descriptor = descriptor.appendArgumentLayouts(JAVA_INT);
+    }
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+}

@@ -1,0 +1,59 @@
+package io.curie.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class BackgroundThreadsTest {
+  private static final int MAX_NICE = 19;
+
+  /** The index of the nice value among the fields that follow the name in a stat file. */
+  private static final int NICE_FIELD_INDEX = 16;
+
+  @Test
+  void lowersOnlyBackgroundThreadsAndCompilersOnlyAfterTheWarmUp() throws Exception {
+    try (ExecutorService shard = startThread("shard0");
+        ExecutorService writer = startThread("curie-wal-writer");
+        ExecutorService checkpoint = startThread("curie-checkpoint");
+        ExecutorService compiler = startThread("C2 CompilerThread9")) {
+      int normalNice = readOwnNice();
+      int loweredNice = Math.min(MAX_NICE, normalNice + BackgroundThreads.NICE_INCREMENT);
+      var threads = new BackgroundThreads();
+
+      threads.lowerPriorities(/* includesCompilers= */ false);
+      assertThat(readNice(checkpoint)).isEqualTo(loweredNice);
+      assertThat(readNice(compiler)).isEqualTo(normalNice);
+
+      threads.lowerPriorities(/* includesCompilers= */ true);
+      assertThat(readNice(compiler)).isEqualTo(loweredNice);
+      assertThat(readNice(checkpoint)).isEqualTo(loweredNice);
+      assertThat(readNice(shard)).isEqualTo(normalNice);
+      assertThat(readNice(writer)).isEqualTo(normalNice);
+    }
+  }
+
+  private static ExecutorService startThread(String name) throws Exception {
+    ExecutorService executor =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory());
+    executor.submit(() -> {}).get();
+    return executor;
+  }
+
+  private static int readNice(ExecutorService thread) throws Exception {
+    return thread.submit(BackgroundThreadsTest::readOwnNice).get();
+  }
+
+  private static int readOwnNice() throws IOException {
+    String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+    return Integer.parseInt(
+        stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[NICE_FIELD_INDEX]);
+  }
+}
