@@ -33,22 +33,11 @@ final class ReadGate {
 
   /** See {@link Partition#awaitReadable}. */
   void await(@Nullable RecordKey key, Consumer<Boolean> callback) {
-    group.awaitReadBarrier(
-        new BarrierListener() {
-          @Override
-          public void onReady() {
-            if (isClosed || !state.mayHaveStagedChange(key)) {
-              callback.accept(!isClosed);
-            } else {
-              services.epochs().readCurrentEpoch(epoch -> awaitAdvance(epoch, callback));
-            }
-          }
-
-          @Override
-          public void onFailed() {
-            callback.accept(false);
-          }
-        });
+    var read = new Read(key, callback);
+    group.awaitReadBarrier(read);
+    if (!isClosed && state.mayHaveStagedChange(key)) {
+      read.requestEpoch();
+    }
   }
 
   /** Completes the reads whose epoch the state has reached, or whose deadline has passed. */
@@ -78,6 +67,56 @@ final class ReadGate {
       waitingReads.add(new WaitingRead(epoch, deadlineNanos, callback));
     } else {
       callback.accept(true);
+    }
+  }
+
+  /**
+   * A read that waits for its barrier and, if a change to its key may be staged, for the current
+   * epoch. Both need only start after the read, so their round trips overlap where possible.
+   */
+  private final class Read implements BarrierListener {
+    private final @Nullable RecordKey key;
+    private final Consumer<Boolean> callback;
+    private boolean isEpochRequested;
+    private boolean hasEpochResult;
+    private boolean isAwaitingEpoch;
+    private @Nullable Epoch epoch;
+
+    Read(@Nullable RecordKey key, Consumer<Boolean> callback) {
+      this.key = key;
+      this.callback = callback;
+    }
+
+    void requestEpoch() {
+      if (!isEpochRequested) {
+        isEpochRequested = true;
+        services.epochs().readCurrentEpoch(this::onEpoch);
+      }
+    }
+
+    @Override
+    public void onReady() {
+      if (isClosed || !state.mayHaveStagedChange(key)) {
+        callback.accept(!isClosed);
+      } else if (hasEpochResult) {
+        awaitAdvance(epoch, callback);
+      } else {
+        isAwaitingEpoch = true;
+        requestEpoch();
+      }
+    }
+
+    @Override
+    public void onFailed() {
+      callback.accept(false);
+    }
+
+    private void onEpoch(@Nullable Epoch result) {
+      hasEpochResult = true;
+      epoch = result;
+      if (isAwaitingEpoch) {
+        awaitAdvance(result, callback);
+      }
     }
   }
 }
