@@ -23,7 +23,8 @@ public interface Disk {
   /**
    * Writes and syncs the first {@code length} bytes of {@code data}, extending the file if
    * necessary. Until {@code onDurable} runs, the caller neither changes {@code data} nor starts
-   * another write, and a crash may leave any subset of the bytes.
+   * another write, and a crash may leave any subset of the bytes. Successive writes fill a file
+   * from offset 0 on, and each may clear the bytes between and after them.
    */
   void write(String name, int offset, byte[] data, int length, Runnable onDurable);
 

@@ -1,13 +1,8 @@
 package io.curie.storage.wal;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +12,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Disk} on the local file system. One thread writes and syncs; another allocates and
@@ -29,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class FileDisk implements Disk, AutoCloseable {
   /** Leaves room for the store's flushes and compactions that are in progress. */
   public static final long DEFAULT_RESERVE_BYTES = 256 << 20;
-
-  // Larger writes create large folios, each of which a small append marks as dirty in full.
-  private static final int PREWRITE_BYTES = 4096;
 
   private interface IoTask {
     void run() throws IOException;
@@ -45,8 +36,11 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final ExecutorService allocator = createExecutor("curie-wal-allocator");
 
   // Confined to the writer thread.
-  private @Nullable FileChannel openChannel;
+  private final SegmentWriter frameWriter = new SegmentWriter();
   private String openName = "";
+
+  // Confined to the allocator thread.
+  private final SegmentWriter zeroWriter = new SegmentWriter();
 
   /**
    * Opens {@code directory}, creating it if necessary.
@@ -97,9 +91,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     runInBackground(
         writer,
         () -> {
-          FileChannel channel = getChannel(name);
-          writeFully(channel, ByteBuffer.wrap(data, 0, length), offset);
-          channel.force(false);
+          if (offset == 0 || !name.equals(openName)) {
+            frameWriter.open(directory.resolve(name));
+            openName = name;
+          }
+          frameWriter.padTo(offset);
+          frameWriter.append(data, length);
+          frameWriter.sync();
           shardExecutor.execute(onDurable);
         });
   }
@@ -123,16 +121,14 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void close() throws IOException {
     allocator.close();
     writer.close();
-    closeChannel();
+    frameWriter.close();
   }
 
   private boolean allocateFile(Path file, int sizeBytes) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
-      ByteBuffer zeros = ByteBuffer.allocate(PREWRITE_BYTES);
-      for (int offset = 0; offset < sizeBytes; offset += PREWRITE_BYTES) {
-        writeFully(channel, zeros.clear(), offset);
-      }
-      channel.force(true);
+    try (zeroWriter) {
+      zeroWriter.open(Files.createFile(file));
+      zeroWriter.padTo(sizeBytes);
+      zeroWriter.sync();
     } catch (IOException _) {
       // Java does not identify ENOSPC. The file holds no data yet, so any failure can be retried.
       Files.deleteIfExists(file);
@@ -140,21 +136,6 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
     FileSync.syncPath(directory);
     return true;
-  }
-
-  private FileChannel getChannel(String name) throws IOException {
-    if (openChannel == null || !name.equals(openName)) {
-      closeChannel();
-      openChannel = FileChannel.open(directory.resolve(name), WRITE);
-      openName = name;
-    }
-    return openChannel;
-  }
-
-  private void closeChannel() throws IOException {
-    if (openChannel != null) {
-      openChannel.close();
-    }
   }
 
   private void runInBackground(Executor executor, IoTask task) {
@@ -173,13 +154,6 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   private UncheckedIOException wrapFailure(IOException cause) {
     return new UncheckedIOException("write-ahead log I/O failed in directory=" + directory, cause);
-  }
-
-  private static void writeFully(FileChannel channel, ByteBuffer data, long offset)
-      throws IOException {
-    while (data.hasRemaining()) {
-      channel.write(data, offset + data.position());
-    }
   }
 
   private static ExecutorService createExecutor(String threadName) {

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -51,6 +52,29 @@ final class FileDiskTest {
                   });
       assertThat(isIntact).isTrue();
       assertThat(values).isEqualTo(IntStream.range(0, 20).boxed().toList());
+    }
+  }
+
+  @Test
+  void keepsEarlierWritesThatShareABlockOrExceedTheBuffer() throws Exception {
+    var random = new Random(3);
+    byte[] expected = new byte[3 * SegmentWriter.BUFFER_BYTES];
+    int offset = 0;
+    try (var disk = new FileDisk(directory, 0, completions::add)) {
+      disk.createFile("a.wal", 8192, isCreated -> assertThat(isCreated).isTrue());
+      completions.take().run();
+      for (int length : new int[] {1, 511, 3000, 4096, 2 * SegmentWriter.BUFFER_BYTES + 1, 700}) {
+        byte[] data = new byte[length + 1];
+        random.nextBytes(data);
+        System.arraycopy(data, 0, expected, offset, length);
+        disk.write("a.wal", offset, data, length, () -> {});
+        completions.take().run();
+        offset += Frame.alignToSector(length);
+
+        byte[] content = disk.readFile("a.wal");
+        assertThat(content.length).isGreaterThanOrEqualTo(offset);
+        assertThat(content).isEqualTo(Arrays.copyOf(expected, content.length));
+      }
     }
   }
 
