@@ -25,7 +25,9 @@ import java.util.stream.LongStream;
 final class Steps {
   private static final int BULK_BYTES = 200_000;
   private static final int MAX_BULK_SIZE = 1000;
-  private static final int BULKS_IN_FLIGHT_PER_SITE = 48;
+
+  /** Over all sites, because each applies every write. More would time out on cold nodes. */
+  private static final int BULKS_IN_FLIGHT = 48;
 
   /** Creates the write with a given number. */
   interface WriteFactory {
@@ -81,8 +83,7 @@ final class Steps {
   }
 
   static void sendBulks(Run run, Load.Source source) throws InterruptedException {
-    run.startLoad(source, Pacing.createClosedLoop(BULKS_IN_FLIGHT_PER_SITE * run.getSiteCount()))
-        .awaitCompletion();
+    run.startLoad(source, Pacing.createClosedLoop(BULKS_IN_FLIGHT)).awaitCompletion();
   }
 
   static void runWarmup(Run run, Load.Source source, WorkloadOptions options)
