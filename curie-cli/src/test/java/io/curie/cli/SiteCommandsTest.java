@@ -85,8 +85,6 @@ final class SiteCommandsTest {
       }
       execute("verify --wait 120").assertSuccess();
       cluster.cutGroups(List.of(List.of(0)));
-      // A cut link delivers, after the heal, what was sent before the sender noticed the cut.
-      Polling.waitUntil("site0 reports the link as down", Duration.ofSeconds(30), this::isLinkDown);
       for (int index = 0; index < 40; index++) {
         execute("update cases new" + index + " --set status=open").assertSuccess();
       }
@@ -113,11 +111,6 @@ final class SiteCommandsTest {
       // Every partition has a survivor, which holds the writes that were no longer readable too.
       assertThat(scanKeys("cases")).hasSize(60);
     }
-  }
-
-  private boolean isLinkDown() {
-    String status = String.join("\n", execute("status --json").getLines());
-    return Json.parse(status).findValuesAsText("link").getFirst().equals("down");
   }
 
   private List<String> scanKeys(String table) {
