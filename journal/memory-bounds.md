@@ -53,6 +53,21 @@ Each partition could hold 32 MiB of unapplied entries, and a shard has dozens of
 write's round trip for the epoch, so concurrent writes all passed it. It now runs at the proposal, against the shard's sum.
 Each partition may always hold 64 KiB, so that one without a majority does not stop small writes to the others.
 
+## Records of 4 MB on a small heap
+
+The budgets above passed their tests with records of 1 MiB. A harsher run did not: three nodes and a client on two cores, 256 MiB of
+heap each, and 100 or 150 concurrent requests for records of 4 MB. Heap dumps named the holders.
+
+| Change, cumulative | Result |
+| --- | --- |
+| None | Two nodes ran out of memory in each of two runs. No scan succeeded, and the coordinator changed repeatedly. |
+| A round of reads yields after 4 MiB; a snapshot's window is bounded by bytes | 8 to 74 of each kind of read succeed. One node ran out of memory under writes; with 512 MiB none did. One run each. |
+| A sequence log keeps no saved entry larger than a chunk, which had cost 4 MB per partition and origin | One node in each of two runs |
+| Unapplied entries get a third of the request budget, because the log's frame copies them and grows by doubling | None in three runs |
+
+The bounds are separate, and their sum exceeds the heap if all are reached at once. So this is a measured margin and not a
+proof, and it is thin at 256 MiB per shard.
+
 ## Values of a binary request
 
 JSON bodies were limited to 2 million tokens, but a binary frame could decode to 8 million objects.

@@ -119,7 +119,11 @@ public final class SequenceLog {
     if (chunk == null || sequence < chunk.firstSequence) {
       chunk = Objects.requireNonNull(chunks.floorEntry(sequence), "entry is truncated").getValue();
     }
-    return loadEntries(chunk).read(Math.toIntExact(sequence - chunk.firstSequence));
+    ByteReader entry = loadEntries(chunk).read(Math.toIntExact(sequence - chunk.firstSequence));
+    if (!chunk.isDirty && isOversized(chunk)) {
+      chunk.entries = null;
+    }
+    return entry;
   }
 
   /** Appends {@code entry}. Its {@code sequence} must exceed {@link #getLastSequence}. */
@@ -131,6 +135,7 @@ public final class SequenceLog {
     Chunk chunk = lastChunk;
     if (chunk == null
         || chunk.entries == null
+        || entry.length > chunkBytes
         || chunk.entries.getRetainedBytes() >= chunkBytes
         || sequence != chunk.getLastSequence() + 1) {
       chunk = new Chunk(sequence);
@@ -196,7 +201,7 @@ public final class SequenceLog {
         chunk.isDirty = false;
         chunk.isStored = true;
       }
-      if (chunk.id != chunks.lastKey()) {
+      if (chunk.id != chunks.lastKey() || isOversized(chunk)) {
         chunk.entries = null;
       }
     }
@@ -205,6 +210,11 @@ public final class SequenceLog {
       store.put(StoreTable.STREAMS, keyPrefix, directory.toByteArray());
       isDirty = false;
     }
+  }
+
+  /** A shard has hundreds of logs, so none may keep an entry of megabytes in memory. */
+  private boolean isOversized(Chunk chunk) {
+    return chunk.entryCount == 1 && chunk.byteCount > chunkBytes;
   }
 
   private void extendRuns(long firstSequence, long lastSequence) {

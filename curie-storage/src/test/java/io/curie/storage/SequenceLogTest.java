@@ -75,6 +75,21 @@ final class SequenceLogTest {
     assertThat(log.read(1).array()).isNotSameAs(first).isEqualTo(first);
   }
 
+  @Test
+  void keepsNoSavedEntryThatIsLargerThanAChunk() {
+    var log = new SequenceLog(new MemoryStorage().openStore(Runnable::run), KEY_PREFIX, 40);
+    log.append(1, new byte[10]);
+    log.append(2, new byte[41]);
+    byte[] unsaved = log.read(2).array();
+    log.save();
+
+    byte[] loaded = log.read(2).array();
+
+    assertThat(loaded).isNotSameAs(unsaved).isNotSameAs(log.read(2).array());
+    assertThat(log.get(2)).hasSize(41);
+    assertThat(log.read(1).array()).isSameAs(log.read(1).array());
+  }
+
   private static void verifyContents(
       SequenceLog log, TreeMap<Long, byte[]> expected, long point, String description) {
     long byteCount = 0;

@@ -221,7 +221,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     long unappliedBytes = getUnappliedBytes();
     return unappliedBytes + entryBytes <= GUARANTEED_UNAPPLIED_BYTES
         || (unappliedBytes <= MAX_UNAPPLIED_BYTES
-            && shardUnappliedBytes.getAsLong() <= environment.tuning().requestBytes());
+            && shardUnappliedBytes.getAsLong() <= environment.tuning().getUnappliedBytes());
   }
 
   long getUnappliedBytes() {

@@ -12,6 +12,10 @@ import java.util.function.Consumer;
 /** Sends one snapshot to one member, with a sliding window and retransmission. */
 final class SnapshotSender {
   private static final int WINDOW_CHUNK_COUNT = 8;
+
+  /** A chunk ends with a whole record, which may have megabytes. */
+  private static final int WINDOW_BYTES = 1 << 20;
+
   private static final int RETRANSMISSION_TICKS = 10;
   private static final int TIMEOUT_TICKS = 200;
 
@@ -70,7 +74,7 @@ final class SnapshotSender {
       acknowledgedCount++;
       stalledTicks = 0;
     }
-    while (acknowledgedCount > 0 && isSourceOpen && unacknowledged.size() < WINDOW_CHUNK_COUNT) {
+    while (acknowledgedCount > 0 && isSourceOpen && hasOpenWindow()) {
       byte[] data = source.readChunk();
       send(new SnapshotChunk(id, acknowledgedCount + unacknowledged.size(), data));
       if (data == null) {
@@ -98,6 +102,16 @@ final class SnapshotSender {
 
   boolean isInstalled() {
     return !isSourceOpen && unacknowledged.isEmpty();
+  }
+
+  private boolean hasOpenWindow() {
+    long byteCount = 0;
+    for (GroupMessage message : unacknowledged) {
+      if (message instanceof SnapshotChunk chunk && chunk.data() != null) {
+        byteCount += chunk.data().length;
+      }
+    }
+    return unacknowledged.size() < WINDOW_CHUNK_COUNT && byteCount < WINDOW_BYTES;
   }
 
   private void send(GroupMessage message) {

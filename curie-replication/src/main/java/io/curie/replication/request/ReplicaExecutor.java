@@ -9,12 +9,14 @@ import io.curie.replication.request.query.ChangeExecutor;
 import io.curie.replication.request.query.QueryExecutor;
 import io.curie.replication.request.query.SiteCounter;
 import io.curie.replication.request.record.RecordExecutor;
+import io.curie.replication.request.replica.ReadBatcher;
 import io.curie.replication.request.routing.TermDirectory;
 import io.curie.replication.request.routing.TermExecutor;
 import java.util.function.Consumer;
 
 /** Hands each {@link ReplicaRequest} to the part of this shard that executes it. */
 record ReplicaExecutor(
+    ReadBatcher readBatcher,
     RecordExecutor records,
     QueryExecutor queries,
     SiteCounter counter,
@@ -28,14 +30,16 @@ record ReplicaExecutor(
     switch (request) {
       case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);
       case ReplicaRequest.GetRecord get -> records.getRecord(get, callback);
-      case ReplicaRequest.ReadRecords read -> records.readRecords(read, callback);
+      case ReplicaRequest.ReadRecords read ->
+          records.readRecords(read, readBatcher.meter(callback));
       case ReplicaRequest.CheckRecords check -> records.checkRecords(check, callback);
-      case ReplicaRequest.ReadPage read -> queries.readPage(read, callback);
+      case ReplicaRequest.ReadPage read -> queries.readPage(read, readBatcher.meter(callback));
       case ReplicaRequest.CountMatches count -> queries.countMatches(count, callback);
       case ReplicaRequest.CountSite count -> counter.countSite(count, callback);
       case ReplicaRequest.FindRoute find -> callback.accept(termDirectory.findRoute(find));
       case ReplicaRequest.ReadTerms read -> terms.readTerms(read, callback);
-      case ReplicaRequest.ReadChanges read -> changes.readChanges(read, callback);
+      case ReplicaRequest.ReadChanges read ->
+          changes.readChanges(read, readBatcher.meter(callback));
       case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, callback);
       case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, callback);
       case ReplicaRequest.VerifyShard verify -> verifier.verifyShard(verify, callback);

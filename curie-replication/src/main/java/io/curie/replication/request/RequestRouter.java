@@ -120,6 +120,7 @@ public final class RequestRouter {
     var readBatcher = new ReadBatcher(scheduler, monitor, cluster.partitionCount());
     executor =
         new ReplicaExecutor(
+            readBatcher,
             new RecordExecutor(partitions, monitor, readBatcher, renderer, limits),
             new QueryExecutor(scheduler, readBatcher, renderer, records, catalogs, limits),
             new SiteCounter(siteClient, epochs),

@@ -15,8 +15,8 @@ import java.time.Duration;
  * @param changeFeedBytes bytes of change feed kept per partition
  * @param chunkBytes target size of a snapshot, stream or catch-up chunk
  * @param retainedEpochCount epoch vectors kept per origin for lagging sites
- * @param requestBytes the heap for each of: requests in flight, replies that are being collected,
- *     and writes that are not yet applied
+ * @param requestBytes the heap for requests in flight, and again for replies that are being
+ *     collected
  * @param scrubPeriod the time between two scrub passes over a replica or an index
  */
 public record Tuning(
@@ -68,5 +68,10 @@ public record Tuning(
         DEFAULT.retainedEpochCount,
         Math.max(heapBytes / 10, MIN_REQUEST_BYTES),
         scrubPeriod);
+  }
+
+  /** Returns the bound on a shard's unapplied entries, which its log and network buffers copy. */
+  public long getUnappliedBytes() {
+    return requestBytes / 3;
   }
 }

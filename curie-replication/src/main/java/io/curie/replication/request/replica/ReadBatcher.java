@@ -3,6 +3,7 @@ package io.curie.replication.request.replica;
 import io.curie.replication.partition.Partition;
 import io.curie.replication.request.call.ReplicaReply;
 import io.curie.replication.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * of events share one barrier per partition.
  */
 public final class ReadBatcher {
+  /** After this much, the other reads of a round wait until the shard has polled its network. */
+  private static final long MAX_TASK_REPLY_BYTES = 4 << 20;
+
   /** The local replicas that one barrier round has found readable. */
   public static final class Replicas {
     private final @Nullable Partition[] replicas;
@@ -77,8 +81,9 @@ public final class ReadBatcher {
     void finishReads() {
       List<Read> candidates = reads;
       reads = new ArrayList<>();
+      long endBytes = replyBytes + MAX_TASK_REPLY_BYTES;
       for (Read read : candidates) {
-        if (read.partitions().intersects(pending)) {
+        if (replyBytes >= endBytes || read.partitions().intersects(pending)) {
           reads.add(read);
           continue;
         }
@@ -89,6 +94,9 @@ public final class ReadBatcher {
           read.callback().accept(new ReplicaReply.Unreadable(unreadable));
         }
       }
+      if (replyBytes >= endBytes) {
+        scheduler.schedule(Duration.ZERO, finishTrigger);
+      }
     }
   }
 
@@ -97,10 +105,21 @@ public final class ReadBatcher {
   private final int partitionCount;
   private @Nullable Round nextRound;
 
+  /** The total size of the metered replies. */
+  private long replyBytes;
+
   public ReadBatcher(Scheduler scheduler, ReplicaMonitor monitor, int partitionCount) {
     this.scheduler = scheduler;
     this.monitor = monitor;
     this.partitionCount = partitionCount;
+  }
+
+  /** Returns {@code callback} for a read whose reply may be large. */
+  public Consumer<ReplicaReply> meter(Consumer<ReplicaReply> callback) {
+    return reply -> {
+      replyBytes += reply.getSizeBytes();
+      callback.accept(reply);
+    };
   }
 
   /** Replies with the result of {@code reader}, or with the reason why it cannot run. */
