@@ -50,7 +50,8 @@ final class SiteClient {
         faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
     boolean isAllowed =
         switch (failure.code()) {
-          case NOT_FOUND, ERASED, PRECONDITION_FAILED, CURSOR_EXPIRED, SITE_BEHIND -> true;
+          case NOT_FOUND, ERASED, PRECONDITION_FAILED, CURSOR_EXPIRED -> true;
+          case SITE_BEHIND -> mayHaveRemoteCauses(request) || mayAwaitFirstSync();
           case UNKNOWN_TABLE -> false;
           case UNKNOWN_INDEX, INDEX_BUILDING ->
               request instanceof Request.DropIndex || cluster.getWipeCount(site) > 0 || !isHealthy;
@@ -63,5 +64,18 @@ final class SiteClient {
       throw new Violation(
           "availability", "site=" + site + " answered " + failure + " to " + request);
     }
+  }
+
+  private static boolean mayHaveRemoteCauses(Request request) {
+    return switch (request) {
+      case Request.After _ -> true;
+      case Request.UpdateRecord update -> update.update().context() != null;
+      case Request.DeleteRecord delete -> delete.context() != null;
+      default -> false;
+    };
+  }
+
+  private boolean mayAwaitFirstSync() {
+    return wipeCount > 0 || site >= cluster.getSettings().siteCount();
   }
 }
