@@ -176,7 +176,7 @@ case $1 in
     start_cluster
     ;;
   join)
-    [[ ${3:-} =~ ^[1-9][0-9]?$ ]] && (($3 <= $# - 3)) || exit_with_usage
+    [[ ${3:-} =~ ^[1-9][0-9]?$ && $3 -le $(($# - 3)) ]] || exit_with_usage
     join_cluster "${@:3}"
     ;;
   down) stop_cluster ;;
