@@ -65,6 +65,9 @@ heap each, and 100 or 150 concurrent requests for records of 4 MB. Heap dumps na
 | A sequence log keeps no saved entry larger than a chunk, which had cost 4 MB per partition and origin | One node in each of two runs |
 | Unapplied entries get a third of the request budget, because the log's frame copies them and grows by doubling | None in three runs |
 
+Those runs used G1. With ZGC, one run each, no node ran out of memory with 256 or 512 MiB. But with 256 MiB almost every read
+failed within the client's 6 s, where G1 had served all 150 gets; the cause was not examined.
+
 The bounds are separate, and their sum exceeds the heap if all are reached at once. So this is a measured margin and not a
 proof, and it is thin at 256 MiB per shard.
 
