@@ -40,8 +40,16 @@ final class TermDirectoryTest {
   void lookupAsksTheDirectoryAndTheRecordsPartition() {
     site.callCount = 0;
 
+    // In sequence the lookups would be too rare to keep every directory fresh.
+    List<List<Response>> responses =
+        IntStream.range(0, PATIENT_COUNT)
+            .mapToObj(patient -> site.submit(site.pickLiveNode(), createLookup(patient)))
+            .toList();
+    site.runUntil(() -> responses.stream().noneMatch(List::isEmpty));
+
     for (int patient = 0; patient < PATIENT_COUNT; patient++) {
-      assertThat(findKeys(patient)).containsExactly("case" + patient);
+      assertThat(((Response.QueryPage) responses.get(patient).getFirst()).keys())
+          .containsExactly("case" + patient);
     }
 
     assertThat(site.callCount).isLessThanOrEqualTo(2 * PATIENT_COUNT);

@@ -10,19 +10,24 @@ import java.time.Duration;
  * trip. There is no pause on a fast network. See journal/large-sites.md.
  */
 final class FlushPacer {
+  private static final long MIN_ROUND_TRIP_NANOS = 400_000;
   private static final int SOCKETS_PER_ROUND_TRIP = 3;
   private static final long MAX_NANOS_PER_SOCKET = 400_000;
-  private static final int MAX_SOCKET_COUNT = 32;
+  private static final int MAX_SOCKET_COUNT = 64;
 
   /** A shorter pause would save less than its timer costs. */
   private static final long MIN_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
 
-  private long nanosPerSocket = -1;
+  private long leastRoundTripNanos = Long.MAX_VALUE;
+  private long nanosPerSocket;
   private long nextFlushNanos;
 
   void recordRoundTrip(long roundTripNanos) {
-    long limitNanos = nanosPerSocket < 0 ? MAX_NANOS_PER_SOCKET : nanosPerSocket;
-    nanosPerSocket = Math.min(roundTripNanos / SOCKETS_PER_ROUND_TRIP, limitNanos);
+    leastRoundTripNanos = Math.min(leastRoundTripNanos, roundTripNanos);
+    nanosPerSocket =
+        leastRoundTripNanos < MIN_ROUND_TRIP_NANOS
+            ? 0
+            : Math.min(leastRoundTripNanos / SOCKETS_PER_ROUND_TRIP, MAX_NANOS_PER_SOCKET);
   }
 
   long getNextFlushNanos() {

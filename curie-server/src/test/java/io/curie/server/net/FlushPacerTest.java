@@ -12,8 +12,8 @@ final class FlushPacerTest {
     "90, 100, 0",
     "900, 3, 0",
     "900, 10, 3000",
-    "900, 100, 9600",
-    "90000, 100, 12800"
+    "900, 100, 19200",
+    "90000, 100, 25600"
   })
   void pauseFollowsTheLeastRoundTripAndTheSocketCount(
       long roundTripMicros, int socketCount, long expectedMicros) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RegisterClient {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
+  private static final int MAX_FIRST_RETRY_TICK = 20;
+  private static final int SMOOTHED_ROUND_COUNT = 8;
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The calls that share a round. */
@@ -41,6 +43,7 @@ public final class RegisterClient {
     final int id;
     final RegisterConfig config;
     final Batch batch;
+    final long startNanos;
 
     /** Per member index, the highest epoch number that it returned; 0 before its first reply. */
     final long[] numbers;
@@ -51,7 +54,8 @@ public final class RegisterClient {
     boolean isWritingBack;
     int retryTickCount;
 
-    Round(int id, RegisterConfig config, Batch batch) {
+    Round(int id, RegisterConfig config, Batch batch, long startNanos) {
+      this.startNanos = startNanos;
       this.id = id;
       this.config = config;
       this.batch = batch;
@@ -86,6 +90,7 @@ public final class RegisterClient {
   private int preferredMembers;
   private int lastRoundId;
   private boolean isTimerSet;
+  private long meanRoundNanos;
 
   /** {@code localMember} is called directly if this shard is a member. */
   public RegisterClient(Environment environment, RegisterMember localMember) {
@@ -181,7 +186,8 @@ public final class RegisterClient {
   }
 
   private void startRound(RegisterConfig roundConfig, Batch batch) {
-    var started = new Round(++lastRoundId, roundConfig, batch);
+    var started =
+        new Round(++lastRoundId, roundConfig, batch, environment.clock().getMonotonicNanos());
     started.newest = getNumber(lastCommitted) > getNumber(latest) ? lastCommitted : null;
     round = started;
     // A new epoch goes to every member, which spares other shards a write-back.
@@ -229,10 +235,12 @@ public final class RegisterClient {
         return;
       }
     }
-    if (current.retryTickCount > 1
+    if (current.retryTickCount >= getFirstRetryTick()
         && Integer.bitCount(responders) == current.config.getMajoritySize()) {
       preferredMembers = responders;
     }
+    long roundNanos = environment.clock().getMonotonicNanos() - current.startNanos;
+    meanRoundNanos += (roundNanos - meanRoundNanos) / SMOOTHED_ROUND_COUNT;
     round = null;
     if (newest != null) {
       learnEpoch(newest);
@@ -273,10 +281,19 @@ public final class RegisterClient {
     }
   }
 
-  /** Resends at ticks 2, 4, 8 and each 8th after that. Tick 1 can follow the start at once. */
+  /**
+   * A reply is late after twice the mean round, so that the shards of a large site do not multiply
+   * the load of members that are merely slow. Tick 1 can follow the start at once.
+   */
+  private int getFirstRetryTick() {
+    return (int) Math.min(2 + 2 * meanRoundNanos / RETRY_INTERVAL.toNanos(), MAX_FIRST_RETRY_TICK);
+  }
+
+  /** Resends at 1, 2 and every 4 times the first retry's tick. */
   private void retryRound(Round current) {
     int tickCount = ++current.retryTickCount;
-    if (tickCount == 2 || tickCount == 4 || tickCount % 8 == 0) {
+    int firstTick = getFirstRetryTick();
+    if (tickCount == firstTick || tickCount == 2 * firstTick || tickCount % (4 * firstTick) == 0) {
       sendRequests(current, ~current.getHolders(Math.max(1, getNumber(current.newest))));
       evaluateRound(current);
     }

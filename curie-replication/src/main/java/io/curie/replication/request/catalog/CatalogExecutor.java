@@ -16,16 +16,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the system table to other shards' caches, and refreshes this shard's on demand. */
 public final class CatalogExecutor {
   private static final int SCAN_STEP_RECORD_COUNT = 256;
+  private static final int MAX_CHECKED_CHANGE_COUNT = 1024;
   private static final Duration BUILD_TIMEOUT = Duration.ofMillis(500);
+
+  private record Snapshot(Partition source, Value definitions, long digest) {}
 
   private final ReadBatcher readBatcher;
   private final List<String> siteNames;
   private final CatalogCache catalogs;
   private final IndexBuilder indexBuilder;
+  private @Nullable Snapshot snapshot;
+
+  /** The position in the change feed up to which {@link #snapshot} is current. */
+  private long checkedPosition;
 
   public CatalogExecutor(
       ReadBatcher readBatcher,
@@ -45,10 +53,33 @@ public final class CatalogExecutor {
         partitions,
         callback,
         replicas -> {
-          Value definitions = readDefinitions(replicas.get(CatalogCache.SYSTEM_PARTITION));
-          boolean isKnown = Catalog.computeDigest(definitions) == request.knownDigest();
-          return new ReplicaReply.Definitions(isKnown ? null : definitions);
+          Snapshot current = getSnapshot(replicas.get(CatalogCache.SYSTEM_PARTITION));
+          boolean isKnown = current.digest() == request.knownDigest();
+          return new ReplicaReply.Definitions(isKnown ? null : current.definitions());
         });
+  }
+
+  /** Every shard of the site polls, so the table is read again only after it has changed. */
+  private Snapshot getSnapshot(Partition replica) {
+    Snapshot current = snapshot;
+    if (current == null || !isUnchanged(current, replica)) {
+      Value definitions = readDefinitions(replica);
+      current = new Snapshot(replica, definitions, Catalog.computeDigest(definitions));
+    }
+    // The change feed lacks the rows of a catch-up until they are applied.
+    snapshot = replica.isIndexing() ? null : current;
+    checkedPosition = replica.getChangePosition();
+    return current;
+  }
+
+  private boolean isUnchanged(Snapshot cached, Partition replica) {
+    if (!cached.source().equals(replica) || replica.isIndexing()) {
+      return false;
+    }
+    List<RecordKey> changes = replica.readChanges(checkedPosition, MAX_CHECKED_CHANGE_COUNT);
+    return changes != null
+        && checkedPosition + changes.size() == replica.getChangePosition()
+        && changes.stream().noneMatch(key -> key.getTable().equals(Limits.SYSTEM_TABLE));
   }
 
   private Value readDefinitions(Partition replica) {

@@ -11,6 +11,7 @@ import io.curie.replication.control.register.RegisterMessage.RegisterRequest;
 import io.curie.replication.control.register.RegisterMessage.RegisterResponse;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.Environment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -29,6 +30,7 @@ final class RegisterTest {
 
   private final TestNode[] nodes = new TestNode[NODE_COUNT];
   private TestNetwork network;
+  private Duration responseDelay = Duration.ZERO;
   private long highestResult;
   private int successCount;
   private int confirmedVersion;
@@ -66,8 +68,12 @@ final class RegisterTest {
         return;
       }
       RegisterResponse response = member.handleRequest((RegisterRequest) message);
-      if (response != null) {
+      if (response != null && responseDelay.isZero()) {
         environment.network().send(source, response);
+      } else if (response != null) {
+        environment
+            .scheduler()
+            .schedule(responseDelay, () -> environment.network().send(source, response));
       }
     }
   }
@@ -137,6 +143,20 @@ final class RegisterTest {
     checkRead(nodes[0]);
     network.runMillis(100);
     assertThat(successCount).isEqualTo(2);
+    assertThat(network.getMessageCount() - messageCount).isEqualTo(2);
+  }
+
+  @Test
+  void doesNotResendToMembersThatAreAlwaysSlow() {
+    startNodes(new SplittableRandom(1));
+    responseDelay = Duration.ofMillis(50);
+    int messageCount = 0;
+    for (int round = 0; round < 10; round++) {
+      messageCount = network.getMessageCount();
+      checkRead(nodes[0]);
+      network.runMillis(200);
+    }
+    assertThat(successCount).isEqualTo(10);
     assertThat(network.getMessageCount() - messageCount).isEqualTo(2);
   }
 
