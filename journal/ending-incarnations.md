@@ -79,3 +79,11 @@ while it is connected to both sides. In the second case the two sides still repo
 
 A version from a salvaged incarnation at first counted as satisfied once the salvage was merged, to spare clients a permanent
 `site_behind`. Two of 1,500 seeds then served a read whose version named a write that the rollback had lost. The exception was removed.
+
+With sites on different branches, 10 of the first 400 seeds failed, for two reasons. The site that had merged the new branch pruned floors
+on the rolled-back site's word, so an owner now vouches for floors only once every site has its branch. And on the heal, partition leaders
+met before the coordinators did, so one side sealed and admitted an epoch with the other's deltas. Streams now wait for the check after
+every split, and not only after a restart.
+
+`curie check --membership` then hung: a site whose first node had been replaced could not be rebuilt, because its configuration still
+named that node as a founder. `curie site rebuild` rewrites the list.

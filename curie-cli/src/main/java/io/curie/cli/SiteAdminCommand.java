@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
       SiteAdminCommand.Open.class,
       SiteAdminCommand.Retire.class,
       SiteAdminCommand.Salvage.class,
+      SiteAdminCommand.Rebuild.class,
       SiteAdminCommand.Rejoin.class
     })
 final class SiteAdminCommand {
@@ -123,6 +124,27 @@ final class SiteAdminCommand {
                   retirement.isRebuilt() ? "the former incarnations of " : "",
                   name,
                   retirement.survivors().size()));
+    }
+  }
+
+  @Command(
+      name = "rebuild",
+      description = "Rewrite a site's files, so that its present nodes can create it anew.")
+  static final class Rebuild extends DirectoryCommand {
+    @Parameters(paramLabel = "NAME")
+    private String name;
+
+    @Override
+    void run() throws IOException {
+      ClusterFile cluster = ClusterFile.read(directory);
+      List<Path> files =
+          cluster.sites().get(cluster.findSite(name)).nodes().stream()
+              .map(node -> ClusterInitializer.getConfigFile(directory, name, node.id()))
+              .toList();
+      ClusterInitializer.setFounders(files);
+      files.forEach(this::printResult);
+      printRemark(
+          "Stop all of the site's nodes, copy each file to its machine, empty the data directories, and start the nodes.");
     }
   }
 

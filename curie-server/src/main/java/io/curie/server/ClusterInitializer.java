@@ -122,6 +122,32 @@ public final class ClusterInitializer {
     return nodes;
   }
 
+  /**
+   * Makes the nodes of {@code files}, which are all of one site's present nodes, the ones that
+   * create that site when they all start with empty disks.
+   */
+  public static void setFounders(List<Path> files) throws IOException {
+    List<NodeConfig> configs = new ArrayList<>();
+    for (Path file : files) {
+      configs.add(NodeConfig.read(file));
+    }
+    List<ClusterConfig.Node> founders = configs.stream().map(NodeConfig::node).toList();
+    for (int index = 0; index < files.size(); index++) {
+      NodeConfig config = configs.get(index);
+      ClusterConfig cluster = config.cluster();
+      List<ClusterConfig.Site> sites = new ArrayList<>(cluster.sites());
+      sites.set(config.site(), new ClusterConfig.Site(sites.get(config.site()).name(), founders));
+      config
+          .withCluster(
+              new ClusterConfig(
+                  List.copyOf(sites),
+                  cluster.partitionCount(),
+                  cluster.shardCount(),
+                  cluster.secret()))
+          .write(files.get(index));
+    }
+  }
+
   /** Replaces a node's key and certificate, which then also names {@code extraHosts}. */
   public static NodeConfig.Tls renewCertificate(
       Path directory, String siteName, int nodeId, List<String> extraHosts) throws IOException {

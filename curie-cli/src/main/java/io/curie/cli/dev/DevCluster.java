@@ -254,6 +254,12 @@ public final class DevCluster implements AutoCloseable {
           for (NodeId id : nodes) {
             FileTrees.deleteTree(directory.getDataDirectory(id));
           }
+          for (int site = 0; site < state.shape().siteCount(); site++) {
+            if (nodes.containsAll(listNodes(site))) {
+              ClusterInitializer.setFounders(
+                  listNodes(site).stream().map(directory::getConfigFile).toList());
+            }
+          }
           launcher.startNodes(state, runningNodes);
           return state;
         });

@@ -173,7 +173,7 @@ public final class ControlPlane implements EpochService {
       coordinatorClient.setCoordinatorNode(source.node());
       directory.setHints(announcement.leaderHints(), announcement.downNodeIds());
     }
-    directory.updateCheckedSites(announcement.checkedSites(), announcement.divergedSites());
+    directory.setSiteLinks(announcement.connectedSites(), announcement.divergedSites());
     if (announcement.layoutVersion() > layout.version()) {
       coordinatorClient.scheduleReport();
     }

@@ -18,10 +18,12 @@ public interface SiteDirectory {
   int getLeaderNode(int partition);
 
   /**
-   * Returns whether streams may flow to and from {@code actor}. They wait until the coordinator has
-   * checked, since this process started, that its site has seen no epoch which a rollback has lost.
+   * Returns whether streams may flow to and from {@code actor}. They start only while the two
+   * coordinators are in contact, and so have found that neither site holds a lost branch.
+   *
+   * @param isFlowing whether they have flowed without a long pause so far
    */
-  boolean mayStreamWith(int actor);
+  boolean mayStreamWith(int actor, boolean isFlowing);
 
   /** Returns the known node ids of any {@code site}. The list is never empty. */
   List<Integer> getNodeIds(int site);

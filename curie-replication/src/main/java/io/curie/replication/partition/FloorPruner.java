@@ -87,14 +87,15 @@ final class FloorPruner {
 
   private void updateReports(int localActor, StreamExchange streams) {
     VersionVector applied = state.getDeltas().getAppliedSequences();
-    // After a rollback, the lost branch may have continued a run that has ended here.
-    if (streams.getAcknowledgedSequences().get(localActor) >= state.getRestartSequence()) {
+    if (streams.isRestartAcknowledged()) {
       usableReports.put(localActor, applied);
     }
     state.getClosedActors().forEach(owner -> usableReports.put(owner, applied));
     for (PeerLink link : streams.getLinks()) {
       Status status = link.getStatus();
-      if (status != null && !state.getClosedActors().contains(status.actor())) {
+      if (status != null
+          && status.isRestartAcknowledged()
+          && !state.getClosedActors().contains(status.actor())) {
         int owner = status.actor();
         VersionVector report =
             pendingReports.computeIfAbsent(owner, _ -> status.appliedSequences());

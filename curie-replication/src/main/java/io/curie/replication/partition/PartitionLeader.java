@@ -72,6 +72,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
             group.getId(),
             latestEpoch.actor(),
             state.getDeltas(),
+            state::getRestartSequence,
             this::proposeDeltas);
   }
 

@@ -88,6 +88,11 @@ public final class PeerLink {
     return !isHeard() && directory.getLayout().isRetired(site);
   }
 
+  /** Returns whether {@code actor} sent the last status, and the site is not cut off. */
+  boolean isFlowing(int actor) {
+    return status != null && status.actor() == actor && !isDisconnected();
+  }
+
   boolean isDisconnected() {
     return getSilenceNanos() >= DISCONNECT_TIMEOUT_NANOS;
   }

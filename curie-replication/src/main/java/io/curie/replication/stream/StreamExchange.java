@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
 /**
@@ -26,6 +27,7 @@ public final class StreamExchange {
   private final int partition;
   private final int localActor;
   private final DeltaLog deltas;
+  private final LongSupplier restartSequence;
   private final Consumer<DeltaRun> stager;
   private final List<PeerLink> links = new ArrayList<>();
   private final List<StreamSender> senders = new ArrayList<>();
@@ -41,7 +43,9 @@ public final class StreamExchange {
       int partition,
       int localActor,
       DeltaLog deltas,
+      LongSupplier restartSequence,
       Consumer<DeltaRun> stager) {
+    this.restartSequence = restartSequence;
     this.environment = environment;
     this.directory = directory;
     this.partition = partition;
@@ -68,7 +72,8 @@ public final class StreamExchange {
   public void receive(Address sender, StreamMessage message) {
     switch (message) {
       case Status status -> {
-        if (directory.mayStreamWith(status.actor())) {
+        if (directory.mayStreamWith(
+            status.actor(), getLink(status.sender().site()).isFlowing(status.actor()))) {
           receiveStatus(status);
         }
       }
@@ -188,6 +193,14 @@ public final class StreamExchange {
     return isAnySiteCutOff ? applied : received;
   }
 
+  /**
+   * Returns whether every site has the branch that followed the last restart. Until then a rollback
+   * may have lost another branch, which continued counter runs that have ended here.
+   */
+  public boolean isRestartAcknowledged() {
+    return getAcknowledgedSequences().get(localActor) >= restartSequence.getAsLong();
+  }
+
   private void receiveStatus(Status status) {
     int index = getLinkIndex(status.sender().site());
     boolean needsReply = links.get(index).recordStatus(status);
@@ -218,6 +231,7 @@ public final class StreamExchange {
             0,
             localActor,
             link.isHeard(),
+            isRestartAcknowledged(),
             deltas.getAppliedSequences(),
             receivedSequences,
             getSealedEpochs(),

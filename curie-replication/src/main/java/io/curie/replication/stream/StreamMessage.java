@@ -18,6 +18,7 @@ public sealed interface StreamMessage extends PartitionMessage {
               reader.readVarInt(),
               reader.readInt(),
               reader.readBoolean(),
+              reader.readBoolean(),
               VersionVector.decode(reader),
               VersionVector.decode(reader),
               VersionVector.decode(reader),
@@ -40,6 +41,7 @@ public sealed interface StreamMessage extends PartitionMessage {
    * forwards it, which is how leaders in different sites find each other.
    *
    * @param isHearing whether the sender has recently heard from the destination's site
+   * @param isRestartAcknowledged see {@link StreamExchange#isRestartAcknowledged}
    * @param sealedEpochs per actor, the last epoch whose deltas the sender holds completely
    * @param subscriptions for each actor whose deltas the destination shall send, a generation. A
    *     new generation restarts the stream after {@code receivedSequences}.
@@ -50,6 +52,7 @@ public sealed interface StreamMessage extends PartitionMessage {
       int hopCount,
       int actor,
       boolean isHearing,
+      boolean isRestartAcknowledged,
       VersionVector appliedSequences,
       VersionVector receivedSequences,
       VersionVector sealedEpochs,
@@ -65,6 +68,7 @@ public sealed interface StreamMessage extends PartitionMessage {
           hopCount + 1,
           actor,
           isHearing,
+          isRestartAcknowledged,
           appliedSequences,
           receivedSequences,
           sealedEpochs,
@@ -74,7 +78,11 @@ public sealed interface StreamMessage extends PartitionMessage {
     @Override
     public void encode(ByteWriter writer) {
       sender.encode(writer.writeByte(TAG).writeVarInt(partition));
-      writer.writeVarInt(hopCount).writeInt(actor).writeBoolean(isHearing);
+      writer
+          .writeVarInt(hopCount)
+          .writeInt(actor)
+          .writeBoolean(isHearing)
+          .writeBoolean(isRestartAcknowledged);
       appliedSequences.encode(writer);
       receivedSequences.encode(writer);
       sealedEpochs.encode(writer);

@@ -291,7 +291,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   }
 
   @Override
-  public boolean mayStreamWith(int actor) {
+  public boolean mayStreamWith(int actor, boolean isFlowing) {
     return true;
   }
 

@@ -142,9 +142,10 @@ final class BackupOperations {
         && !epoch.vector().covers(arguments.decode("base", VersionVector::decode))) {
       throw createConflict("the site lacks epochs that the rows are relative to");
     }
-    if (state.getLayout().endedActors().isFencedAhead(vector, epoch.vector())) {
+    if (epoch.closedActors().stream()
+        .anyMatch(actor -> vector.get(actor) > epoch.vector().get(actor))) {
       throw createConflict(
-          "the backup has writes of a retired incarnation that this site lacks; wait for its first sync, or copy them with restore-table");
+          "the backup has writes of a retired incarnation that no site had; copy them with restore-table");
     }
     CatchUp listed = epoch.catchUp();
     CatchUp restore = listed != null && listed.isRestore() ? listed : null;

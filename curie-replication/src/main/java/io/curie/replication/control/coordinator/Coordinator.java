@@ -300,7 +300,7 @@ public final class Coordinator {
             layout.version(),
             nodes.getLeaderHints(layout),
             List.copyOf(nodes.listDownNodes(layout)),
-            listSites(link -> link.isHeard() && !state.isRolledBack()),
+            listSites(link -> link.findLiveUpdate() != null && !state.isRolledBack()),
             listSites(SiteLink::hasDiverged));
     nodes.listShards(layout).forEach(shard -> environment.network().send(shard, announcement));
   }
@@ -370,7 +370,7 @@ public final class Coordinator {
     if (!link.recordUpdate(update, !exchange.listDivergedActors(update).isEmpty())) {
       return;
     }
-    if (!wasHeard || hadDiverged != link.hasDiverged()) {
+    if ((previous == null && link.findLiveUpdate() != null) || hadDiverged != link.hasDiverged()) {
       // The announcement starts or stops the shards' streams with the site.
       hasNewLeaderHints = true;
       scheduleEpochCheck();

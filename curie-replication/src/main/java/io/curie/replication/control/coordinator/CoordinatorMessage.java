@@ -20,7 +20,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * Tells every shard a published epoch, and that the sender is the coordinator.
    *
    * @param leaderHints the leader's node of each partition that the preferred replica does not lead
-   * @param checkedSites the sites whose updates have shown no rollback of this one
+   * @param connectedSites the sites with which this one can merge, in both directions
    * @param divergedSites the sites that hold another branch of some rolled-back site
    */
   record Announcement(
@@ -28,7 +28,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       long layoutVersion,
       Map<Integer, Integer> leaderHints,
       List<Integer> downNodeIds,
-      List<Integer> checkedSites,
+      List<Integer> connectedSites,
       List<Integer> divergedSites)
       implements CoordinatorMessage {
     public static final int TAG = 7;
@@ -39,7 +39,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       writer.writeVarLong(layoutVersion).writeVarInt(leaderHints.size());
       leaderHints.forEach((partition, node) -> writer.writeVarInt(partition).writeVarInt(node));
       ControlCodecs.writeIds(downNodeIds, writer);
-      ControlCodecs.writeIds(checkedSites, writer);
+      ControlCodecs.writeIds(connectedSites, writer);
       ControlCodecs.writeIds(divergedSites, writer);
     }
 

@@ -7,10 +7,8 @@ import io.curie.replication.group.Group;
 import io.curie.replication.runtime.ClusterConfig.Node;
 import io.curie.replication.runtime.Environment;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +19,8 @@ public final class LocalDirectory implements SiteDirectory {
   private final List<List<Node>> siteNodes = new ArrayList<>();
   private final List<List<Integer>> siteNodeIds = new ArrayList<>();
 
-  private final Set<Integer> checkedSites = new HashSet<>();
+  private List<Integer> connectedSites = List.of();
+  private List<Integer> divergedSites = List.of();
   private @Nullable SiteLayout layout;
   private Map<Integer, Integer> leaderHints = Map.of();
   private List<Integer> downNodeIds = List.of();
@@ -72,14 +71,15 @@ public final class LocalDirectory implements SiteDirectory {
   }
 
   @Override
-  public boolean mayStreamWith(int actor) {
-    return checkedSites.contains(Actor.getSite(actor))
+  public boolean mayStreamWith(int actor, boolean isFlowing) {
+    int site = Actor.getSite(actor);
+    return (isFlowing ? !divergedSites.contains(site) : connectedSites.contains(site))
         && !getLayout().endedActors().isFenced(actor);
   }
 
-  public void updateCheckedSites(List<Integer> heardSites, List<Integer> divergedSites) {
-    checkedSites.addAll(heardSites);
-    checkedSites.removeAll(divergedSites);
+  public void setSiteLinks(List<Integer> newConnectedSites, List<Integer> newDivergedSites) {
+    connectedSites = newConnectedSites;
+    divergedSites = newDivergedSites;
   }
 
   @Override
