@@ -69,7 +69,8 @@ final class Connection {
     loop.resolve(node.getAddress(), this::connect);
   }
 
-  boolean isClosed() {
+  boolean hasUnsent() { return !unsentCalls.isEmpty(); }
+ boolean isClosed() {
     return isClosed;
   }
 
