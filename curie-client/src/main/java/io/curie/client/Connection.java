@@ -69,8 +69,7 @@ final class Connection {
     loop.resolve(node.getAddress(), this::connect);
   }
 
-  boolean hasUnsent() { return !unsentCalls.isEmpty(); }
- boolean isClosed() {
+  boolean isClosed() {
     return isClosed;
   }
 

@@ -44,7 +44,7 @@ final class EventLoop {
   private final ExecutorService resolver =
       Executors.newCachedThreadPool(task -> createThread("curie-client-resolver", task));
   private volatile @Nullable Thread thread;
-  private volatile boolean isClosed; long nextFlush = System.nanoTime();
+  private volatile boolean isClosed;
 
   EventLoop() {
     try {
@@ -122,9 +122,7 @@ final class EventLoop {
       while (!isClosed) {
         runTasks(MAX_TASKS_PER_ITERATION);
         long timeoutNanos = handler.runTimers(System.nanoTime());
-        long now = System.nanoTime(); boolean due = now - nextFlush >= 0;
- if (!unflushedConnections.isEmpty()) { if (due) nextFlush = now + Math.min(25_000_000, unflushedConnections.stream().filter(Connection::hasUnsent).count() * 1000L * io.curie.protocol.K.get()[1]); else timeoutNanos = Math.min(timeoutNanos, nextFlush - now); }
- while (due && !unflushedConnections.isEmpty()) {
+        while (!unflushedConnections.isEmpty()) {
           unflushedConnections.remove().flush();
         }
         select(timeoutNanos);

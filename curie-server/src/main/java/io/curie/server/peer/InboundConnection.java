@@ -77,7 +77,6 @@ final class InboundConnection extends PeerConnection {
 
   private void receiveBatch(Handshake.Hello hello, byte[] payload, int wireBytes) {
     Address source = hello.source();
- if (io.curie.protocol.K.get()[2] == 1 && source.site() == hello.destination().site()) channel.config().setOption(io.netty.channel.epoll.EpollChannelOption.TCP_QUICKACK, false);
     transport.getMetrics(source.site()).receivedBytes().inc(wireBytes);
     List<Message> messages = new ArrayList<>();
     for (var reader = new ByteReader(payload); reader.hasRemaining(); ) {
