@@ -34,7 +34,8 @@ One file per design decision: the problem, the options with their numbers, and w
 | Indexes | [posting-layout](posting-layout.md) | The first layout of postings, since replaced |
 | | [posting-tree](posting-tree.md) | Blocks of postings behind a change buffer |
 | | [index-term-overflow](index-term-overflow.md) | An overflow list for records with too many terms |
-| | [term-routing](term-routing.md) | An optional directory for lookups of selective terms |
+| | [term-routing](term-routing.md) | Directories for selective lookups, and shared counts |
+| | [large-sites](large-sites.md) | Packets, pacing and the control members at 40 and 100 nodes |
 | | [paged-reads](paged-reads.md) | Cursors that span partitions and resume on any node |
 | Interfaces | [client-io](client-io.md) | The Java client's I/O and retries |
 | | [http-cost](http-cost.md) | The cost of HTTP against the binary protocol |

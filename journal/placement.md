@@ -19,6 +19,11 @@ replica of every partition, so the ring's even spread is wrong, and every correc
 Contiguous ranges (the wrap-around rule of preemptive scheduling) take any quota per node, need no
 correction, and are less code.
 
+## Rows as covers
+
+Each row holds every partition once, on a third of the nodes, and with three equal zones a row is a zone. So a gateway reads from its own
+row. After many moves a row can be spread over most nodes; a greedy cover replaces it once it is 25% larger than that.
+
 ## Rebalancing
 
 - The first version took two replicas from the fullest node before it looked at the loads again. Adding

@@ -1,50 +1,61 @@
-# Routing lookups of selective terms
+# Routing selective lookups and sharing counts
 
 ## Problem
 
 Postings live in the record's partition, so a lookup by patient id, with one to three hits, must ask enough shards to
-cover all partitions: a third of the site. The work per lookup grows with the node count, and adding nodes gains nothing
-for it.
+cover all partitions: a third of the site. So must every count. At 40 nodes of 2 shards that is 28 calls each, and an estimated
+4.8 calls per operation of the registry mix: 2.8 for lookups, 1.1 for counts and 0.9 for pages of small postcodes.
 
-## Options
+## Options for lookups
 
 | Option | Outcome |
 | --- | --- |
-| Scatter to a minimal cover, one call per shard | Built; the default. Exact, and free for writes. |
-| Durable directory, written before the record | Built; opt-in per table with `routed_fields`. |
-| A filter per partition, copied to every node | Not built. At 10 bits per term, 400 million terms take 500 MB on each node, and each new term goes to every node, so the write path would grow with the node count instead. |
-| In-memory directory, fed from the change feeds | Not built. It may be a second stale, so a client could miss its own write. Every shard must tell every other that it is up to date, several times a second. An owner that restarts needs a scan of every index in the site, because hash order is not storage order. |
-| Registering the term in parallel with the write | Not built. It would hide the added latency, but the entry would no longer be a cause of the write, and another site could show the record without it. |
+| Scatter to a cover, one call per shard | Built. Exact, and free for writes. Kept for sites of up to six nodes, and as the fallback. |
+| Durable directory, written before the record | Built, then removed by `e7b12b1`; its parent has it. |
+| **Bloom filters in memory, divided by term hash and pulled from the indexes** | Chosen. |
+| A filter per partition, copied to every node | Not built. 400 million terms take 500 MB on each node, and each new term goes to every node. |
+| A global index, maintained from the writes | Not built. A site applies the writes of all five sites but serves a fifth of the reads. At peak that is about 170,000 changes a second, against 42,000 calls for the postcode counts that it would save. |
 
-The durable directory needs no protocol of its own. An entry is a record with a set of partitions, so replication,
-failover, catch-up and merging come with it, and causal consistency makes it exact in every site.
+The durable directory stored each entry as a record with a set of partitions, so it needed no protocol, and causal consistency made it
+exact. But it could not be the default. It doubled the cost of a create, so it had to know the selective fields in advance, and it could
+not be added to a table later: that needs proof that no gateway of any site still writes without it, which a split denies. Its entries
+also outlived erasures.
 
-Its difficulty is knowing that no write escaped registration. The first idea was to route any index after a backfill. That
-needs proof that all gateways of all sites know the index and have no older write in flight, which a split denies, and
-which a timer cannot give safely. So routing is a property of the table's first declaration: no gateway can write
-to a table without knowing one of its declarations.
+The in-memory directory was first dismissed for three reasons, and each had an answer:
+
+| Objection | Answer |
+| --- | --- |
+| A client can miss its own write. | The guarantee allows a second. Small sites do not route, and `Curie-After` bypasses it. This is the price paid. |
+| Every shard must tell every other that it is current. | The directory polls its own cover, only when a lookup finds its last poll 0.6 s old. A source that is not fresh only adds its partitions to the answer. |
+| A restart needs a scan of the site's indexes. | Lookups drive the scan in small steps, and scatter until it ends. Total scan work does grow with shards times records: an estimated 2 minutes for 400 million records on 160 shards, not measured. |
+
+No timer decides whether a hit is right: hits still come from the record's partition, after a read barrier.
+
+## Options for counts
+
+A cache on each gateway would see each of 40 diseases about once a second at peak, and miss half the time. So one shard per count, chosen
+by hash, holds the result for 0.9 s, and gateways cache it for the rest of that time, which keeps a single hot count from overloading that
+shard. A selective count is routed and not cached, because the two ages would add up to more than a second.
 
 ## Measurements
 
-Simulator, one site, one sequential client, random gateway, 0.1 to 0.2 ms per hop; means of 100 lookups with 2 hits each,
-200 creates, and 50 pages or counts. The figure is calls from the gateway to other shards, with the simulated
-latency in milliseconds in parentheses. CPU time was not measured.
+Simulator, calls to other shards per request. The first two rows used one sequential client; the others are
+`MessageCountTest -DnodeCounts=3,40,100`, with 200 requests per node and second, and include the polls.
 
-| Nodes x shards (partitions) | Lookup, scatter | Lookup, routed | Create | Create, routed | First 100 of 9,000 | First 100 of 1,000 | Count |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 3 x 1 (16) | 0 (0.4) | 0 (0.4) | 0.7 (1.8) | 1.4 (3.6) | 0 | 0 | 0 |
-| 12 x 1 (128) | 3.0 (1.2) | 2.0 (1.3) | 0.9 (2.0) | 1.9 (3.9) | 0 | 0 | 3.0 |
-| 40 x 1 (256) | 14.2 (1.5) | 2.7 (1.6) | 1.0 (2.2) | 2.0 (4.2) | 0 | 1.0 | 13.8 |
-| 40 x 4 (1,024) | 59.6 (1.6) | 2.9 (2.0) | 1.0 (2.2) | 2.0 (4.4) | 0 | 5.3 | 59.2 |
-| 100 x 1 (1,024) | 36.2 (1.6) | 2.8 (1.8) | 1.0 (2.2) | 2.0 (4.4) | 0 | 3.3 | 36.1 |
+| Nodes of one shard | 3 | 40 | 100 |
+| --- | --- | --- | --- |
+| Lookup with 2 hits, scatter; any count was the same | 0 | 14.2 | 36.2 |
+| Lookup with 2 hits, durable directory; and one more write per create | 0 | 2.7 | 2.8 |
+| Lookup with 1 hit, in-memory directory | 0 | 2.0 | 2.2 |
+| One frequent count, shared | 0 | 0.01 | 0.01 |
+| First page of a frequent term | 0 | 0 | 0 |
+| Page of a term with 15 matches | 0 | 12.4 | 32.3 |
 
-A routed lookup costs under 3 calls at every size, 20 times fewer than the scatter at 40 x 4. It is not faster on an idle
-site. A routed create costs twice as much at every size. The registry workload has five lookups for each create.
+On separate machines, 40 nodes spent 2.5 times the CPU per operation of 5 with the durable directory (295 and 120 µs, 2 shards), and 1.7 times with this
+design (155 and 93 µs, 1 shard). The node sizes differ, so this is not a controlled comparison. See [large-sites.md](large-sites.md).
 
-## Decision
+## What remains
 
-Routing is off unless a table asks for it, since small sites would pay for it and gain nothing. Even then a site whose
-cover has at most 3 shards scatters.
-
-What remains: counts and ordered pages of frequent terms still ask the whole cover, and entries of removed values
-stay forever.
+The last row. Each key of a page must match during the request, so a page whose keys lie on 28 shards needs 28 barriers, whatever
+finds the keys. A cache would have to be invalidated before each write is visible, which needs leases or lets a dead cache block writes.
+The directory could skip the shards without a match, which helps only below about one match per shard.

@@ -1,0 +1,59 @@
+# Throughput of large sites
+
+## Problem
+
+40 nodes gave 0.39 of the throughput per core of 5. After [routing](term-routing.md) it was 0.45. All figures are from virtual
+machines of 2 cores and 1 shard, whose traffic passes through a tunnel on the same cores, in a closed loop of 400 requests per node.
+
+At 40 nodes the shard thread was about half idle, and the tunnel used 0.9 cores for 21,000 packets a second in and 27,000 out: 12 per operation,
+against 3 at 5 nodes. A shard has about 47 busy sockets there, so few messages share a packet.
+
+## Reading from one row
+
+A gateway used to choose a random cover for each read, and so called every shard. It now reads from its own row of the
+[placement](placement.md), so the nodes that it calls are those that call it. This was not measured by itself.
+
+## Pacing flushes
+
+Settings alternated every 15 s in one process (1f84d85 has the client's part and the acknowledgments). Each cell is one run of 11 s.
+
+| Pause per flushed socket: server, client | 5 nodes, operations/s | 40 nodes, operations/s | Write p99 at 40, ms | Packets in per node |
+| --- | --- | --- | --- | --- |
+| None | 39,400 | 154,800 | 560 | 20,900 |
+| 100 µs, 50 µs | 42,600 | 130,800 (one node overloaded) | 6,400 | 21,600 |
+| 250 µs, 100 µs | 42,300 | 106,200 (one node overloaded) | 8,200 | 16,400 |
+| 600 µs, 250 µs | 47,100 | 172,000; 174,400 | 242; 276 | 11,800 |
+| None, with `TCP_QUICKACK` off | 39,900 | 157,200 | 488 | 18,800 |
+| 250 µs, 100 µs, with `TCP_QUICKACK` off | 44,000 | 185,200 | 435 | 17,200 |
+
+Pacing helps 5 nodes as much as 40, so the ratio stays between 0.46 and 0.53. It was kept for the server. In the client, a pause of 4 ms would
+merge only a fifth of the requests. Delayed acknowledgments alone gained nothing.
+
+A fixed pause would cost milliseconds per hop on a fast network. The first adaptive version (`64b9813`) followed the kernel's smoothed
+round trip. That includes delayed acknowledgments: 2.3 ms on loopback, where the least round trip is 7 µs, and it would have risen with the
+pause. The pause now follows the least round trip of a TCP handshake, and is off below 0.4 ms. The tunnels have 0.8 ms.
+
+In the two overloaded runs, gets and writes waited for seconds while queries did not: the client retried them on the same leader. It now
+retries a get on another node.
+
+## The control members
+
+Messages per operation are flat from 40 to 100 nodes in the simulator, but those of the busiest node are not: with 200 writes per node and
+second, a control member handles 21,000 a second at 40 nodes and 33,000 at 100. Above 40 shards, epochs now get longer with the shard count.
+
+100 machines then ran at 42,000 to 179,000 operations a second, no more than 40 did. The five control members were saturated, at 30,000
+packets a second each way, while other nodes used 1.1 of 2 cores. The coordinator changed 40 times in three minutes, and since most pages
+touch a control member's partitions, they waited for up to 14 s. The JVMs were still compiling. Two causes were removed afterwards
+(`821aec9`), but 100 nodes were not run again:
+
+- A register round took longer than its fixed retry timeout of 10 to 20 ms, so nearly every round was resent to all members. The timeout now
+  follows the mean round.
+- Each shard's poll of the catalog scanned the system table, on three nodes that are also control members.
+
+Not built: fewer partitions on control members, and one register round per node instead of per shard.
+
+## Wrong turns
+
+- One load generator thread handles about 22,000 operations a second. The first run measured that and not the servers.
+- Without `-XX:+AlwaysPreTouch`, first-touch page faults made a different node the slowest every few seconds, and 40 nodes ran at 65,000 operations
+  a second for three minutes.
