@@ -12,6 +12,7 @@ import io.curie.protocol.Where;
 import io.curie.storage.records.IndexDefinition;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,19 +41,19 @@ final class TermDirectoryTest {
   void lookupAsksTheDirectoryAndTheRecordsPartition() {
     site.callCount = 0;
 
-    // In sequence the lookups would be too rare to keep every directory fresh.
-    List<List<Response>> responses =
-        IntStream.range(0, PATIENT_COUNT)
-            .mapToObj(patient -> site.submit(site.pickLiveNode(), createLookup(patient)))
-            .toList();
+    List<List<Response>> responses = new ArrayList<>();
+    // Three seconds are several times as long as a directory stays fresh without polls.
+    for (int index = 0; index < 3000; index++) {
+      responses.add(site.submit(site.pickLiveNode(), createLookup(index % PATIENT_COUNT)));
+      site.runFor(Duration.ofMillis(1));
+    }
     site.runUntil(() -> responses.stream().noneMatch(List::isEmpty));
 
-    for (int patient = 0; patient < PATIENT_COUNT; patient++) {
-      assertThat(((Response.QueryPage) responses.get(patient).getFirst()).keys())
-          .containsExactly("case" + patient);
+    for (int index = 0; index < responses.size(); index++) {
+      assertThat(((Response.QueryPage) responses.get(index).getFirst()).keys())
+          .containsExactly("case" + index % PATIENT_COUNT);
     }
-
-    assertThat(site.callCount).isLessThanOrEqualTo(2 * PATIENT_COUNT);
+    assertThat(site.callCount).isLessThanOrEqualTo(2 * responses.size());
   }
 
   @Test
