@@ -211,6 +211,26 @@ public final class GroupHost {
     return log.hasSpace();
   }
 
+  /** Returns whether more committed entries wait than one iteration applies. */
+  public boolean hasApplyBacklog() {
+    return sumApplicableBytes() > ReplicaDriver.MAX_SLICE_BYTES;
+  }
+
+  /** Returns the size of the entries that are committed, but not applied yet. */
+  private long sumApplicableBytes() {
+    long sizeBytes = 0;
+    for (GroupReplica<?> replica : replicas) {
+      if (replica.hasState()) {
+        sizeBytes +=
+            replica
+                .raft
+                .getLog()
+                .getSizeBytes(replica.getAppliedIndex(), replica.raft.getCommitIndex());
+      }
+    }
+    return sizeBytes;
+  }
+
   private void createReplica(int groupId, ReplicaState state) {
     // The snapshot installation clears what a destroyed predecessor left.
     GroupReplica<?> predecessor = unclearedReplicas.remove(groupId);
@@ -359,17 +379,13 @@ public final class GroupHost {
   private void compactLogs() {
     Tuning tuning = environment.tuning();
     long retainedBytes = 0;
-    long unappliedBytes = 0;
     for (GroupReplica<?> replica : replicas) {
       RaftLog raftLog = replica.raft.getLog();
       long appliedIndex = replica.getAppliedIndex();
       raftLog.compact(Math.min(appliedIndex, replica.raft.getReplicatedIndex()));
       retainedBytes += raftLog.getSizeBytes(0, appliedIndex);
-      if (replica.hasState()) {
-        unappliedBytes += raftLog.getSizeBytes(appliedIndex, replica.raft.getCommitIndex());
-      }
     }
-    isApplyLagging = unappliedBytes > tuning.retainedLogBytes();
+    isApplyLagging = sumApplicableBytes() > tuning.retainedLogBytes();
     if (retainedBytes > tuning.retainedLogBytes()) {
       for (GroupReplica<?> replica : replicas) {
         // A snapshot is useless unless the entries after it are still there when it is installed.

@@ -12,7 +12,7 @@ import java.util.Queue;
  */
 final class ReplicaDriver {
   /** Bounds the time between two polls of the network. */
-  private static final int MAX_SLICE_BYTES = 256 << 10;
+  static final int MAX_SLICE_BYTES = 256 << 10;
 
   /** The nominal cost of one step of a snapshot installation. */
   private static final int SNAPSHOT_STEP_BYTES = MAX_SLICE_BYTES / 4;

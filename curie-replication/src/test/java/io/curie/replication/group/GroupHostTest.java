@@ -78,6 +78,17 @@ final class GroupHostTest {
   }
 
   @Test
+  void reportsAnApplyBacklogUntilItIsApplied() {
+    assertThat(first.host.hasApplyBacklog()).isFalse();
+    for (int index = 0; index < 12_000; index++) {
+      cluster.propose(first, GROUP);
+    }
+    cluster.runUntil(1_000, () -> first.host.hasApplyBacklog());
+    cluster.runUntil(20_000, cluster::isConverged);
+    assertThat(first.host.hasApplyBacklog()).isFalse();
+  }
+
+  @Test
   void commitsOnlyAfterTwoSyncs() {
     setSyncMicros(400_000);
     first.minSyncMicros = 100;

@@ -30,12 +30,15 @@ public final class LeaderBalancer {
 
   /** Asks for the leadership of some partitions that prefer this node. */
   public void requestLeaderships(SiteLayout layout) {
+    // A new leader serves nothing until it has applied its log.
+    if (isStopping || host.hasApplyBacklog()) {
+      return;
+    }
     int localNode = environment.address().node();
     int requestCount = 0;
     for (Group<?> group : host.getGroups()) {
       int leaderNode = group.getLeaderNode();
-      if (!isStopping
-          && group.getId() != GroupHost.CONTROL_GROUP
+      if (group.getId() != GroupHost.CONTROL_GROUP
           && layout.getReplicas(group.getId()).getFirst() == localNode
           && leaderNode >= 0
           && leaderNode != localNode
