@@ -99,13 +99,8 @@ public final class Raft {
   /** Advances the timers. {@code tickCount} grows by one with each call. */
   public void tick(long tickCount) {
     local.tickCount = tickCount;
-    if (!role.tick()) {
-      return;
-    }
-    if (role instanceof Leader || !canCampaign()) {
-      becomeFollower(NO_NODE);
-    } else {
-      startPreVote();
+    if (role.tick()) {
+      onTimeout();
     }
   }
 
@@ -120,6 +115,13 @@ public final class Raft {
     local.onDurable(position);
     if (role instanceof Leader leader) {
       leader.advanceCommitIndex();
+    }
+  }
+
+  /** Ends the election timeout at once if {@code node} leads. The pre-vote corrects a mistake. */
+  public void suspectNode(int node) {
+    if (role instanceof Follower follower && follower.getLeaderNode() == node) {
+      onTimeout();
     }
   }
 
@@ -176,6 +178,14 @@ public final class Raft {
     } else if (message instanceof Append) {
       // Any message of a later term makes the stale leader step down.
       local.send(sender, new VoteReply(getTerm(), false, false));
+    }
+  }
+
+  private void onTimeout() {
+    if (role instanceof Leader || !canCampaign()) {
+      becomeFollower(NO_NODE);
+    } else {
+      startPreVote();
     }
   }
 

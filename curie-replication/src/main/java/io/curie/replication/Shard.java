@@ -39,6 +39,7 @@ import java.util.function.Consumer;
  * escapes means a broken invariant, and must stop the node.
  */
 public final class Shard {
+  private final Address address;
   private final ControlPlane control;
   private final PartitionReplicas replicas;
   private final RequestRouter router;
@@ -49,6 +50,7 @@ public final class Shard {
   /** Creates a shard on its log and store; {@code recordCacheBytes} bounds its cached records. */
   public Shard(Environment environment, WriteAheadLog log, Store store, long recordCacheBytes) {
     var records = new RecordStore(store, recordCacheBytes);
+    address = environment.address();
     control = new ControlPlane(environment, store);
     EpochService epochs = control.getEpochService();
     SiteDirectory directory = control.getDirectory();
@@ -99,6 +101,16 @@ public final class Shard {
       case PartitionMessage partitionMessage -> replicas.receive(sender, partitionMessage);
       case ScrubDigest digest -> replicas.receive(sender, digest);
       default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
+    }
+  }
+
+  /** Reports that a connection to {@code peer} failed. It only shortens timeouts. */
+  public void onUnreachable(Address peer) {
+    if (peer.site() == address.site()) {
+      if (peer.shard() == address.shard()) {
+        groups.suspectNode(peer.node());
+      }
+      router.suspectShard(peer);
     }
   }
 

@@ -63,6 +63,7 @@ final class ShardHost implements Backend {
     long cacheBytes =
         (long) (Math.max(heapBytes / 4, heapBytes - UNCACHED_HEAP_BYTES) * CACHE_HEAP_SHARE);
     shard = new Shard(environment, log, storage.store(), cacheBytes);
+    network.setUnreachableListener(shard::onUnreachable);
     network.start(shard::receive);
     shard.start();
     long clientBytes =

@@ -8,6 +8,8 @@ enum Fault {
   PAUSE,
   /** One node is cut off from all or some of its site, in one or both directions. */
   LOCAL_CUT,
+  /** The other nodes of its site fail once to connect to a node that is running. */
+  FAILED_CONNECTION,
   /** Messages within a site are lost, duplicated and reordered. */
   LOCAL_PACKET_FAULTS,
   /** One node is cut off from its site, and still reaches the other sites. */

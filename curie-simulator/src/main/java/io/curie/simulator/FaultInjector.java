@@ -242,7 +242,7 @@ final class FaultInjector {
     int site = node.getSite();
     SimulatedNetwork network = cluster.getNetwork();
     return switch (kind) {
-      case CRASH -> stopNode(node, node::crash);
+      case CRASH -> stopNode(node, random.nextBoolean() ? node::crash : node::kill);
       case FAILING_DISK -> stopNode(node, node::failDisk);
       case CORRUPT_DISK -> stopNode(node, node::corruptLog);
       case EMPTY_DISK -> stopNode(node, node::wipe);
@@ -272,6 +272,10 @@ final class FaultInjector {
                   0));
       case ISOLATION -> isolateNode(node);
       case STALE_MAJORITY -> startStaleMajority(node);
+      case FAILED_CONNECTION -> {
+        node.reportUnreachable();
+        yield () -> {};
+      }
       case LOCAL_CUT -> network.cut(drawDirections(drawLocalLinks(node)));
       case LOCAL_PACKET_FAULTS -> network.addFault(drawPacketFault(drawLocalLinks(node)));
       case JITTER ->

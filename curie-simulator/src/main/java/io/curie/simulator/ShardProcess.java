@@ -73,6 +73,10 @@ final class ShardProcess implements Clock, Network {
     execute(() -> shard.receive(source, MessageCodec.decode(new ByteReader(message))));
   }
 
+  void onUnreachable(Address peer) {
+    execute(() -> shard.onUnreachable(peer));
+  }
+
   void submit(Request request, Consumer<Response> callback) {
     execute(() -> shard.submit(request, callback));
   }

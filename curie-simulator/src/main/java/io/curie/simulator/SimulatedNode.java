@@ -102,6 +102,26 @@ final class SimulatedNode {
     disks.forEach(disk -> disk.log().crash(random));
   }
 
+  /** Crashes the node, whose machine then refuses connections. */
+  void kill() {
+    crash();
+    reportUnreachable();
+  }
+
+  /** Makes each shard of the site's other nodes fail to connect to this one, within 100 ms. */
+  void reportUnreachable() {
+    for (SimulatedNode peer : cluster.getNodes(site)) {
+      for (ShardProcess process : peer.equals(this) ? List.<ShardProcess>of() : peer.processes) {
+        for (int shard = 0; shard < disks.size(); shard++) {
+          var address = new Address(site, id, shard);
+          cluster
+              .getEvents()
+              .schedule(random.nextMillis(1, 100), () -> process.onUnreachable(address));
+        }
+      }
+    }
+  }
+
   /**
    * Runs the simulation while the node stops as on SIGTERM, and starts again after {@code
    * downtime}.

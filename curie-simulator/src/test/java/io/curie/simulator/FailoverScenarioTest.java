@@ -8,28 +8,38 @@ import io.curie.protocol.Update;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the timeouts of a failover, in simulated time. Node 0 is the coordinator. */
 final class FailoverScenarioTest {
-  private static final Duration FAILOVER_LIMIT = Duration.ofMillis(800);
+  @ParameterizedTest(name = "nodeId={0}")
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void requestsEndSoonAfterTheElectionTimeoutOfASilentNode(int nodeId) {
+    verifyFailover(nodeId, SimulatedNode::crash, Duration.ofMillis(600));
+  }
 
   @ParameterizedTest(name = "nodeId={0}")
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
-  void requestsThatStartDuringAFailoverEndWithIt(int nodeId) {
+  void requestsEndBeforeTheElectionTimeoutOfAKilledNode(int nodeId) {
+    verifyFailover(nodeId, SimulatedNode::kill, Duration.ofMillis(150));
+  }
+
+  /** Sends requests for {@code sendingTime} after the fault; all must succeed 200 ms later. */
+  private static void verifyFailover(
+      int nodeId, Consumer<SimulatedNode> fault, Duration sendingTime) {
     var cluster =
         new SimulatedCluster(nodeId, ClusterSettings.of(1, 7, 28, 1, ScriptedCluster.SMALL_BOUNDS));
     assertThat(cluster.startNodes()).isTrue();
     cluster.call(0, new Request.PutTable(Schema.TABLE, false));
-    sendRequests(cluster, Duration.ofSeconds(2), new ArrayList<>());
+    sendRequests(cluster, Duration.ofSeconds(1), new ArrayList<>());
     cluster.awaitResponses();
 
-    cluster.getNodes(0).get(nodeId).crash();
-    Duration sendingTime = Duration.ofMillis(600);
+    fault.accept(cluster.getNodes(0).get(nodeId));
     List<Response> responses = new ArrayList<>();
     int requestCount = sendRequests(cluster, sendingTime, responses);
-    cluster.getEvents().runFor(FAILOVER_LIMIT.minus(sendingTime));
+    cluster.getEvents().runFor(Duration.ofMillis(200));
     assertThat(responses.size()).isEqualTo(requestCount);
     assertThat(responses).noneMatch(Response.Failure.class::isInstance);
   }

@@ -122,6 +122,16 @@ public final class GroupHost {
     driver.requestRun();
   }
 
+  /** Starts an election in each group that {@code node} leads, without waiting for its timeout. */
+  public void suspectNode(int node) {
+    for (GroupReplica<?> replica : replicas) {
+      if (replica.raft.getLeaderNode() == node) {
+        replica.raft.suspectNode(node);
+        driver.schedule(replica);
+      }
+    }
+  }
+
   /**
    * Names the founding of the site that the groups belong to. Batches with another id are ignored:
    * a node that outlived its site's rebuild would otherwise report that every new disk lost data.

@@ -167,6 +167,11 @@ public final class RequestRouter {
     }
   }
 
+  /** Moves the calls to {@code shard} to other replicas. */
+  public void suspectShard(Address shard) {
+    siteClient.calls().suspectShard(shard);
+  }
+
   /** Serves {@code request}. {@code callback} runs exactly once, possibly during this call. */
   public void submit(Request request, Consumer<Response> callback) {
     Request operation = request.unwrap();

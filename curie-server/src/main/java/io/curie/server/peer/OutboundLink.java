@@ -24,6 +24,7 @@ final class OutboundLink {
   private final boolean shouldCompress;
   private final Dialer dialer;
   private final Runnable flushTrigger;
+  private final Runnable onUnreachable;
   private ByteWriter batch = new ByteWriter();
   private @Nullable OutboundConnection connection;
   private long queuedBytes;
@@ -33,7 +34,9 @@ final class OutboundLink {
     codec = transport.getCodec();
     metrics = transport.getMetrics(route.destination().site());
     shouldCompress = route.source().site() != route.destination().site();
-    dialer = new Dialer(transport, loop, route, this::useConnection, this::discardStaleBatch);
+    dialer = new Dialer(transport, loop, route, this::useConnection, this::onAttemptFailed);
+    onUnreachable =
+        () -> transport.getNetwork(route.source().shard()).reportUnreachable(route.destination());
     flushTrigger = loop.createFlushTrigger(this::flush);
   }
 
@@ -91,10 +94,11 @@ final class OutboundLink {
   }
 
   /** Senders retry by themselves, so messages do not wait for a destination that is down. */
-  private void discardStaleBatch() {
+  private void onAttemptFailed() {
     if (connection == null || !connection.isOpen()) {
       addQueuedBytes(-batch.size());
       resetBatch();
+      onUnreachable.run();
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** One shard's connections to all other shards. Confined to the shard's loop. */
 public final class ShardNetwork implements Network {
@@ -28,6 +29,7 @@ public final class ShardNetwork implements Network {
   private final Map<Integer, SiblingLink> siblingLinks = new HashMap<>();
   private final Map<InboundKey, InboundConnection> inboundConnections = new HashMap<>();
   private BiConsumer<Address, Message> receiver = (source, message) -> {};
+  private Consumer<Address> unreachableListener = peer -> {};
 
   ShardNetwork(PeerTransport transport, Address address, ShardLoop loop) {
     this.transport = transport;
@@ -40,6 +42,11 @@ public final class ShardNetwork implements Network {
     receiver = newReceiver;
     loop.getScheduler().repeat(TICK, this::tickLinks);
     loop.getScheduler().repeat(ACKNOWLEDGMENT_PERIOD, this::acknowledgeProgress);
+  }
+
+  /** Tells {@code listener} of each shard that has no connection after an attempt to open one. */
+  public void setUnreachableListener(Consumer<Address> listener) {
+    unreachableListener = listener;
   }
 
   @Override
@@ -76,6 +83,11 @@ public final class ShardNetwork implements Network {
             receiver.accept(source, message);
           }
         });
+  }
+
+  void reportUnreachable(Address peer) {
+    // An attempt can fail during a call of send.
+    loop.getGuardedExecutor().execute(() -> unreachableListener.accept(peer));
   }
 
   /** Registers an authenticated connection, and closes the one that its dialer has abandoned. */

@@ -239,6 +239,21 @@ final class PeerTransportTest {
   }
 
   @Test
+  void reportsAPeerThatRefusesConnections() throws Exception {
+    List<NodeConfig> configs = createConfigs(false);
+    var sender = new TestNode(configs.get(0));
+    BlockingQueue<Address> unreachablePeers = new LinkedBlockingQueue<>();
+    sender
+        .loops
+        .getFirst()
+        .execute(
+            () -> sender.transport.getNetwork(0).setUnreachableListener(unreachablePeers::add));
+    var peer = new Address(configs.get(1).site(), configs.get(1).node().id(), 0);
+    sender.send(peer, new byte[1], false);
+    assertThat(unreachablePeers.poll(10, SECONDS)).isEqualTo(peer);
+  }
+
+  @Test
   void replacesAConnectionThatWentSilent() throws Exception {
     List<NodeConfig> configs = createConfigs(false);
     var sender = new TestNode(configs.get(0));

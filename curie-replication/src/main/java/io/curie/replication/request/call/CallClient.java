@@ -51,6 +51,11 @@ public final class CallClient {
     Peer(Address address) {
       this.address = address;
     }
+
+    void suspect() {
+      channelId = NO_CHANNEL;
+      isSuspected = true;
+    }
   }
 
   private static final class PendingCall {
@@ -169,6 +174,20 @@ public final class CallClient {
     }
   }
 
+  /** Avoids {@code address} until it answers, and ends the calls that other replicas can serve. */
+  public void suspectShard(Address address) {
+    Peer peer = peers.computeIfAbsent(address, Peer::new);
+    if (peer.isSuspected) {
+      return;
+    }
+    peer.suspect();
+    for (PendingCall call : new ArrayList<>(pendingCalls.values())) {
+      if (call.peer == peer && call.isReroutable) {
+        abandon(call);
+      }
+    }
+  }
+
   public void onRunning(long callId) {
     PendingCall call = pendingCalls.get(callId);
     if (call != null) {
@@ -246,8 +265,7 @@ public final class CallClient {
     List<PendingCall> expiredCalls = new ArrayList<>();
     for (PendingCall call : pendingCalls.values()) {
       if (call.peer != localPeer && countSilence(call)) {
-        call.peer.channelId = NO_CHANNEL;
-        call.peer.isSuspected = true;
+        call.peer.suspect();
         expiredCalls.add(call);
       } else if (nowNanos >= call.deadlineNanos) {
         expiredCalls.add(call);
