@@ -14,6 +14,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,6 +119,28 @@ final class TermDirectoryTest {
       for (int added = firstPatient; added < patient; added++) {
         assertThat(findKeys(added)).containsExactly("case" + added);
       }
+    }
+  }
+
+  @Test
+  void indexThatIsFirstUsedDuringAPollIsStillScanned() {
+    site.putIndex("second", FIELD);
+    IntFunction<Request> secondLookup =
+        patient ->
+            new Request.Query(
+                TABLE, "second", Where.equal(FIELD, patient), Order.ANY, 99, null, null);
+    // One result per gateway makes the index selective, and uses no directory yet.
+    IntStream.range(0, NODE_COUNT).forEach(node -> site.execute(node, secondLookup.apply(0)));
+    site.runFor(INDEX_DELAY);
+    for (int patient = 0; patient < PATIENT_COUNT; patient++) {
+      site.submit(site.pickLiveNode(), createLookup(patient));
+      site.submit(site.pickLiveNode(), secondLookup.apply(patient));
+    }
+    site.runFor(Duration.ofMillis(20));
+
+    for (int patient = 0; patient < PATIENT_COUNT; patient++) {
+      assertThat(site.execute(secondLookup.apply(patient), Response.QueryPage.class).keys())
+          .containsExactly("case" + patient);
     }
   }
 

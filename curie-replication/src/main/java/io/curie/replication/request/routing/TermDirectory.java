@@ -51,7 +51,9 @@ public final class TermDirectory {
     /** The prefixes whose postings in the source's partitions are all in the filter. */
     final BitSet scannedPrefixIds = new BitSet();
 
+    /** The next step, or that of the poll in flight, until whose reply it must not change. */
     @Nullable Scan scan;
+
     long logPosition;
     long nextPollNanos;
     long nextScanNanos;
@@ -134,12 +136,15 @@ public final class TermDirectory {
     }
 
     void pollIfDue(Subscription subscription, IndexPrefix prefix, int prefixId, long nowNanos) {
+      if (subscription.isPolling) {
+        return;
+      }
       if (subscription.scan == null && !subscription.scannedPrefixIds.get(prefixId)) {
         subscription.scan = new Scan(prefix, new byte[0]);
       }
       long dueNanos =
           subscription.scan == null ? subscription.nextPollNanos : subscription.nextScanNanos;
-      if (subscription.isPolling || nowNanos < dueNanos) {
+      if (nowNanos < dueNanos) {
         return;
       }
       subscription.isPolling = true;
