@@ -3,7 +3,6 @@ package io.curie.storage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,14 +40,12 @@ final class RocksEngine implements Engine {
   private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(US_ASCII);
   private static final Duration OUT_OF_SPACE_RETRY_INTERVAL = Duration.ofMillis(500);
 
-  /** A key whose file adds twice this many bytes to the manifest. */
-  private static final int PADDING_KEY_BYTES = 256 << 10;
-
   private final RocksDB database;
 
   /** The default family, which holds only the format version, then one family per table. */
   private final List<ColumnFamilyHandle> families;
 
+  private final WritePacer pacer;
   private final Executor storeExecutor;
   private final ExecutorService checkpointExecutor = createExecutor("curie-checkpoint");
   private final ExecutorService compactionExecutor = createExecutor("curie-compaction");
@@ -63,9 +60,14 @@ final class RocksEngine implements Engine {
   private volatile boolean isOutOfSpace;
   private volatile boolean isClosed;
 
-  private RocksEngine(RocksDB database, List<ColumnFamilyHandle> families, Executor storeExecutor) {
+  private RocksEngine(
+      RocksDB database,
+      List<ColumnFamilyHandle> families,
+      WritePacer pacer,
+      Executor storeExecutor) {
     this.database = database;
     this.families = families;
+    this.pacer = pacer;
     this.storeExecutor = storeExecutor;
   }
 
@@ -76,13 +78,14 @@ final class RocksEngine implements Engine {
   static RocksEngine open(
       Path directory,
       DBOptions options,
+      WritePacer pacer,
       List<ColumnFamilyDescriptor> descriptors,
       Executor storeExecutor) {
     try {
-      prepareDirectory(directory);
+      RocksManifest.prepareDirectory(directory);
       List<ColumnFamilyHandle> families = new ArrayList<>();
       RocksDB database = RocksDB.open(options, directory.toString(), descriptors, families);
-      var engine = new RocksEngine(database, families, storeExecutor);
+      var engine = new RocksEngine(database, families, pacer, storeExecutor);
       try {
         engine.checkFormatVersion(directory);
       } catch (RocksDBException | StoreException e) {
@@ -139,9 +142,11 @@ final class RocksEngine implements Engine {
         () -> {
           try (var options = new CompactRangeOptions()) {
             options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+            pacer.setCompactingManually(true);
             retryWhileOutOfSpace(
                 () -> database.compactRange(getFamily(table), from, toExclusive, options),
                 () -> {});
+            pacer.setCompactingManually(false);
           }
         };
     runInBackground(compactionExecutor, "compact table=" + table, compaction, onCompacted);
@@ -152,7 +157,9 @@ final class RocksEngine implements Engine {
     runInBackground(
         compactionExecutor,
         "replace the manifest",
-        () -> retryWhileOutOfSpace(this::replaceManifest, () -> {}),
+        () ->
+            retryWhileOutOfSpace(
+                () -> RocksManifest.replace(database, families.getFirst()), () -> {}),
         onRewritten);
   }
 
@@ -189,18 +196,6 @@ final class RocksEngine implements Engine {
     checkpointBatch.close();
     families.forEach(ColumnFamilyHandle::close);
     database.close();
-  }
-
-  private static void prepareDirectory(Path directory) throws IOException {
-    Files.createDirectories(directory);
-    // RocksDB syncs its own directory, but not that directory's entry in the parent.
-    FileSync.syncPath(directory.resolve(".."));
-    // Without CURRENT, RocksDB would create an empty database and delete the data files.
-    try (var dataFiles = Files.newDirectoryStream(directory, "*.sst")) {
-      if (dataFiles.iterator().hasNext() && Files.notExists(directory.resolve("CURRENT"))) {
-        throw new StoreCorruptedException("directory=" + directory + " has no CURRENT file", null);
-      }
-    }
   }
 
   private void checkFormatVersion(Path directory) throws RocksDBException {
@@ -249,31 +244,6 @@ final class RocksEngine implements Engine {
     return families.get(1 + table.ordinal());
   }
 
-  /**
-   * The manifest lists the first and last key of every file since it was started, and such a key
-   * can be an index term. RocksDB starts a new manifest only at a size limit, so this pads it with
-   * files that hold one large deleted key.
-   */
-  private void replaceManifest() throws RocksDBException {
-    String oldManifest = findManifest();
-    try (var writeOptions = new WriteOptions();
-        var compactOptions = new CompactRangeOptions()) {
-      writeOptions.setDisableWAL(true);
-      compactOptions.setBottommostLevelCompaction(BottommostLevelCompaction.kForce);
-      do {
-        database.delete(writeOptions, new byte[PADDING_KEY_BYTES]);
-        database.compactRange(families.getFirst(), null, null, compactOptions);
-      } while (findManifest().equals(oldManifest));
-    }
-  }
-
-  private String findManifest() throws RocksDBException {
-    return database.getLiveFiles(false).files.stream()
-        .filter(name -> name.contains("MANIFEST"))
-        .findFirst()
-        .orElseThrow();
-  }
-
   private void writeBuffers(List<WriteBuffer> buffers)
       throws RocksDBException, InterruptedException {
     checkpointBatch.clear();
@@ -283,9 +253,12 @@ final class RocksEngine implements Engine {
         appendTable(checkpointBatch, table, buffers.get(index).getTable(table), olderData);
       }
     }
+    pacer.recordCheckpoint(System.nanoTime(), checkpointBatch.getDataSize());
     // Applying the batch twice only repeats suffixes, so it does not matter which step failed.
     retryWhileOutOfSpace(() -> writeDurably(checkpointBatch), () -> isOutOfSpace = true);
     isOutOfSpace = false;
+    pacer.recordBacklog(
+        database.getAggregatedLongProperty("rocksdb.estimate-pending-compaction-bytes"));
   }
 
   private void appendTable(

@@ -3,10 +3,10 @@ package io.curie.storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -34,6 +34,9 @@ public final class RocksStorage implements AutoCloseable {
   /** About the size of a full level 0. A smaller level below it would only add a rewrite. */
   private static final long BASE_LEVEL_BYTES = 1 << 30;
 
+  /** Bounds the writes that a sync of the write-ahead log can queue behind. */
+  private static final int WRITE_BURST_BYTES = 256 << 10;
+
   private static final int BLOOM_BITS_PER_KEY = 10;
 
   // Each checkpoint adds one level-0 file per table. Merging more of them at once saves compaction
@@ -50,7 +53,7 @@ public final class RocksStorage implements AutoCloseable {
     loadNativeLibrary();
   }
 
-  private final Deque<AbstractNativeReference> nativeResources = new ArrayDeque<>();
+  private final Deque<AbstractNativeReference> nativeResources = new ConcurrentLinkedDeque<>();
   private final DBOptions databaseOptions;
   private final List<ColumnFamilyDescriptor> families = new ArrayList<>();
 
@@ -59,7 +62,7 @@ public final class RocksStorage implements AutoCloseable {
    * checkpoint.
    */
   public RocksStorage(long memoryBytes) {
-    Cache cache = register(new LRUCache(memoryBytes, 2, false, 0.5));
+    Cache cache = register(new LRUCache(memoryBytes, getCacheShardBits(memoryBytes), false, 0.5));
     databaseOptions =
         register(new DBOptions())
             .setCreateIfMissing(true)
@@ -68,8 +71,8 @@ public final class RocksStorage implements AutoCloseable {
             .setAvoidFlushDuringShutdown(true)
             .setAvoidUnnecessaryBlockingIO(true)
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
-            // Bounds the dirty pages that an fsync of the write-ahead log can queue behind.
-            .setBytesPerSync(1 << 20)
+            .setBytesPerSync(WRITE_BURST_BYTES)
+            .setWritableFileMaxBufferSize(WRITE_BURST_BYTES)
             .setAllowFAllocate(false)
             .setMaxManifestFileSize(1 << 20)
             // The INFO level logs the keys of compacted ranges.
@@ -96,7 +99,10 @@ public final class RocksStorage implements AutoCloseable {
    * @throws StoreException on any other failure, such as a directory in use or of another version
    */
   public Store openStore(Path directory, Executor executor) {
-    return new Store(RocksEngine.open(directory, databaseOptions, families, executor));
+    WritePacer pacer = new WritePacer(System.nanoTime());
+    register(pacer.getLimiter());
+    DBOptions options = register(new DBOptions(databaseOptions)).setRateLimiter(pacer.getLimiter());
+    return new Store(RocksEngine.open(directory, options, pacer, families, executor));
   }
 
   @Override
@@ -104,6 +110,11 @@ public final class RocksStorage implements AutoCloseable {
     while (!nativeResources.isEmpty()) {
       nativeResources.pop().close();
     }
+  }
+
+  /** Compactions lock a shard of the cache for each block. A shard must hold many file indexes. */
+  private static int getCacheShardBits(long memoryBytes) {
+    return Math.clamp(Long.SIZE - Long.numberOfLeadingZeros(memoryBytes >> 25), 2, 6);
   }
 
   private ColumnFamilyOptions createFamilyOptions(StoreTable table, Cache cache) {

@@ -1,0 +1,68 @@
+package io.curie.storage;
+
+import java.time.Duration;
+import org.rocksdb.RateLimiter;
+
+/**
+ * Limits the disk writes of a store's flushes and compactions to a rate that just keeps up. At full
+ * speed they fill the device's queue, and a sync of the write-ahead log then waits for 100 ms or
+ * more; see journal/paced-writes.md. Thread-safe.
+ */
+final class WritePacer {
+  private static final long MIN_BYTES_PER_SECOND = 12 << 20;
+
+  /** A manual compaction has a caller that waits for it. */
+  private static final long MANUAL_BYTES_PER_SECOND = 128 << 20;
+
+  /** A flush takes at most this fraction of the time between checkpoints. */
+  private static final int FLUSH_SPEEDUP = 3;
+
+  /** Compactions get this many checkpoint intervals for their backlog. */
+  private static final int BACKLOG_INTERVAL_COUNT = 4;
+
+  private static final long REFILL_PERIOD_MICROS = 10_000;
+  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private final RateLimiter limiter = new RateLimiter(MIN_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
+  private long checkpointNanos;
+  private long intervalNanos = MAX_INTERVAL_NANOS;
+  private long checkpointBytes;
+  private long backlogBytes;
+  private boolean isCompactingManually;
+
+  WritePacer(long nowNanos) {
+    checkpointNanos = nowNanos;
+  }
+
+  /** Returns the limiter for the database's options, which the caller must close. */
+  RateLimiter getLimiter() {
+    return limiter;
+  }
+
+  synchronized void recordCheckpoint(long nowNanos, long byteCount) {
+    intervalNanos = Math.clamp(nowNanos - checkpointNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    checkpointNanos = nowNanos;
+    checkpointBytes = byteCount;
+    updateRate();
+  }
+
+  /** Records how many bytes compactions have yet to write. */
+  synchronized void recordBacklog(long byteCount) {
+    backlogBytes = byteCount;
+    updateRate();
+  }
+
+  synchronized void setCompactingManually(boolean isCompactingManually) {
+    this.isCompactingManually = isCompactingManually;
+    updateRate();
+  }
+
+  private void updateRate() {
+    long bytesPerInterval = FLUSH_SPEEDUP * checkpointBytes + backlogBytes / BACKLOG_INTERVAL_COUNT;
+    long bytesPerSecond = (long) (bytesPerInterval * 1e9 / intervalNanos);
+    limiter.setBytesPerSecond(
+        Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond)
+            + (isCompactingManually ? MANUAL_BYTES_PER_SECOND : 0));
+  }
+}
