@@ -47,6 +47,12 @@ public final class BenchOptions {
   int sessionsPerSite = 1;
 
   @Option(
+      names = "--bulks-in-flight",
+      paramLabel = "N",
+      description = "Bulks of 200 KB in flight, over all sites (default: ${DEFAULT-VALUE}).")
+  int bulksInFlight = 48;
+
+  @Option(
       names = "--convergence-timeout",
       paramLabel = "SECONDS",
       description = "Fail if the sites take longer to converge (default: ${DEFAULT-VALUE}).")

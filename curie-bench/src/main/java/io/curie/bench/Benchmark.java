@@ -35,6 +35,7 @@ public final class Benchmark {
     this.options = options;
     options.workloadOptions.validate();
     WorkloadOptions.checkRange("--clients-per-site", options.sessionsPerSite, 1, 256);
+    WorkloadOptions.checkRange("--bulks-in-flight", options.bulksInFlight, 1, 1e4);
     WorkloadOptions.checkRange("--convergence-timeout", options.timeoutSeconds, 1, 1e6);
     workload = createWorkload(options);
   }
@@ -58,6 +59,7 @@ public final class Benchmark {
             options.table,
             options.seed,
             options.sessionsPerSite,
+            options.bulksInFlight,
             options.traceFile == null ? SAMPLED_HITS_PER_PAGE : Integer.MAX_VALUE,
             Duration.ofSeconds(options.timeoutSeconds));
     Consumer<PhaseResult> resultListener =

@@ -50,7 +50,12 @@ public final class Run implements AutoCloseable {
    * @param timeout for index builds and for convergence
    */
   public record Settings(
-      String table, long seed, int sessionsPerSite, int checkedHitsPerPage, Duration timeout) {}
+      String table,
+      long seed,
+      int sessionsPerSite,
+      int bulksInFlight,
+      int checkedHitsPerPage,
+      Duration timeout) {}
 
   /** Returns what is wrong with a response, or null. Thread-safe. */
   public interface AnswerCheck {
@@ -128,6 +133,10 @@ public final class Run implements AutoCloseable {
 
   public int getSiteCount() {
     return testbed.siteCount();
+  }
+
+  public Pacing getBulkPacing() {
+    return Pacing.createClosedLoop(settings.bulksInFlight());
   }
 
   public Testbed getTestbed() {

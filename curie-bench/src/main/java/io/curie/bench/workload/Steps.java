@@ -26,9 +26,6 @@ final class Steps {
   private static final int BULK_BYTES = 200_000;
   private static final int MAX_BULK_SIZE = 1000;
 
-  /** Over all sites, because each applies every write. More would time out on cold nodes. */
-  private static final int BULKS_IN_FLIGHT = 48;
-
   /** Creates the write with a given number. */
   interface WriteFactory {
     Request.RecordWrite createWrite(long number, RandomGenerator random);
@@ -83,7 +80,7 @@ final class Steps {
   }
 
   static void sendBulks(Run run, Load.Source source) throws InterruptedException {
-    run.startLoad(source, Pacing.createClosedLoop(BULKS_IN_FLIGHT)).awaitCompletion();
+    run.startLoad(source, run.getBulkPacing()).awaitCompletion();
   }
 
   static void runWarmup(Run run, Load.Source source, WorkloadOptions options)
