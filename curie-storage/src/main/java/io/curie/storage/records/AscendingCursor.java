@@ -82,8 +82,11 @@ final class AscendingCursor implements PostingCursor {
       }
       int lastIndex = leaves.find(bound);
       postings = null;
+      // A leaf's total saves the cache miss on its counts by partition.
+      boolean selectsAll = leaves.isCoveredBy(partitions);
       while (++leafIndex < lastIndex && !leaves.get(leafIndex).mayHaveFlags(stopFlags)) {
-        postingCount += leaves.get(leafIndex).countPostings(partitions);
+        Leaf leaf = leaves.get(leafIndex);
+        postingCount += selectsAll ? leaf.getPostingCount() : leaf.countPostings(partitions);
       }
     }
   }

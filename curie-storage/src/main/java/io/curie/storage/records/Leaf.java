@@ -30,6 +30,7 @@ final class Leaf {
   private final int blockBytes;
   private int flags;
   private int[] counts;
+  private int postingCount;
   private byte[] sortedChanges = NO_CHANGES;
 
   /** A bare array, which saves a cache miss for each change. It is reused after a sort. */
@@ -46,6 +47,7 @@ final class Leaf {
     this.blockBytes = blockBytes;
     this.flags = flags;
     this.counts = counts;
+    postingCount = PartitionCounts.sum(counts);
   }
 
   static Leaf summarize(byte[] lowerBound, byte[] block, long blockPosition) {
@@ -110,6 +112,14 @@ final class Leaf {
     return (flags & HAS_ORPHAN_BOUND) != 0;
   }
 
+  int getPostingCount() {
+    return postingCount;
+  }
+
+  void addPartitionsTo(BitSet partitions) {
+    PartitionCounts.addPartitionsTo(counts, partitions);
+  }
+
   int countPostings(BitSet partitions) {
     return PartitionCounts.sum(counts, partitions);
   }
@@ -164,8 +174,9 @@ final class Leaf {
   }
 
   private void addToSummary(int partition, int postingFlags) {
-    int[] updated =
-        PartitionCounts.add(counts, partition, (postingFlags & Posting.REMOVAL) == 0 ? 1 : -1);
+    int change = (postingFlags & Posting.REMOVAL) == 0 ? 1 : -1;
+    int[] updated = PartitionCounts.add(counts, partition, change);
+    postingCount += change;
     if (updated.length != counts.length) {
       counts = updated; // Conditional, because a reference store into an old object is expensive.
     }

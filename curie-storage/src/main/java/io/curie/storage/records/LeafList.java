@@ -2,6 +2,7 @@ package io.curie.storage.records;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -10,24 +11,30 @@ import java.util.List;
  */
 final class LeafList {
   private final List<Leaf> leaves;
+
+  /** The partitions that have had a posting since the tree was opened. */
+  private final BitSet partitions;
+
   private byte[] bounds;
 
   /** The bound of leaf i occupies {@link #bounds} from {@code offsets[i]} to the next offset. */
   private int[] offsets;
 
   LeafList() {
-    this(new ArrayList<>(), new byte[0], new int[1]);
+    this(new ArrayList<>(), new BitSet(), new byte[0], new int[1]);
   }
 
-  private LeafList(List<Leaf> leaves, byte[] bounds, int[] offsets) {
+  private LeafList(List<Leaf> leaves, BitSet partitions, byte[] bounds, int[] offsets) {
     this.leaves = leaves;
+    this.partitions = partitions;
     this.bounds = bounds;
     this.offsets = offsets;
   }
 
   /** Returns an independent list of the same leaves. */
   LeafList copy() {
-    return new LeafList(new ArrayList<>(leaves), bounds.clone(), offsets.clone());
+    return new LeafList(
+        new ArrayList<>(leaves), (BitSet) partitions.clone(), bounds.clone(), offsets.clone());
   }
 
   int size() {
@@ -62,6 +69,18 @@ final class LeafList {
     return low;
   }
 
+  /** Returns true only if every posting is in one of {@code selected}. */
+  boolean isCoveredBy(BitSet selected) {
+    var others = (BitSet) partitions.clone();
+    others.andNot(selected);
+    return others.isEmpty();
+  }
+
+  /** Must accompany each change to a leaf. */
+  void addPartition(int partition) {
+    partitions.set(partition);
+  }
+
   void set(int index, Leaf leaf) {
     leaves.set(index, leaf);
   }
@@ -79,6 +98,7 @@ final class LeafList {
     System.arraycopy(lowerBound, 0, bounds, start, lowerBound.length);
     System.arraycopy(offsets, index, offsets, index + 1, size() + 1 - index);
     leaves.add(index, leaf);
+    leaf.addPartitionsTo(partitions);
     shiftOffsets(index + 1, lowerBound.length);
   }
 

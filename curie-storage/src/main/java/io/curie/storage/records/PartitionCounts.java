@@ -32,6 +32,20 @@ final class PartitionCounts {
     return result;
   }
 
+  static void addPartitionsTo(int[] cells, BitSet partitions) {
+    for (int cell : cells) {
+      partitions.set(cell >>> Short.SIZE);
+    }
+  }
+
+  static int sum(int[] cells) {
+    int postingCount = 0;
+    for (int cell : cells) {
+      postingCount += cell & COUNT_MASK;
+    }
+    return postingCount;
+  }
+
   static int sum(int[] cells, BitSet partitions) {
     int postingCount = 0;
     for (int cell : cells) {

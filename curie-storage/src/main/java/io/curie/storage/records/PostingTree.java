@@ -182,6 +182,7 @@ final class PostingTree {
       leaves.set(leafIndex, leaf);
     }
     leaf.addChange(change, position);
+    leaves.addPartition(change.getPartition());
     if (leaf.getFirstChangePosition() == position) {
       changedLeaves.add(new ChangedLeaf(leaves.getLowerBound(leafIndex), position));
     }
