@@ -10,7 +10,7 @@ import java.time.Duration;
  * means that requests are queueing too.
  */
 final class BackgroundShare {
-  private static final double MIN_SHARE = 0.15;
+  private static final double MIN_SHARE = 0.08;
   private static final double MAX_SHARE = 0.9;
   private static final double SHARE_INCREMENT = 0.005;
   private static final double SHARE_DECAY = 0.9;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.replication.runtime.Clock;
 import io.curie.replication.runtime.Environment;
 import io.curie.replication.runtime.Scheduler;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +15,7 @@ final class BackgroundQueueTest implements Clock {
 
   private long nowNanos;
   private long stepNanos;
+  private final SplittableRandom random = new SplittableRandom(1);
   private boolean isStoreBehind;
   private final Scheduler scheduler = new Scheduler(this);
   private final BackgroundQueue queue =
@@ -34,7 +36,7 @@ final class BackgroundQueueTest implements Clock {
     submitEndlessSteps();
     runLoop(5, 0.5, () -> {});
 
-    assertThat(runLoop(10, 5, () -> {})).isBetween(0.05, 0.2);
+    assertThat(runLoop(10, 5, () -> {})).isBetween(0.03, 0.12);
   }
 
   @Test
@@ -61,7 +63,7 @@ final class BackgroundQueueTest implements Clock {
   void checksOfIndexHitsAreLimitedToABurstAndThenToARate() {
     assertThat(countChecks()).isEqualTo(1024);
     advanceClock(100);
-    assertThat(countChecks()).isBetween(100L, 140L);
+    assertThat(countChecks()).isBetween(60L, 68L);
   }
 
   @Override
@@ -93,7 +95,7 @@ final class BackgroundQueueTest implements Clock {
     stepNanos = 0;
     while (nowNanos - startNanos < seconds * 1000 * MILLISECOND_NANOS) {
       queue.recordLiveRequest();
-      advanceClock(requestMillis);
+      advanceClock(requestMillis * random.nextExponential());
       logWork.run();
       scheduler.runTasks();
     }

@@ -28,6 +28,9 @@ final class CatchUpPlanner {
   /** Replaces {@link #SOURCE_TIMEOUT} while another site could be the source. */
   private static final Duration SOURCE_SWITCH_TIMEOUT = Duration.ofSeconds(5);
 
+  /** The wait for links that are still down, and so for a choice among all equivalent sources. */
+  private static final long MAX_CHOICE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final double EQUIVALENT_SOURCE_RATIO = 0.95;
 
   private static final long MAX_REQUEST_ID = 1L << 62;
@@ -114,7 +117,7 @@ final class CatchUpPlanner {
     if (!isStaged(catchUp)) {
       return hasFailed(catchUp) ? null : catchUp;
     }
-    if (isWaitingForNeighbors(catchUp)) {
+    if (isWaitingForOtherTransfers(catchUp)) {
       return catchUp;
     }
     long number = epoch.number() + 1;
@@ -167,9 +170,25 @@ final class CatchUpPlanner {
     candidates.removeIf(link -> countOfferedEpochs(link) == 0);
     long bestCount = candidates.stream().mapToLong(this::countOfferedEpochs).max().orElse(0);
     candidates.removeIf(link -> countOfferedEpochs(link) < EQUIVALENT_SOURCE_RATIO * bestCount);
-    return candidates.isEmpty()
+    return candidates.isEmpty() || isAwaitingCandidates(candidates, bestCount)
         ? null
         : candidates.get(environment.address().site() % candidates.size());
+  }
+
+  private boolean isAwaitingCandidates(List<SiteLink> candidates, long bestCount) {
+    long latestStartNanos = getNowNanos() - MAX_CHOICE_DELAY_NANOS;
+    if (needsBySite.values().stream().anyMatch(need -> need.sinceNanos() <= latestStartNanos)) {
+      return false;
+    }
+    for (SiteLink link : links) {
+      PeerUpdate update = link.findLiveUpdate();
+      if (!candidates.contains(link)
+          && (update == null
+              || countUnseenEpochs(update.vector()) >= EQUIVALENT_SOURCE_RATIO * bestCount)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the unseen epochs of {@code link}'s site, or 0 if it satisfies no need. */
@@ -248,13 +267,27 @@ final class CatchUpPlanner {
     return pin == null || pin.catchUpId() != catchUp.id();
   }
 
-  /** Writes made after the admission are invisible to a neighbor that is still transferring. */
-  private boolean isWaitingForNeighbors(CatchUp catchUp) {
+  /**
+   * Writes made after the admission are invisible to a neighbor that is still transferring. And
+   * applying rows would slow the transfers from this site, and overload it.
+   */
+  private boolean isWaitingForOtherTransfers(CatchUp catchUp) {
     if (stagedId != catchUp.id()) {
       stagedId = catchUp.id();
       stagedNanos = getNowNanos();
     }
-    return getNowNanos() - stagedNanos < MAX_ADMISSION_WAIT_NANOS && neighbors.isAnyTransferring();
+    return getNowNanos() - stagedNanos < MAX_ADMISSION_WAIT_NANOS
+        && (neighbors.isAnyTransferring() || isSendingRows());
+  }
+
+  private boolean isSendingRows() {
+    return links.stream()
+        .map(SiteLink::findLiveUpdate)
+        .anyMatch(
+            update ->
+                update != null
+                    && update.catchUp().heldPinId() != 0
+                    && update.catchUp().isTransferring());
   }
 
   private long getNowNanos() {

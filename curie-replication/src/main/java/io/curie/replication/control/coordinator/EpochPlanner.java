@@ -16,10 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what the next epoch admits, pins and drops. */
 final class EpochPlanner {
-  /** Half the least period of epochs, so a backlog replays at least twice as fast as it grew. */
-  private static final long REPLAY_NANOS_PER_EPOCH = Duration.ofMillis(10).toNanos();
+  /** Below the period of epochs, so a backlog replays about 1.5 times as fast as it grew. */
+  private static final long REPLAY_NANOS_PER_EPOCH = Duration.ofMillis(14).toNanos();
 
-  private static final int MIN_ADMISSION_EPOCH_COUNT = 2;
+  /**
+   * Unused time counts up to this much, so that a short delay of the streams is made up at once.
+   */
+  private static final long MAX_REPLAY_CREDIT_NANOS = Duration.ofMillis(60).toNanos();
 
   private final Environment environment;
   private final ControlState state;
@@ -32,7 +35,9 @@ final class EpochPlanner {
   private final List<SiteLink> links;
   private final Neighbors neighbors;
   private final int termId;
-  private long lastPlanNanos;
+
+  /** The time up to which admissions have used the pace. */
+  private long pacedNanos;
 
   EpochPlanner(
       Environment environment,
@@ -87,7 +92,7 @@ final class EpochPlanner {
       return createCommand(actor, catchUp.vectorAfter(), pins, catchUp, List.of());
     }
     VersionVector closed = getAdmissibleVector();
-    lastPlanNanos = environment.clock().getMonotonicNanos();
+    chargePace(current.vector(), closed);
     return createCommand(
         actor, closed.with(actor, number), pins, catchUp, listSegments(current.vector(), closed));
   }
@@ -109,8 +114,8 @@ final class EpochPlanner {
    * Epochs with few deltas are admitted at once.
    */
   private VersionVector paceReplay(VersionVector admitted, VersionVector staged) {
-    long elapsedNanos = environment.clock().getMonotonicNanos() - lastPlanNanos;
-    long epochCount = Math.max(MIN_ADMISSION_EPOCH_COUNT, elapsedNanos / REPLAY_NANOS_PER_EPOCH);
+    long creditNanos = environment.clock().getMonotonicNanos() - pacedNanos;
+    long epochCount = Math.max(1, creditNanos / REPLAY_NANOS_PER_EPOCH);
     VersionVector paced = staged;
     for (int index = 0; index < staged.size(); index++) {
       int actor = staged.getActor(index);
@@ -121,6 +126,20 @@ final class EpochPlanner {
       paced = paced.with(actor, Math.min(stagedEpoch, limit));
     }
     return paced;
+  }
+
+  private void chargePace(VersionVector before, VersionVector after) {
+    long epochCount = 0;
+    for (int index = 0; index < after.size(); index++) {
+      epochCount =
+          Math.max(epochCount, after.getCounter(index) - before.get(after.getActor(index)));
+    }
+    long nowNanos = environment.clock().getMonotonicNanos();
+    pacedNanos =
+        Math.clamp(
+            pacedNanos + epochCount * REPLAY_NANOS_PER_EPOCH,
+            nowNanos - MAX_REPLAY_CREDIT_NANOS,
+            nowNanos);
   }
 
   /** A partition cannot pin a state that includes a catch-up which it has not applied. */

@@ -25,7 +25,7 @@ final class Neighbors {
   private static final int REPLAY_EPOCH_COUNT = 250;
 
   /** Time for all sites to find out, after a link has returned, whether they need a catch-up. */
-  private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
 
   /** Measures how long one site takes to admit a local epoch, for one epoch at a time. */
   private final class LagMeter {
