@@ -13,10 +13,13 @@ import io.curie.replication.runtime.Tuning;
 import io.curie.replication.stream.StreamMessage;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Splits that heal by stream, relay, delta interval and full sync. */
 final class HealingTest {
@@ -161,15 +164,55 @@ final class HealingTest {
         .addFault(
             new LinkFault((_, to) -> to.site() == 1, CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
 
-    for (int second = 0; second < 30; second++) {
-      sites.update(0, "marker", Update.builder().set("second", second));
-      sites.runSeconds(1);
-      assertThat(sites.get(1, "marker").fields().get("second")).isEqualTo(Value.from(second));
-    }
-
-    sites.delete(0, "marker");
+    verifyVisibilityOfSite0InSite1(sites, 30);
     sites.heal();
     verifyMergedRecords(sites);
+  }
+
+  /** A connection that outlives the cut delivers the epochs just after it, but only to site 0. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 3})
+  void connectedSitesSeeEachOtherAfterOneGetsMessagesFromBeforeTheHeal(double queuedSeconds) {
+    var sites = new ScriptedCluster(12, 3, ScriptedCluster.SMALL_BOUNDS);
+    SimulatedNetwork network = sites.cluster.getNetwork();
+    sites.runSeconds(5);
+    sites.isolate(2);
+    List<Runnable> queuedSends = new ArrayList<>();
+    Runnable stopQueueing =
+        network.addObserver(
+            (from, to, message) -> {
+              if (from.site() == 2 && to.site() == 0) {
+                queuedSends.add(() -> network.send(from, to, message));
+              }
+            });
+    sites.runSeconds(0.25);
+    sites.update(2, "case-0", Update.builder().set("status", "new"));
+    sites.runSeconds(queuedSeconds);
+    stopQueueing.run();
+    var clients =
+        new ConcurrentClients(
+            sites.cluster,
+            2,
+            8,
+            index ->
+                new Request.UpdateRecord(
+                    ScriptedCluster.TABLE,
+                    "case-" + index,
+                    Update.builder().set("status", "open").build(),
+                    IdempotencyKey.of("w" + index)));
+    sites.runSeconds(30);
+    int writeCount = clients.stopClients();
+
+    sites.heal();
+    network.addFault(new LinkFault((_, _) -> true, CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
+    queuedSends.forEach(Runnable::run);
+    Runnable reconnect = network.cut((from, to) -> from.site() == 2 && to.site() == 0);
+    sites.runSeconds(0.5);
+    reconnect.run();
+
+    verifyVisibilityOfSite0InSite1(sites, 15);
+    sites.heal();
+    assertThat(sites.awaitQuiescence()).hasSize(writeCount);
   }
 
   /** Sites 1 and 2 have staged each other's deltas, but cannot admit them without the summaries. */
@@ -224,6 +267,15 @@ final class HealingTest {
     assertThat(sites.awaitQuiescence().values())
         .hasSize(KEY_COUNT)
         .allMatch(record -> record.fields().get("visits").equals(Value.from(5)));
+  }
+
+  private static void verifyVisibilityOfSite0InSite1(ScriptedCluster sites, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      sites.update(0, "marker", Update.builder().set("second", second));
+      sites.runSeconds(1);
+      assertThat(sites.get(1, "marker").fields().get("second")).isEqualTo(Value.from(second));
+    }
+    sites.delete(0, "marker");
   }
 
   private static Map<Long, Integer> observeCatchUps(ScriptedCluster sites) {

@@ -1,5 +1,6 @@
 package io.curie.replication.control.coordinator;
 
+import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.replication.control.CatchUp;
 import io.curie.replication.control.Epoch;
@@ -25,7 +26,7 @@ final class Neighbors {
   private static final int REPLAY_EPOCH_COUNT = 250;
 
   /** Time for all sites to find out, after a link has returned, whether they need a catch-up. */
-  private static final Duration SETTLING_TIME = Duration.ofSeconds(3);
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(4);
 
   /** Measures how long one site takes to admit a local epoch, for one epoch at a time. */
   private final class LagMeter {
@@ -88,8 +89,9 @@ final class Neighbors {
    * Lowers {@code staged}, for the actors that are being replayed, to what a neighbor has admitted
    * if that neighbor lags. The streams of all other actors are not delayed.
    *
-   * <p>The same holds before a catch-up. This site may have staged a few more epochs before the cut
-   * than its neighbor, whose streams now continue only beyond the gap.
+   * <p>The same holds before a catch-up, for any site that is not being replayed itself. Messages
+   * that were queued at the cut may bring this site a few more epochs than that site can get, whose
+   * streams now continue only beyond the gap.
    */
   VersionVector limitReplay(Epoch epoch, VersionVector staged) {
     VersionVector admitted = epoch.vector();
@@ -98,12 +100,15 @@ final class Neighbors {
         (catchUp != null && !catchUp.isAdmitted()) || isAnyTransferring() || isAnyLinkSettling();
     VersionVector limit = staged;
     for (LagMeter meter : meters) {
-      PeerUpdate neighbor = meter.findNeighborUpdate();
-      if (neighbor != null && (precedesCatchUp || meter.getLagNanos() >= PROMPT_LAG_NANOS)) {
+      PeerUpdate peer = meter.link.findLiveUpdate();
+      if (peer != null
+          && (precedesCatchUp
+              ? meter.isNeighbor || !isReplayed(peer.actor(), admitted)
+              : meter.isNeighbor && meter.getLagNanos() >= PROMPT_LAG_NANOS)) {
         for (int index = 0; index < staged.size(); index++) {
           int actor = staged.getActor(index);
-          if (getNewestEpoch(actor) - admitted.get(actor) > REPLAY_EPOCH_COUNT) {
-            limit = limit.with(actor, Math.min(limit.get(actor), neighbor.vector().get(actor)));
+          if (isReplayed(actor, admitted)) {
+            limit = limit.with(actor, Math.min(limit.get(actor), peer.vector().get(actor)));
           }
         }
       }
@@ -112,19 +117,25 @@ final class Neighbors {
   }
 
   private boolean isAnyLinkSettling() {
-    return meters.stream()
-        .map(meter -> meter.link)
-        .anyMatch(link -> link.findLiveUpdate() != null && !link.isConnectedFor(SETTLING_TIME));
+    return meters.stream().anyMatch(meter -> isSettling(meter.link));
   }
 
-  private long getNewestEpoch(int actor) {
+  private static boolean isSettling(SiteLink link) {
+    return link.hasReturnedWithin(SETTLING_TIME);
+  }
+
+  private boolean isReplayed(int actor, VersionVector admitted) {
     long newestEpoch = 0;
     for (LagMeter meter : meters) {
+      if (meter.link.getSite() == Actor.getSite(actor) && isSettling(meter.link)) {
+        // The first updates may have been queued since the cut, and so hide the lag.
+        return true;
+      }
       PeerUpdate update = meter.link.findLiveUpdate();
       if (update != null) {
         newestEpoch = Math.max(newestEpoch, update.vector().get(actor));
       }
     }
-    return newestEpoch;
+    return newestEpoch - admitted.get(actor) > REPLAY_EPOCH_COUNT;
   }
 }

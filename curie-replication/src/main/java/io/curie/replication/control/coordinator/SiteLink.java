@@ -13,6 +13,9 @@ final class SiteLink {
   /** After this silence, updates also go to other nodes, in case the coordinator has moved. */
   private static final long PROBE_DELAY_NANOS = Duration.ofMillis(600).toNanos();
 
+  /** No shorter interruption makes a site drop its backlog. */
+  private static final Duration CUT_DURATION = Duration.ofSeconds(3);
+
   private final Environment environment;
   private final int site;
   private @Nullable PeerUpdate lastUpdate;
@@ -20,6 +23,7 @@ final class SiteLink {
   private long lastUpdateNanos;
   private long lastConnectedNanos;
   private long reconnectionNanos;
+  private boolean followsCut;
   private int probeIndex;
 
   SiteLink(Environment environment, int site) {
@@ -43,14 +47,18 @@ final class SiteLink {
     if (lastUpdate != null && isHeard() && update.precedes(lastUpdate)) {
       return false;
     }
-    if (findLiveUpdate() == null) {
-      reconnectionNanos = getNowNanos();
-    }
+    boolean wasCutOff = isDisconnectedFor(CUT_DURATION);
+    boolean wasHeard = isHeard();
+    boolean wasLive = findLiveUpdate() != null;
     lastUpdate = update;
     seesDivergence = hasOtherTerms;
     lastUpdateNanos = getNowNanos();
     if (findLiveUpdate() != null) {
       lastConnectedNanos = lastUpdateNanos;
+    }
+    if (!wasHeard || (!wasLive && findLiveUpdate() != null)) {
+      reconnectionNanos = lastUpdateNanos;
+      followsCut = wasCutOff;
     }
     return true;
   }
@@ -89,6 +97,11 @@ final class SiteLink {
 
   boolean isHeard() {
     return lastUpdate != null && getNowNanos() - lastUpdateNanos < TIMEOUT_NANOS;
+  }
+
+  /** Returns whether a cut ended, in one direction or in both, within {@code duration}. */
+  boolean hasReturnedWithin(Duration duration) {
+    return followsCut && isHeard() && getNowNanos() - reconnectionNanos < duration.toNanos();
   }
 
   boolean isConnectedFor(Duration duration) {

@@ -2,6 +2,7 @@ package io.curie.replication.control.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.replication.control.EndedActors;
 import io.curie.replication.control.Epoch;
@@ -13,9 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /** The local site replays {@link #REPLAYED}, of which its peer has admitted 100 epochs. */
 final class NeighborsTest implements Clock {
-  private static final int LOCAL = 1;
-  private static final int REPLAYED = 2;
-  private static final int CURRENT = 3;
+  private static final int LOCAL = Actor.create(0, new SplittableRandom(1));
+  private static final int REPLAYED = Actor.create(2, new SplittableRandom(1));
+  private static final int CURRENT = Actor.create(1, new SplittableRandom(1));
   private static final VersionVector ADMITTED = createVector(0, 200, 500);
   private static final VersionVector STAGED = createVector(0, 204, 504);
 
@@ -47,8 +48,17 @@ final class NeighborsTest implements Clock {
   @Test
   void replayWaitsAfterALinkHasReturned() {
     runSeconds(10, true);
-    nowNanos += 2_000_000_000;
+    loseOrigin();
     runSeconds(2, true);
+
+    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
+  }
+
+  @Test
+  void outdatedUpdateOfAReturningLinkDoesNotReleaseTheReplay() {
+    runSeconds(10, true);
+    loseOrigin();
+    origin.recordUpdate(createUpdate(createVector(0, 204, 504)), false);
 
     assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
   }
@@ -88,6 +98,13 @@ final class NeighborsTest implements Clock {
       origin.recordUpdate(createUpdate(createVector(0, 5000, 504)), false);
       epochNumber++;
       neighbors.updateLags(createEpoch());
+    }
+  }
+
+  private void loseOrigin() {
+    for (int second = 0; second < 3; second++) {
+      nowNanos += 1_000_000_000;
+      peer.recordUpdate(createUpdate(createVector(epochNumber, 100, 500)), false);
     }
   }
 
