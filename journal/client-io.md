@@ -33,6 +33,11 @@ client times the connection instead: after 250 ms of silence with requests outst
 nothing at all arrives within another 750 ms. With one mock node paused, the slowest of 100 writes took 1,040 to 1,056 ms over
 nine runs, and none failed.
 
+For failover within a second the timeout became 500 ms, and bulk loads on starved machines collapsed: a node with many bulks missed a
+probe, the client closed the connection and resent them all, and the next node did the same. With 96 bulks in flight against six cold
+nodes on four shared cores, 55,753 and 37,440 of 60,000 writes failed. A connection that waits for a bulk now gets eight times the
+timeout, and 548 and 0 failed. Its other requests fail over that much later.
+
 ## What a failure proves
 
 - `no_quorum` and `disk_full` mean "not applied" for one attempt only. After an attempt of unknown outcome they must not become

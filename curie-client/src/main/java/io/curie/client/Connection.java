@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 final class Connection {
   private static final int MAX_BATCH_BYTES = 64 << 10;
   private static final long PROBE_REQUEST_ID = -1;
+
+  /** Bulks can keep a healthy node from answering a probe, and resending them adds to its load. */
+  private static final int BULK_TIMEOUT_FACTOR = 8;
+
   private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
   private final EventLoop loop;
@@ -130,7 +134,9 @@ final class Connection {
     long silenceNanos = nowNanos - silentSinceNanos;
     // The first TLS handshake of a JVM is slow.
     long timeoutNanos = options.nodeTimeoutNanos() * (isEstablished ? 1 : 2);
-    if (isProbing && silenceNanos > timeoutNanos) {
+    if (isProbing
+        && silenceNanos > timeoutNanos
+        && (silenceNanos > BULK_TIMEOUT_FACTOR * timeoutNanos || !hasSentBulk())) {
       fail("no response within " + TimeUnit.NANOSECONDS.toMillis(silenceNanos) + " ms");
     } else if (!isProbing && !isIdle() && silenceNanos > probeDelayNanos) {
       isProbing = true;
@@ -258,6 +264,10 @@ final class Connection {
   private void recordActivity() {
     silentSinceNanos = System.nanoTime();
     isProbing = !isEstablished;
+  }
+
+  private boolean hasSentBulk() {
+    return sentCalls.values().stream().anyMatch(call -> call.getRequest() instanceof Request.Bulk);
   }
 
   private boolean isIdle() {

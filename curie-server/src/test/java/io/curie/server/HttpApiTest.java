@@ -107,7 +107,7 @@ final class HttpApiTest {
       textBlock =
           """
       GET    | T/records/k?fields=a%2Cb.c    |                                  | Get[table=cases, key=k, fields=[a, b.c]]
-      GET    | T/records?limit=&cursor=      |                                  | Scan[table=cases, limit=100, cursor=null, fields=null]
+      GET    | T/records?limit=&cursor=      |                                  | Scan[table=cases, limit=100, cursor=null, fields=null, segment=ScanSegment[index=0, count=1]]
       GET    | T/conflicts?limit=10000       |                                  | ListConflicts[table=cases, limit=10000, cursor=null]
       GET    | T/changes?wait_s=0.5          |                                  | ReadChanges[table=cases, limit=100, cursor=null, waitMillis=500]
       DELETE | T/records/erase               |                                  | DeleteRecord[table=cases, key=erase, context=null, idempotencyKey=null]
