@@ -139,6 +139,21 @@ final class RetryTest {
   }
 
   @Test
+  void doesNotResendBulkWhileItsNodeMissesOneProbe() throws InterruptedException {
+    site.handler = exchange -> exchange.node().pause();
+    var delete = new Request.DeleteRecord("cases", "a", null, null);
+    CompletableFuture<Response> response =
+        client.executeAsync(new Request.Bulk("cases", List.of(delete), null));
+    MockSite.waitUntil(() -> !site.exchanges.isEmpty());
+    Thread.sleep(1000);
+
+    assertThat(site.exchanges).hasSize(1);
+    site.exchanges.element().node().resume();
+    site.exchanges.element().respond(new Response.BulkResults(List.of(MockSite.createWritten(1))));
+    assertThat(response.join()).isInstanceOf(Response.BulkResults.class);
+  }
+
+  @Test
   void returnsToLeaderAfterItResumes() throws InterruptedException {
     site.waitUntilTopologyIsApplied();
     MockNode leader = site.getLeader("cases", "a");
