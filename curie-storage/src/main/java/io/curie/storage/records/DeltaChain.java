@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param weight the approximate size of the row, which stands for the cost of reading it
  */
 record DeltaChain(CrdtRecord record, int weight) {
-  /** A row may outweigh its record by this fraction, which is about two edits of 2 KB. */
-  private static final int RECORD_TO_EXCESS_RATIO = 5;
+  /** A row may outweigh its record by this fraction, which is about four edits of 2 KB. */
+  private static final int RECORD_TO_EXCESS_RATIO = 3;
 
   private static final int MAX_EXCESS_WEIGHT = 6 << 10;
 

@@ -60,9 +60,9 @@ final class DeltaChainTest {
       records = edit % 2 == 0 ? records : new RecordStore(store, 16 << 20);
       writer.write(records, KEY, Update.builder().set("number", edit));
       appendCount += store.getBufferedBytes() < 200 ? 1 : 0;
-      assertThat(getRowLength()).isLessThan(notesLength + Math.min(notesLength / 5, 6 << 10));
+      assertThat(getRowLength()).isLessThan(notesLength + Math.min(notesLength / 3, 6 << 10));
     }
-    assertThat(appendCount).isGreaterThan(editCount * 2 / 3);
+    assertThat(appendCount).isGreaterThan(editCount * 3 / 4);
   }
 
   @Test
