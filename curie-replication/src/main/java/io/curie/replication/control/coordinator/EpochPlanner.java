@@ -4,11 +4,9 @@ import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.replication.control.CatchUp;
 import io.curie.replication.control.Epoch;
-import io.curie.replication.control.PartitionProgress;
 import io.curie.replication.control.Pin;
 import io.curie.replication.control.coordinator.ControlCommand.StartEpoch;
 import io.curie.replication.runtime.Environment;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,14 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what the next epoch admits, pins and drops. */
 final class EpochPlanner {
-  /** Below the period of epochs, so a backlog replays about 1.5 times as fast as it grew. */
-  private static final long REPLAY_NANOS_PER_EPOCH = Duration.ofMillis(14).toNanos();
-
-  /**
-   * Unused time counts up to this much, so that a short delay of the streams is made up at once.
-   */
-  private static final long MAX_REPLAY_CREDIT_NANOS = Duration.ofMillis(60).toNanos();
-
   private final Environment environment;
   private final ControlState state;
   private final ProgressTable progress;
@@ -35,9 +25,7 @@ final class EpochPlanner {
   private final List<SiteLink> links;
   private final Neighbors neighbors;
   private final int termId;
-
-  /** The time up to which admissions have used the pace. */
-  private long pacedNanos;
+  private final ReplayPacer pacer;
 
   EpochPlanner(
       Environment environment,
@@ -60,6 +48,7 @@ final class EpochPlanner {
     this.catchUpPlanner = catchUpPlanner;
     this.links = links;
     this.neighbors = neighbors;
+    pacer = new ReplayPacer(environment.clock(), received);
     termId = environment.random().nextInt(1, Integer.MAX_VALUE);
   }
 
@@ -92,7 +81,7 @@ final class EpochPlanner {
       return createCommand(actor, catchUp.vectorAfter(), pins, catchUp, List.of());
     }
     VersionVector closed = getAdmissibleVector();
-    chargePace(current.vector(), closed);
+    pacer.recordAdmission(current.vector(), closed);
     return createCommand(
         actor, closed.with(actor, number), pins, catchUp, listSegments(current.vector(), closed));
   }
@@ -105,41 +94,8 @@ final class EpochPlanner {
     }
     return received.getClosedVector(
         current.vector(),
-        paceReplay(current.vector(), neighbors.limitReplay(current, staged)),
+        pacer.limitAdmission(current.vector(), neighbors.limitReplay(current, staged)),
         current.actor());
-  }
-
-  /**
-   * Spreads a backlog evenly over the epochs, because requests wait while an admission is applied.
-   * Epochs with few deltas are admitted at once.
-   */
-  private VersionVector paceReplay(VersionVector admitted, VersionVector staged) {
-    long creditNanos = environment.clock().getMonotonicNanos() - pacedNanos;
-    long epochCount = Math.max(1, creditNanos / REPLAY_NANOS_PER_EPOCH);
-    VersionVector paced = staged;
-    for (int index = 0; index < staged.size(); index++) {
-      int actor = staged.getActor(index);
-      long stagedEpoch = staged.getCounter(index);
-      long limit =
-          Math.max(
-              admitted.get(actor) + epochCount, stagedEpoch - PartitionProgress.WINDOW_EPOCH_COUNT);
-      paced = paced.with(actor, Math.min(stagedEpoch, limit));
-    }
-    return paced;
-  }
-
-  private void chargePace(VersionVector before, VersionVector after) {
-    long epochCount = 0;
-    for (int index = 0; index < after.size(); index++) {
-      epochCount =
-          Math.max(epochCount, after.getCounter(index) - before.get(after.getActor(index)));
-    }
-    long nowNanos = environment.clock().getMonotonicNanos();
-    pacedNanos =
-        Math.clamp(
-            pacedNanos + epochCount * REPLAY_NANOS_PER_EPOCH,
-            nowNanos - MAX_REPLAY_CREDIT_NANOS,
-            nowNanos);
   }
 
   /** A partition cannot pin a state that includes a catch-up which it has not applied. */

@@ -22,7 +22,7 @@ final class Neighbors {
   /** Beyond this lag a site ceases to be a neighbor, so a stalled one delays nobody for longer. */
   private static final long MAX_LAG_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /** An actor with more epochs than this left to admit is being replayed; about 5 s of writes. */
+  /** An actor with more epochs than this left to admit is being replayed; 5 to 25 s of writes. */
   private static final int REPLAY_EPOCH_COUNT = 250;
 
   /** Time for all sites to find out, after a link has returned, whether they need a catch-up. */
