@@ -28,6 +28,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | Storage | [shared-log](shared-log.md) | One write-ahead log for all groups of a shard |
 | | [write-back-store](write-back-store.md) | A write buffer and checkpoints in front of RocksDB |
 | | [heap-and-collector](heap-and-collector.md) | Keeping long-lived data away from the garbage collector |
+| | [reads-from-disk](reads-from-disk.md) | Announcing reads a round trip early when the data exceeds the memory |
 | | [memory-bounds](memory-bounds.md) | Bounding the memory of a shard, and the size of an update |
 | | [purging-erased-data](purging-erased-data.md) | Removing erased bytes from every file |
 | | [backups](backups.md) | A backup is a catch-up |
@@ -37,6 +38,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [term-routing](term-routing.md) | Directories for selective lookups, and shared counts |
 | | [large-sites](large-sites.md) | Packets, pacing and the control members at 40 and 100 nodes |
 | | [paged-reads](paged-reads.md) | Cursors that span partitions and resume on any node |
+| | [bulk-paths](bulk-paths.md) | Concurrent scans, and the cost of ordered pages, counts and loads |
 | Interfaces | [client-io](client-io.md) | The Java client's I/O and retries |
 | | [http-cost](http-cost.md) | The cost of HTTP against the binary protocol |
 | | [tls-and-audit](tls-and-audit.md) | The TLS provider and the audit log's format |

@@ -1,0 +1,43 @@
+# Reads from disk
+
+## Problem
+
+A shard is one thread, and it reads RocksDB synchronously. With 10 million records on nodes with 4 GiB
+([set-up](../docs/performance.md#data-beyond-the-memory)), the mix ran at about 20,000 operations/s. The busiest node's shards spent 30% of their
+wall time in `pread` and 6% waiting for events, while a quarter of its CPU was idle. `RocksDB.get` was 41% of a node's CPU.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Asynchronous gets that return the value | Not built. A write between the request and the result makes the value stale, applying a log entry would have to be suspended, and the simulator would need another kind of event. |
+| **A hint without a result** | Kept. Every read already waits for a barrier, and every write for its commit. Announcing the key before that wait lets another thread load the block, and the synchronous get then finds it cached. Nothing calls back, so the protocols and the simulator are unchanged. It costs a second get. |
+
+With the hint, `pread` fell below 3% of the shards' wall time and their gets to 10% of the CPU, but the prefetching threads took 27%. A quarter
+of that is context switches, which are dear on virtual machines. Throughput rose to 23,783/s, and the nodes are now limited by the CPU.
+**That gain of about 18% is not the hint's alone**: the second build also had the slower flush below and faster record updates, and the first ran for only 4
+minutes. Two attempts to alternate the builds on one data set failed. In the first, the memory limit left no page cache, because a node takes
+about 1 GB beyond its heap and block cache; nodes stalled for 50 s, and the kernel killed one. In the second, that node was still being refilled.
+
+## When to prefetch
+
+A hand-off costs more than a cached read, so it must be off for cached data.
+
+| Signal | Result |
+| --- | --- |
+| An eighth of the reads take over 60 µs | Wrong. The duration includes preemption, so a saturated node with cached data switched it on, lost 18% of its CPU, and stayed saturated. |
+| **A quarter of the sampled reads change `read_bytes` in `/proc/thread-self/io`** | Kept. One read in 32 is sampled. The quarter is an estimate of the break-even point, not a measured one. |
+
+## The periodic flush of indexes
+
+Every five minutes a shard rewrote each changed index block, at up to 1,600 blocks a second. In a large index nearly every block has a change,
+and few are cached: the pass took 16% of a node's CPU in one profile. It only bounds how long removed postings occupy the disk, and an erasure
+has its own pass, so it now rewrites 80 blocks a second. All block rewrites together then took 2.4%.
+
+## What is left
+
+The gap to 8,000 operations/s per core is not the disk: with cached data, similar machines needed 226 µs per operation against 276 here. Scans, index builds and
+block rewrites still read on the shard's thread.
+
+The first set-up tried to shrink the machines' memory by filling a tmpfs. The nodes' processes did not survive that, so the limit is a control group.
+Cassandra first loaded 4,200 records/s. Skipping its commit log and batching the lookup rows gave 11,477/s.
