@@ -80,7 +80,7 @@ public final class CrdtRecord {
     if (segmentList == null) {
       return bytes;
     }
-    var writer = new ByteWriter(getSizeBytes() + 4 * segmentList.segments().length + 256);
+    var writer = new ByteWriter(getSizeBytes() + 4 * segmentList.segments().size() + 256);
     segmentList.encode(writer.writeRaw(bytes));
     return writer.toByteArray();
   }
@@ -346,7 +346,7 @@ public final class CrdtRecord {
     }
 
     SegmentList newList = list.apply(delta, openReader());
-    if (newList.equals(list)) {
+    if (newList == null) {
       return this;
     }
     EntryReader newReader = openReader().replaceSegments(newList.segments(), frontier);

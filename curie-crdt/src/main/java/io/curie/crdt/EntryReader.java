@@ -1,7 +1,6 @@
 package io.curie.crdt;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -12,26 +11,27 @@ import org.jspecify.annotations.Nullable;
  * that segment. Thread-safe: a race only repeats work.
  */
 final class EntryReader {
-  static final EntryReader EMPTY = new EntryReader(new byte[0][], VersionVector.EMPTY);
+  static final EntryReader EMPTY = new EntryReader(SegmentArray.EMPTY, VersionVector.EMPTY);
 
   /** A power of two that covers a frequently written record with its concurrent values. */
   private static final int PARSED_SEGMENT_COUNT = 8;
 
   private final VersionVector actors;
-  private final byte[][] segments;
+  private final SegmentArray segments;
 
   /** Recently parsed segments, each at its index modulo the array's length. */
   private final @Nullable Segment[] parsedSegments;
 
   EntryReader(Segment segment) {
-    this(new byte[][] {segment.getBytes()}, segment.getActors(), new Segment[] {segment});
+    this(SegmentArray.of(segment.getBytes()), segment.getActors(), new Segment[] {segment});
   }
 
-  EntryReader(byte[][] segments, VersionVector actors) {
+  EntryReader(SegmentArray segments, VersionVector actors) {
     this(segments, actors, new Segment[PARSED_SEGMENT_COUNT]);
   }
 
-  private EntryReader(byte[][] segments, VersionVector actors, @Nullable Segment[] parsedSegments) {
+  private EntryReader(
+      SegmentArray segments, VersionVector actors, @Nullable Segment[] parsedSegments) {
     this.segments = segments;
     this.actors = actors;
     this.parsedSegments = parsedSegments;
@@ -49,7 +49,7 @@ final class EntryReader {
    * Returns a reader of a later version of the record, which reuses what this one has parsed.
    * {@code newActors} must differ from the present ones only in its counters.
    */
-  EntryReader replaceSegments(byte[][] newSegments, VersionVector newActors) {
+  EntryReader replaceSegments(SegmentArray newSegments, VersionVector newActors) {
     return new EntryReader(newSegments, newActors, parsedSegments.clone());
   }
 
@@ -58,15 +58,15 @@ final class EntryReader {
   }
 
   int getSegmentCount() {
-    return segments.length;
+    return segments.size();
   }
 
   @SuppressWarnings("ReferenceEquality") // The versions of a record share unchanged arrays.
   Segment getSegment(int index) {
     int slot = index & (parsedSegments.length - 1);
     Segment segment = parsedSegments[slot];
-    if (segment == null || segment.getBytes() != segments[index]) {
-      segment = new Segment(segments[index], 0, actors);
+    if (segment == null || segment.getBytes() != segments.get(index)) {
+      segment = new Segment(segments.get(index), 0, actors);
       parsedSegments[slot] = segment;
     }
     return segment;
@@ -77,24 +77,24 @@ final class EntryReader {
     Segment segment = getSegment(segmentIndex);
     return segment.getPlainEntries()
         & (segmentIndex == 0 ? -1 : ~1L)
-        & (segmentIndex == segments.length - 1 ? -1 : ~(1L << (segment.size() - 1)));
+        & (segmentIndex == segments.size() - 1 ? -1 : ~(1L << (segment.size() - 1)));
   }
 
   /** Returns the position after the last entry. */
   int getEndPosition() {
-    return segments.length * Segment.MAX_ENTRY_COUNT;
+    return segments.size() * Segment.MAX_ENTRY_COUNT;
   }
 
   /** Returns the position of the first entry whose key is at least the given one. */
   int findPosition(byte[] key, int offset, int length) {
-    if (segments.length == 0) {
+    if (segments.size() == 0) {
       return 0;
     }
     int low = 0;
-    int high = segments.length - 1;
+    int high = segments.size() - 1;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
-      if (Segment.compareFirstKey(segments[middle], key, offset, length) < 0) {
+      if (Segment.compareFirstKey(segments.get(middle), key, offset, length) < 0) {
         low = middle;
       } else {
         high = middle - 1;
@@ -132,18 +132,16 @@ final class EntryReader {
 
   /** Returns all entries; the list must not be modified. */
   List<Entry> listAll() {
-    return segments.length == 1
-        ? getSegment(0)
-        : Segments.decodeSegments(Arrays.asList(segments), actors);
+    return segments.size() == 1 ? getSegment(0) : Segments.decodeSegments(segments, actors);
   }
 
   /** Like {@link #listAll}, but omits most plain entries and most elements of large sets. */
   List<Entry> listOutline() {
     List<Entry> entries = new ArrayList<>();
     int index = 0;
-    while (index < segments.length) {
+    while (index < segments.size()) {
       entries.addAll(getSegment(index).select(~getPlainEntries(index)));
-      if (++index < segments.length && entries.getLast().getKind() == EntryKey.ELEMENT) {
+      if (++index < segments.size() && entries.getLast().getKind() == EntryKey.ELEMENT) {
         Entry last = entries.getLast();
         byte[] setEnd = EntryKey.getSuccessor(last.copyPrefix(last.pathLength() + 1));
         index = Math.max(index, getSegmentIndex(findPosition(setEnd, 0, setEnd.length)));

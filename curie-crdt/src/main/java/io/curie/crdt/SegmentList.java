@@ -1,10 +1,11 @@
 package io.curie.crdt;
 
+import io.curie.crdt.SegmentArray.Replacement;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of a record that exceeds one segment. Immutable: applying a delta rewrites only the
@@ -19,10 +20,7 @@ import java.util.List;
  *     was exact at some time since the record was last empty.
  */
 record SegmentList(
-    byte[][] segments, Summary summary, int byteCount, VersionVector oldestSequences) {
-  /** The segments that take the position of those in [start, end). */
-  record Replacement(int start, int end, List<byte[]> segments) {}
-
+    SegmentArray segments, Summary summary, int byteCount, VersionVector oldestSequences) {
   static SegmentList of(List<Entry> entries, VersionVector actors) {
     VersionVector oldest = VersionVector.EMPTY;
     for (Entry entry : entries) {
@@ -44,7 +42,7 @@ record SegmentList(
   void encode(ByteWriter writer) {
     summary.encode(writer);
     oldestSequences.encode(writer);
-    writer.writeList(Arrays.asList(segments), (segment, output) -> output.writeBytes(segment));
+    writer.writeList(segments, (segment, output) -> output.writeBytes(segment));
   }
 
   int getEntryCount() {
@@ -53,53 +51,33 @@ record SegmentList(
 
   /** Returns whether one segment would hold the entries, with room to grow. */
   boolean isSmall() {
-    return segments.length < 2
+    return segments.size() < 2
         || (getEntryCount() <= Segment.MAX_ENTRY_COUNT * 3 / 4
             && byteCount <= Segments.MAX_BYTES * 3 / 4);
   }
 
-  /** Returns the list after {@code delta}, or this list if nothing changes. */
-  SegmentList apply(Delta delta, EntryReader reader) {
+  /** Returns the list after {@code delta}, or null if nothing changes. */
+  @Nullable SegmentList apply(Delta delta, EntryReader reader) {
     var edit = new SegmentListEdit(delta, reader);
     List<Replacement> replacements = edit.listReplacements();
     if (replacements.isEmpty()) {
-      return this;
+      return null;
     }
 
-    int newLength = segments.length;
     int newByteCount = byteCount;
     for (Replacement replacement : replacements) {
-      List<byte[]> removed = Arrays.asList(segments).subList(replacement.start, replacement.end);
-      newLength += replacement.segments.size() - removed.size();
-      newByteCount += getByteCount(replacement.segments) - getByteCount(removed);
+      List<byte[]> removed = segments.subList(replacement.start(), replacement.end());
+      newByteCount += getByteCount(replacement.segments()) - getByteCount(removed);
     }
     return new SegmentList(
-        replace(replacements, newLength),
+        segments.replace(replacements),
         edit.updateSummary(summary),
         newByteCount,
         oldestSequences.withAtMost(delta.getDot().actor(), delta.getDot().sequence()));
   }
 
   private static SegmentList of(List<byte[]> segments, Summary summary, VersionVector oldest) {
-    return new SegmentList(
-        segments.toArray(new byte[0][]), summary, getByteCount(segments), oldest);
-  }
-
-  /** Copies the array once for all of the ascending {@code replacements}. */
-  private byte[][] replace(List<Replacement> replacements, int newLength) {
-    byte[][] result = new byte[newLength][];
-    int sourceIndex = 0;
-    int resultIndex = 0;
-    for (Replacement replacement : replacements) {
-      System.arraycopy(segments, sourceIndex, result, resultIndex, replacement.start - sourceIndex);
-      resultIndex += replacement.start - sourceIndex;
-      for (byte[] segment : replacement.segments) {
-        result[resultIndex++] = segment;
-      }
-      sourceIndex = replacement.end;
-    }
-    System.arraycopy(segments, sourceIndex, result, resultIndex, segments.length - sourceIndex);
-    return result;
+    return new SegmentList(SegmentArray.copyOf(segments), summary, getByteCount(segments), oldest);
   }
 
   private static int getByteCount(List<byte[]> segments) {

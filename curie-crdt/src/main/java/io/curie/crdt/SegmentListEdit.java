@@ -1,6 +1,6 @@
 package io.curie.crdt;
 
-import io.curie.crdt.SegmentList.Replacement;
+import io.curie.crdt.SegmentArray.Replacement;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
