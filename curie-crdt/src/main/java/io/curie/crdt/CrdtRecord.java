@@ -7,7 +7,6 @@ import static io.curie.crdt.RecordFlags.IS_ERASED;
 import static io.curie.crdt.RecordFlags.IS_PRESENT;
 import static io.curie.crdt.RecordFlags.IS_SEGMENTED;
 
-import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
@@ -129,21 +128,9 @@ public final class CrdtRecord {
 
   /** Returns a hash of the content that is equal in converged sites; 0 if absent and not erased. */
   public long getDigest() {
-    if (!isPresent() && !isErased()) {
-      return 0;
-    }
-    long digest = 0;
-    for (Entry entry : removeOrphanFloors(openReader().listAll())) {
-      long contentHash =
-          Hashing.farmHashFingerprint64()
-              .hashBytes(entry.bytes(), entry.offset(), entry.getLength())
-              .asLong();
-      digest = Summary.mixBits(digest + contentHash);
-      digest = Summary.mixBits(digest + entry.getDot().actor());
-      digest = Summary.mixBits(digest + entry.getDot().sequence());
-      digest = Summary.mixBits(digest + entry.stamp().timestampMillis());
-    }
-    return digest;
+    return isPresent() || isErased()
+        ? Entries.computeDigest(removeOrphanFloors(openReader().listAll()))
+        : 0;
   }
 
   /**

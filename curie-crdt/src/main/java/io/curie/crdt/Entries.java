@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -81,6 +82,22 @@ final class Entries {
       append(merged, existing.get(index++));
     }
     return isErased(merged) ? List.of(merged.getLast()) : merged;
+  }
+
+  /** Returns a hash of the keys, values and stamps. */
+  static long computeDigest(List<Entry> entries) {
+    long digest = 0;
+    for (Entry entry : entries) {
+      long contentHash =
+          Hashing.farmHashFingerprint64()
+              .hashBytes(entry.bytes(), entry.offset(), entry.getLength())
+              .asLong();
+      digest = Summary.mixBits(digest + contentHash);
+      digest = Summary.mixBits(digest + entry.getDot().actor());
+      digest = Summary.mixBits(digest + entry.getDot().sequence());
+      digest = Summary.mixBits(digest + entry.stamp().timestampMillis());
+    }
+    return digest;
   }
 
   /** The erasure key is the highest of all keys. */
