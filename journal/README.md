@@ -27,6 +27,8 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [peer-transport](peer-transport.md) | Noticing a silent cut, and its heal |
 | Storage | [shared-log](shared-log.md) | One write-ahead log for all groups of a shard |
 | | [write-back-store](write-back-store.md) | A write buffer and checkpoints in front of RocksDB |
+| | [delta-chains](delta-chains.md) | Deltas behind the record, against blind appends, separate large values and RocksDB's settings |
+| | [paced-writes](paced-writes.md) | Flushes and compactions at the rate that just keeps up |
 | | [heap-and-collector](heap-and-collector.md) | Keeping long-lived data away from the garbage collector |
 | | [reads-from-disk](reads-from-disk.md) | Announcing reads a round trip early when the data exceeds the memory |
 | | [memory-bounds](memory-bounds.md) | Bounding the memory of a shard, and the size of an update |

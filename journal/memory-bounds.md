@@ -95,3 +95,18 @@ The cost is still paid in one step. On three cold nodes with 256 MiB of heap, wr
 or fields took 0.6 and 1.0 s. Bodies near the token limit took 5 to 7 s, caused elections and ended as
 `outcome_unknown`; no node ran out of memory. An update is therefore limited to 200,000 fields and
 elements. Removing the remaining stall needs evaluation in slices.
+
+Most of the rest was cache misses: elements were looked up in the client's order, and each lookup parsed a segment. They are now sorted
+first, and cleared prefixes are merged with the entries instead of searched. Thread CPU for 200,000 entries, from decoding the request to
+encoding the delta, in the first and the third round of one JVM on a busy machine:
+
+| Update | Before, ms | After, ms | After, at a remote site |
+| --- | --- | --- | --- |
+| New strings in a set | 804, 304 | 737, 386 | 76, 18 |
+| The same strings again | 1,550, 854 | 496, 711 | 56, 60 |
+| The same numbers again | 1,611, 1,537 | 476, 616 | 40, 58 |
+| Removal of the strings | 791, 541 | 573, 689 | 22, 27 |
+| The same fields again | 378, 338 | 331, 397 | 39, 61 |
+
+The worst case halved, and the others are within the noise. Evaluation is a pure function of an immutable record, so it could run on another
+thread while only its partition waits. That was not built.

@@ -87,3 +87,30 @@ in evaluating an edit (1.0 to 1.3 µs). A later commit trimmed the parse and the
 
 The digest, which a multi-get computes twice per key, fed each entry to a streaming hasher and was 11% of the shard thread
 in a mix with one third multi-gets. Hashing each entry in one call took it from 2.6 to 5.2 µs down to 1.1 to 2.4.
+
+## Hot records are segmented
+
+A replay of five sites' concurrent writes ([method](delta-chains.md#method)) showed what the microbenchmarks had missed. The hottest records
+have several values in most fields, so they exceed one segment. Each cache hit then decoded all their entries to rebuild the summary, and each
+update decoded and encoded whole segments.
+
+Commit 7978e4e stores the summary, keeps an edited segmented record cached as an object with its parsed segments, and uses one splice
+for both forms. The summary is updated from the touched entries and their neighbors alone. A splice first sizes its result, and so copies the
+bytes once. Together these took the shard thread from 20.6 to 16.5 µs per write, in one pair of runs.
+
+Evaluating and applying one add or remove, under ZGC; best of five rounds, side by side, in µs:
+
+| Elements | Before | With that commit | With segments in shared pages (6685cac) |
+| --- | --- | --- | --- |
+| 10 | 1.1 | 1.6 | 1.8 |
+| 1,000 | 6.9 | 3.9 | 3.3 |
+| 100,000 | 15.1 | 5.7 | 3.8 |
+
+So the guess above, that the array of segments was not worth a tree, was wrong once the rest was cheap. And a very small record got slower,
+probably because the sizing pass has a fixed cost. For an ordinary case record, `RecordBenchmark` shows no difference beyond its noise.
+
+Smaller changes of that time were not timed separately: sequence logs and index leaves in bare arrays, abbreviated keys in the write buffer's
+order, and one copy per value during evaluation.
+
+A point read copies plain entries straight from the stored bytes, now also in segmented records. In a profile of one node, rendering and
+signing took about 4 µs per read.

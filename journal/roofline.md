@@ -37,7 +37,7 @@ the mix. Next come writes, which are 128 of those 181 µs.
 A minimum interval between polls of the shard loop was tried on 2 x 3 nodes at 6,000 operations/s. Intervals of 0, 0.4 and 1 ms gave 720,
 736 and 565 µs per operation, one run each on a noisy host. It was not kept.
 
-Not built: followers that append deltas without reading, delta chains, and separate storage of cold fields.
+[delta-chains.md](delta-chains.md) compares appending without reading, delta chains, and separate storage of large values.
 
 ## Pages were slower at low load
 

@@ -53,6 +53,8 @@ records, a large share of writes is still the first to its key since the last ch
 22 to 31 µs on the shard thread, mostly index maintenance and RocksDB reads after cache misses, plus
 the background work above.
 
+Delta chains, a larger base level and 8 level-0 files have since replaced that choice; see [delta-chains.md](delta-chains.md).
+
 ## Disk full
 
 The Java binding has no `resume()`. The engine repeats the batch and the flush, which is idempotent,
