@@ -41,10 +41,37 @@ the two, nor run a split long enough to see the size level off.
 
 ## Where the time goes
 
-With 2 million keys on 5 x 3 machines at 67 Mbit/s, the transfer took about 50 s and the heal 165 s. The rest is applying
-rows: two shard threads per node each read, join, index and write a million records. The link is no longer the limit; the
-cost of a write to a record that is not cached is. A site of 40 nodes with 30 million changed keys has about the same 2.25
-million keys per node.
+With 2 million keys on 5 x 3 machines at 67 Mbit/s, the transfer takes about 45 s, which is the link's limit. The rest is applying
+rows, which cannot start before the admission. A site of 40 nodes with 30 million changed keys has about the same 2.25 million keys per node.
+
+| Nodes | Heal | Change |
+| --- | --- | --- |
+| 4 cores, 2 shards | 165 s | |
+| 4 cores, 2 shards | 153 s | `17593af`, together with other changes to the write path |
+| 8 cores, 4 shards | 107 s | |
+
+A row costs about 39 µs of shard time on each replica: 14 to read the record from RocksDB, 14 to store it and update its postings, 6 to
+join, and 4 to read the row. Flushes and compactions take nearly as much again on other threads, so 4 cores were 75% busy.
+
+The commit made four changes at once, and their separate gains were not measured:
+
+- Staged rows are stored one per key, not in chunks of 32. Finding a chunk needed a seek, which reads every level-0 file. A check
+  of an index hit fell from about 100 µs to 34 µs.
+- The source keeps its cursors open between steps, and encodes each diff once.
+- A join names the fields that it changed, so that other indexes are skipped.
+- Background joins bypass the record cache.
+
+| Not built | Why |
+| --- | --- |
+| Read the records of a step with one cursor | It would save about 8 µs per row when every key has changed, as in the benchmark, and cost a seek per step when 7% have. |
+| Join during the transfer, into a second version of each record | The postings would need both versions too, and a second pass to drop the old ones. |
+| Let each replica apply rows at its own pace, outside the log | The change feed and the scrub need all replicas in the same state at a log position. |
+
+## Other splits
+
+A five-way split of 1 million new records, on 4 cores at 1 Gbit/s, healed in 97 s. Each site needed up to four catch-ups in a row. On one
+machine, a transfer of 60,000 keys continued with the same pin through a cut of 4 s and the kill of a node in one site, and its
+application through a kill in the other; the sites ended equal.
 
 ## Wrong guesses
 

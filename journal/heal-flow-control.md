@@ -59,16 +59,63 @@ Java client retried each refusal until its deadline: one node refused 20 million
 soon held all of the clients' requests. A retry budget in the client ended it; [performance.md](../docs/performance.md#faults) has the
 result. A first budget of 1,000 retries failed 833 requests during one stall in a heal, so it is now 20,000.
 
+## The second round of measurements
+
+All runs are on 5 x 3 machines, with every key changed on both sides. Each is a single run, and each build also has unrelated changes.
+
+| Run | Cores, keys, operations/s | Build | Outcome |
+| --- | --- | --- | --- |
+| 1 | 4, 1 million, 25,000 | `192007b` | Transfer 200 to 260 s; not converged after 590 s. 730,706 failures by 377 s, mostly `overloaded`. |
+| 2 | 4, 1 million, 25,000 | `17593af` | Transfer 55 s, but one site stayed at 99%. 3,005 `overloaded` just after the admission. Stopped. |
+| 3 | 8, 2 million, 50,000 | `714d06e` | Two sites admitted at 55 s and were overloaded; the transfers from one of them slowed tenfold. 1,063 failures. Stopped at 160 s. |
+| 4 | 8, 2 million, 50,000 | `634d83f` and a part of the next | 296 s, sites equal. 5,634 failures; p99 up to 34 s. |
+
+### Failed requests
+
+An earlier heal on one machine had failed 4,816 requests whose codes were not recorded. The same command on separate machines failed none,
+but its split left few pending rows, and its 1 GiB heaps had 3 to 101 allocation stalls each. Run 1 shows the likely cause. An index page
+checked each hit that had a pending row, at about 100 µs each; even limited to 4,000 a second they took 30% of a shard. Overloaded nodes shed
+requests, and the client's retry budget ran out.
+
+A machine that is saturated before the heal still fails requests. Two sites on 4 cores, with 200,000 keys at 2,500 operations/s, failed 14,743
+with `overloaded` and 145 with `outcome_unknown`, all in the 35 s after the admission. In its first 8 s a node spent 18% of its CPU on compiling, 13% on
+rows, 10% on checks and 3% on scanning postings. Every read and write of a pending key must join it, and no share limits that.
+
+| Option for pages | Outcome |
+| --- | --- |
+| Return short pages with a cursor | Not allowed: a page is short only at the end. |
+| Work out during the transfer which rows change a term | Not built. It reads and joins every record twice. |
+| Check within a budget, and omit the other pending hits | Chosen. A page that reports `indexing` may miss keys. When most keys are pending and the shard is busy, it misses most of them. |
+
+### Visibility
+
+| Cause | Fix |
+| --- | --- |
+| The 61 s that we had reported included sites across the split. The probe counted them from the admission, when they still had to replay the writes made during the transfer. That is probably why waiting 45 s for neighbors had gained nothing. | They count once their lag is under 1 s. That time is now `lag_recovery_seconds`. |
+| A site waited only 5 s for its neighbors' transfers. | It waits 60 s, and only for sites that admit its epochs promptly. |
+| In runs 1 and 4, one site was invisible to its neighbor from the moment of the heal. Connections that outlived the cut delivered a few more epochs to one of them. It admitted those, and the other could not get them, because its streams continued beyond the gap. | No site goes beyond its neighbors for a returning origin before the catch-up. |
+
+The last one took three attempts. The first recognized a returning origin by its lag, which an update from the time of the cut hides. The
+second recognized it by a link that had just come up, but the last queued update says that the link is down. `HealingTest` reproduces both; the
+third attempt has not run on separate machines.
+
+### The CPU, again
+
+| Finding | Change |
+| --- | --- |
+| With a tolerance of 1 ms, the share stayed at its minimum on any busy shard (run 1). | The tolerance follows the shard's normal timer delay. |
+| All receivers chose the same source (runs 1 and 3). | They spread over equivalent sources, and wait up to 2 s for their links. |
+| Entries of other leaders used up a source's whole share, so it stopped sending (run 2). | Transfers have their own, higher priority, and a site admits only after the transfers from it. |
+| The partitions' stop-and-wait pace replayed at 1.3x at best, in bursts (run 1). | The coordinator paces each epoch, by the origin's interval. A fixed 14 ms would be 7x for a large site. |
+| Leaders reread 512 unprunable floors per partition five times a second during a split. | Steps shrink to 8 while they prune nothing. |
+| Rows filled the write buffer, and lags reached 4 s with writes stopped. | Applying pauses at two thirds. |
+| A pin lacked deltas that the source had received but not applied, and its neighbor had dropped them, so a second catch-up followed. | While a site is cut off, the backlog keeps what connected sites have not applied. |
+
 ## What still misses
 
-- **Latency after the admission.** For 20 to 50 s, p99 is several times normal, and that of queries far more. The staged deltas
-  replay, the rows apply, and each index hit needs its record and its row. In this benchmark every key has a pending row, where a
-  real split leaves 7%. An in-memory filter now spares the hits without a row; its gain was not measured by itself.
-- **Visibility between sites that stayed connected** reached 61 s. A site that has admitted its catch-up writes deltas that depend
-  on it. Its neighbor cannot show them until it has admitted its own and replayed as far, and a site waits only 5 s for its
-  neighbors. Slower replay helps latency and hurts this figure. Waiting 45 s instead gained nothing (63 s, and a heal of 200 s
-  against 189 s), so it was reverted.
-- **A heal that starts while one side is still replicating internally** needs two catch-ups in each site, because the first pin lacks
-  the deltas of the source's neighbors, and they have left the backlog. One such heal of 500,000 keys took 338 s.
+- **The admission overloads a busy site when nearly all keys are pending.** In run 4 throughput fell to a quarter for 15 s. We have no profile
+  of those seconds. A minute later, in run 3, a saturated shard spent 21% on streams and their replay, 19% on rows and 9% on checks. Lowering the
+  least share from 15% to 8% did not help. One suspect is the omission of hits: until some rows are applied, a page scans its whole term.
+- **A slow follower cannot slow the leaders of its partitions.** Each shard adapts only its own steps.
 - Counting the replay against the background share was rejected: under a steady remote load above that share, rows would never
   be applied.
