@@ -33,9 +33,12 @@ final class BackgroundThreads {
   /** Until the compilers have run this long, they speed requests up more than they delay them. */
   private static final Duration WARM_UP_COMPILATION_TIME = Duration.ofSeconds(60);
 
-  /** Linux truncates thread names to 15 characters. */
+  /**
+   * Linux truncates thread names to 15 characters. The collector is not listed, because a shard
+   * stalls if it allocates faster than the collector frees.
+   */
   private static final Pattern BACKGROUND_NAME =
-      Pattern.compile("audit|curie-(checkpoin|compactio|wal-alloc)|rocksdb:|ZWorker|G1 Conc");
+      Pattern.compile("audit|curie-(checkpoin|compactio|wal-alloc)|rocksdb:");
 
   private static final Pattern COMPILER_NAME = Pattern.compile("C[12] Compiler");
   private static final int PRIO_PROCESS = 0;

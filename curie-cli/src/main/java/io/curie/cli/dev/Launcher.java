@@ -17,6 +17,10 @@ record Launcher(DevDirectory directory) {
   static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   private static final int AUDIT_MEBIBYTES = 64;
+
+  /** In a smaller heap, the allocation stalls of ZGC are longer than the pauses of G1. */
+  private static final int MIN_ZGC_HEAP_MEBIBYTES = 1024;
+
   private static final List<String> PROXY_JVM_OPTIONS =
       List.of("-Xmx128m", "-Xmn16m", "-XX:MaxDirectMemorySize=2g", "-XX:+UseSerialGC");
 
@@ -73,7 +77,10 @@ record Launcher(DevDirectory directory) {
     // Otherwise every node sizes its collector and compiler pools for the whole machine.
     options.add("-XX:ActiveProcessorCount=" + (state.shape().shardCount() + 1));
     if (extraOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.add("-XX:+UseZGC");
+      options.addAll(
+          state.options().heapMebibytes() >= MIN_ZGC_HEAP_MEBIBYTES
+              ? List.of("-XX:+UseZGC")
+              : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
     }
     options.add("-XX:+UseCompactObjectHeaders");
     options.add("-XX:+AlwaysPreTouch");
