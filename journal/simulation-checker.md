@@ -44,9 +44,14 @@ A seed replays only at its own commit.
 | `7f12b16` | 100,800 | 9: the stale read (2), a stalled stream (3), a waiting snapshot (3), and a write in flight during the final check (1). All are fixed. |
 | `081981d` | 96,600 | 64: unverified replicas (62; fixed, and the 14 that were replayed pass), and seeds 7700345 and 7573562 above |
 | `c89dafc` | 61,200 | 2: seed 10013430 above, and 12652033, whose trace matches the [context that named less than it observed](contexts.md). Another 39,600 were stopped before their end, and had reported none. |
+| With the lasting outage, before site operations | 9,000 | None |
+| With the first site operations | An estimated 14,000, in batches that were stopped early | 14: one in the checker's handling of `node.add` (below), and 13 during restores, rollbacks and site additions. Four were traced and fixed, in the system or its checker; the other nine preceded those fixes and were not traced |
+| `9e103d5`, and without site operations shortly before it | 2,200, and 5,000 | None |
 
 ## Bugs in the checker
 
+- **The recovery time of an added node ran from its start.** An operator's `node.add` can be lost in a crash and take 7 s to time out,
+  while clients already reach the node. The time now runs from the operation's success.
 - **Two allowances hid a fault of the system.** A write with the context of a re-created record, in a site that lacked the
   delete, gave a "lost edit" in 1 of 4,000 seeds. The checker was taught to accept that, and then a second symptom. Both came from
   a context that [did not name the delete](contexts.md), and both allowances are gone.
@@ -63,6 +68,7 @@ Mutations, one broken rule each, measured the simulator. Seeds are the first tha
 | Also slow the disk of the one that restarts | A leader counts entries before its sync | Survived 200 | Seed 107 |
 | Drop one protocol's messages at one node | A deposed leader seals | Survived 200 | Survived 400; now scripted |
 | Aim faults and requests at elections, snapshots and catch-up steps, with lower bounds | A catch-up is not indexed | Seed 9 | Seed 3 |
+| Keep one node of each site down for 15 s | A node leaves the control group before the register | The fault itself survived 258,600 seeds | Seeds 66 and 14, at two commits |
 
 Uniform faults rarely line up three events, so the compound fault mattered most. The gain of aiming at transitions is not
 established: one seed number is within the noise.

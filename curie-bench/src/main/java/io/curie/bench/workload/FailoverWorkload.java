@@ -97,15 +97,19 @@ public final class FailoverWorkload implements Workload {
       runTrial(run, source, pacing, NodeFault.KILL, node.id());
       recoverNode(run, source, pacing, NodeFault.RESTART, node.id());
     }
+    // A pause moves the coordinator, so the loop above never kills it.
+    int coordinatorId = readCoordinatorId(run);
+    runTrial(run, source, pacing, NodeFault.KILL, coordinatorId);
+    recoverNode(run, source, pacing, NodeFault.RESTART, coordinatorId);
     Steps.runVerification(run);
   }
 
   private void runTrial(Run run, Load.Source source, Pacing pacing, NodeFault fault, int nodeId)
       throws IOException, InterruptedException {
     Topology topology = run.readTopology(SITE);
-    Value status = run.administer(SITE, "status", Map.of());
+    boolean isCoordinator = readCoordinatorId(run) == nodeId;
     Phase phase = run.beginPhase(formatPhaseName(fault, nodeId), true);
-    phase.addFigure("is_coordinator", Value.from(nodeId).equals(status.asMap().get("coordinator")));
+    phase.addFigure("is_coordinator", isCoordinator);
     Queue<Sample> samples = new ConcurrentLinkedQueue<>();
     long injectionNanos;
     try (Load _ =
@@ -148,6 +152,14 @@ public final class FailoverWorkload implements Workload {
     }
     run.awaitConvergence();
     run.endPhase();
+  }
+
+  /** Returns -1 if the site has no coordinator. */
+  private static int readCoordinatorId(Run run) {
+    return run.administer(SITE, "status", Map.of()).asMap().get("coordinator")
+            instanceof Value.NumberValue id
+        ? (int) id.asLong()
+        : -1;
   }
 
   private static String formatPhaseName(NodeFault fault, int nodeId) {
