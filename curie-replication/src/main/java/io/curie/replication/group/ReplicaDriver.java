@@ -27,8 +27,6 @@ final class ReplicaDriver {
   private final Runnable flushTrigger;
   private long sliceBytes = MAX_SLICE_BYTES;
   private boolean isNextSliceScheduled;
-  long sliceEndNanos;
-  final java.util.List<GroupReplica<?>> skipped = new java.util.ArrayList<>();
 
   ReplicaDriver(Scheduler scheduler, ShardLog log, Runnable afterFlush) {
     this.scheduler = scheduler;
@@ -67,20 +65,9 @@ final class ReplicaDriver {
     if (!isNextSliceScheduled) {
       sliceBytes = MAX_SLICE_BYTES;
     }
-    if (!isNextSliceScheduled)
-      sliceEndNanos =
-          io.curie.protocol.Knobs.get('a') == 0
-              ? Long.MAX_VALUE
-              : System.nanoTime() + io.curie.protocol.Knobs.get('a') * 1000;
     for (int count = progressQueue.size(); count > 0; count--) {
       GroupReplica<?> replica = progressQueue.remove();
       replica.isProgressQueued = false;
-      if (replica.hasUnappliedEntries() && System.nanoTime() > sliceEndNanos) {
-        isWorkLeft = true;
-        skipped.add(replica);
-        replica.completeBarriers();
-        continue;
-      }
       // A congested store is retried at the next tick.
       boolean isCongested = log.isStoreCongested();
       if (!isCongested && runSlice(replica, count)) {
@@ -89,12 +76,6 @@ final class ReplicaDriver {
       }
       replica.completeBarriers();
     }
-    for (GroupReplica<?> replica : skipped.reversed()) {
-      if (replica.isProgressQueued) progressQueue.remove(replica);
-      replica.isProgressQueued = true;
-      ((ArrayDeque<GroupReplica<?>>) progressQueue).addFirst(replica);
-    }
-    skipped.clear();
     if (isWorkLeft && !isNextSliceScheduled) {
       isNextSliceScheduled = true;
       scheduler.schedule(Duration.ZERO, this::startNextSlice);

@@ -231,7 +231,6 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
   }
 
   private void proposeAdvance() {
-    io.curie.protocol.Knobs.release.run();
     if (latestEpoch.number() > proposedEpoch) {
       proposedEpoch = latestEpoch.number();
       propose(new Command.Advance(latestEpoch));

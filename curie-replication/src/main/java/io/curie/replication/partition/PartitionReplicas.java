@@ -92,37 +92,7 @@ public final class PartitionReplicas implements Partitions, Maintenance {
     }
   }
 
-  java.util.List<Runnable> held = new java.util.ArrayList<>();
-  long generation;
-
   public void receive(Address sender, PartitionMessage message) {
-    if (io.curie.protocol.Knobs.get('l') == 0) {
-      receiveNow(sender, message);
-      return;
-    }
-    if (held.isEmpty()) {
-      long g = ++generation;
-      io.curie.protocol.Knobs.release =
-          () -> {
-            if (!held.isEmpty()) {
-              var h = held;
-              held = new java.util.ArrayList<>();
-              h.forEach(Runnable::run);
-            }
-          };
-      services
-          .environment()
-          .scheduler()
-          .schedule(
-              Duration.ofMillis(io.curie.protocol.Knobs.get('l')),
-              () -> {
-                if (g == generation) io.curie.protocol.Knobs.release.run();
-              });
-    }
-    held.add(() -> receiveNow(sender, message));
-  }
-
-  void receiveNow(Address sender, PartitionMessage message) {
     PartitionReplica replica = replicasByPartition[message.partition()];
     if ((replica == null || !replica.receive(sender, message))
         && message instanceof Status status

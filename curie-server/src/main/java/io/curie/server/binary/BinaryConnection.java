@@ -79,26 +79,6 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  boolean isPaused;
-
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    long c = io.curie.protocol.Knobs.get('c') * 1000;
-    if (c > 0 && !isPaused) {
-      isPaused = true;
-      channel.config().setAutoRead(false);
-      gateway
-          .getLoop()
-          .getScheduler()
-          .schedule(
-              java.time.Duration.ofNanos(c - System.nanoTime() % c),
-              () -> {
-                isPaused = false;
-                channel.config().setAutoRead(channel.isWritable());
-              });
-    }
-  }
-
   private void readHeader(ByteBuf input) {
     int length = Math.min(header.remaining(), input.readableBytes());
     input.readBytes(header.array(), header.position(), length);

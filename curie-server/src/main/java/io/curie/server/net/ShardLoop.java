@@ -31,8 +31,6 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   private final Consumer<Throwable> fatalErrorHandler;
   private @Nullable Future<?> wakeUp;
   private long wakeUpNanos;
-  private long pollNanos;
-  private boolean isWorkDue;
 
   /** {@code fatalErrorHandler} receives exceptions that leave the shard in an unknown state. */
   public ShardLoop(int shardIndex, Consumer<Throwable> fatalErrorHandler) {
@@ -117,20 +115,11 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     } else {
       runGuarded(this::runFlushes);
     }
-    long pollIntervalNanos = io.curie.protocol.Knobs.get('t') * 1000;
-    if (pollIntervalNanos > 0) {
-      long remainingNanos = pollNanos + pollIntervalNanos - getMonotonicNanos();
-      if (remainingNanos > 80_000 && !isWorkDue) {
-        java.util.concurrent.locks.LockSupport.parkNanos(remainingNanos - 50_000);
-      }
-      pollNanos = getMonotonicNanos();
-    }
     return super.runIo();
   }
 
   private void finishIteration() {
     long deadlineNanos = scheduler.runTasks();
-    isWorkDue = deadlineNanos <= getMonotonicNanos();
     if (!pendingFlushes.isEmpty()) {
       long nowNanos = getMonotonicNanos();
       if (nowNanos < pacer.getNextFlushNanos()) {

@@ -15,7 +15,6 @@ final class InboundConnection extends PeerConnection {
   private Handshake.@Nullable Acceptance acceptance;
   private boolean isAuthenticated;
   private boolean hasProgress;
-  long quickNanos;
 
   InboundConnection(PeerTransport transport, Channel channel) {
     super(transport, channel);
@@ -82,10 +81,6 @@ final class InboundConnection extends PeerConnection {
     List<Message> messages = new ArrayList<>();
     for (var reader = new ByteReader(payload); reader.hasRemaining(); ) {
       messages.add(transport.getCodec().decoder().apply(reader));
-    }
-    if (io.curie.protocol.Knobs.get('q') > 0 && System.nanoTime() > quickNanos) {
-      quickNanos = System.nanoTime() + io.curie.protocol.Knobs.get('q') * 1000_000;
-      channel.config().setOption(io.netty.channel.epoll.EpollChannelOption.TCP_QUICKACK, false);
     }
     getNetwork(hello).deliver(source, messages);
   }

@@ -226,8 +226,6 @@ public final class Coordinator {
   }
 
   private Duration getEpochInterval() {
-    if (io.curie.protocol.Knobs.get('e') > 0)
-      return Duration.ofMillis(io.curie.protocol.Knobs.get('e'));
     return EpochPace.of(state.getLayout().nodes().size(), environment.cluster().shardCount())
         .epochInterval();
   }
