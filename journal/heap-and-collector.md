@@ -78,6 +78,6 @@ writes, reads and pages in ms.
 With 1 GiB of heap and one core per node, a load of 300,000 records into one site cost 417 µs each under ZGC and 379 under G1. A million
 records through a split and a heal did not exhaust that heap.
 
-ZGC has the lower p99 at similar CPU. G1 is still the default, because only these single runs have used ZGC, and none had a heap
-under 1 GiB. Set `-XX:+UseZGC` where latency matters. Both collectors have occasional trials with a p99 of 35 ms or more (G1 at
-13,000/s), so those stalls probably have another cause.
+ZGC has the lower p99 at similar CPU. It is now the default from 1 GiB of heap on; [tail-latency.md](tail-latency.md) has
+the later measurements. Both collectors had occasional trials with a p99 of 35 ms or more (G1 at
+13,000/s), so those stalls had another cause.

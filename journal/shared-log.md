@@ -31,7 +31,7 @@ looks the same, and is left to the peers (see `damaged-replicas.md`).
 rename and no directory sync. The checksum is salted with the segment's random id. Otherwise a client
 could store bytes that look like a later frame, and make all three replicas report corruption.
 
-**Segments are prewritten in 4 KiB pieces.** The preliminary study measured a median sync of 200 µs
+**Segments are prewritten.** The preliminary study measured a median sync of 200 µs
 for prewritten files against 330 µs for growing ones. The size of the prewrite matters too, because
 the page cache then uses large folios. Three alternating runs of 3,000 syncs of a 400-byte record, on
 ext4 and Linux 7.3, on a guest with a load average of 24:
@@ -42,6 +42,7 @@ ext4 and Linux 7.3, on a guest with a load average of 24:
 | 1 MiB | 1,048,576 to 1,048,580 | 421, 406, 461 |
 
 The expected latency gain did not show under that noise, which suggests that ext4 still writes only
-the dirty blocks. The small size stays because it keeps the process's write accounting truthful.
+the dirty blocks.
 
-`O_DIRECT` was not built. In the preliminary study it saved 13 of 72 µs of CPU per sync.
+The log has since moved to `O_DIRECT`, which has no folios and saves about 9 of 63 µs of CPU per sync. The writer keeps the last partial
+block and writes it again with the next frame, as the page cache did.
