@@ -1,7 +1,7 @@
 # Changing nodes under load
 
 The node operations had passed the simulator's checks, which look at answers and not at latency. These are the
-findings of their first runs on real processes; [membership.md](../docs/membership.md#latency-during-changes) has the method.
+findings of their first runs on real processes; [membership.md](../docs/membership.md#latency-during-changes) has the current figures.
 
 ## `ok-to-stop` answered from old reports
 
@@ -27,4 +27,39 @@ round of moves. For reads of one key no gain is visible in the noise.
 The last variant ran each step of `SnapshotReceiver` in the catch-up's background queue, instead of four steps per
 iteration of the loop. The drain took as long as before. It was not kept, because it limits an installation to 15% of a busy
 shard, while the leader retains only 32 MiB of log for it. A large partition under heavy writes might then never finish, and
-that was not tested. It is the likeliest way to reach twice the normal p99.
+that was not tested.
+
+## On separate machines
+
+The `node-changes` workload made the measurement repeatable. A profile of the node that was being replaced, with paced installation and
+2 cores, showed that the shard had only 30% of the CPU time. The JIT compilers had 34%, although the node had been under load for two
+minutes. RocksDB's compactions had 30%, and the log showed a purge, which rewrites all of a shard's indexes, after nearly every move.
+Each move also changed the layout twice, and each change made every shard of the site write a checkpoint.
+
+Three changes followed:
+
+- Installation runs in the background queue again. The leader marks its chunks urgent once a quarter of its log bound is used, which
+  answers the earlier objection.
+- A replica that has moved away is purged when the moves have ended.
+- A shard checkpoints for a layout only if its own replicas change.
+
+Write p99 in ms as steady / drain / replace / add, one run per entry:
+
+| Nodes | Version | p99 | Server CPU per operation in `replace` |
+| --- | --- | --- | --- |
+| 2 cores, 3,000/s | Before, 200,000 records | 54 / 328 / 316 / 234 | 1,670 µs |
+| | Paced installation alone, 150,000 records, while profiled | 36 / 811 / 144 / 86 | 1,390 |
+| | Before, 100,000 records | 38 / 690 / 379 / 108 | 1,762 |
+| | All three, and compactions at a low priority | 52 / 662 / 138 / 82 | 1,383 |
+| 4 cores, 4,000/s | Before | 32 / 144 / 81 / 49; 91 / 130 / 78 / 69; 30 / 89 / 61 / 53 | 1,606 to 1,671 |
+| | **All three** | 39 / 98 / 62 / 51; 44 / 95 / 66 / 51; 47 / 98 / 65 / 60 | 1,395 to 1,460 |
+| | All three, and compactions at a low priority | 43 / 95 / 66 / 56 | 1,380 |
+
+With 4 cores the gain is about a fifth in `drain` and a tenth in `replace`, and within the noise between runs; the saving in CPU is
+not. The steady phase of the new version was slower in two of the three pairs, for a reason that was not found, and that flatters its
+ratios. The last two changes were not measured apart. The low priority (commit "Run compactions at a low CPU priority") gained nothing, and could starve compactions on a saturated
+node, so it was reverted.
+
+The first change costs 2,100 to 2,300 µs per operation, and the later ones 1,250 to 1,450. The likely cause is the compilers, which redo
+the shard's hot methods when it first takes new branches; the drain also has four receivers at once. Neither was isolated. Why index
+pages suffer more than reads was not found.

@@ -76,7 +76,9 @@ public final class Shard {
             directory,
             (request, callback) ->
                 control.handleAdmin(request.operation(), request.arguments(), callback));
-    groups = new GroupHost(environment, log, store, this::createStateMachine);
+    groups =
+        new GroupHost(
+            environment, log, store, services.background()::submit, this::createStateMachine);
     scrubber =
         new Scrubber(environment, replicas, groups, records.getIndexes(), router::rebuildIndex);
     purger = new Purger(services, replicas, groups, log);

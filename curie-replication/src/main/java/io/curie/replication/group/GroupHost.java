@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,15 +59,20 @@ public final class GroupHost {
   private boolean isApplyLagging;
   private @Nullable List<StoppedReplica> stoppedReplicas;
 
+  /** {@code background} runs the steps of snapshot installations, when the shard has time. */
   public GroupHost(
-      Environment environment, WriteAheadLog log, Store store, StateMachineFactory factory) {
+      Environment environment,
+      WriteAheadLog log,
+      Store store,
+      Consumer<Runnable> background,
+      StateMachineFactory factory) {
 
     this.environment = environment;
 
     this.factory = factory;
     this.log = new ShardLog(environment, log, store);
     peers = new Peers(environment, this.log);
-    driver = new ReplicaDriver(environment.scheduler(), this.log, this::flush);
+    driver = new ReplicaDriver(environment.scheduler(), background, this.log, this::flush);
     snapshotSenders = new SnapshotSenders(environment);
   }
 

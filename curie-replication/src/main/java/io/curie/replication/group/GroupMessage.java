@@ -73,14 +73,19 @@ public sealed interface GroupMessage extends Message {
     }
   }
 
-  /** A later message of a transfer. The last has no data, and is acknowledged once durable. */
-  record SnapshotChunk(TransferId id, long sequence, byte @Nullable [] data)
+  /**
+   * A later message of a transfer. The last has no data, and is acknowledged once durable.
+   *
+   * @param isUrgent whether the leader is running out of log for the entries after the snapshot
+   */
+  record SnapshotChunk(TransferId id, long sequence, boolean isUrgent, byte @Nullable [] data)
       implements GroupMessage {
     @Override
     public void encode(ByteWriter writer) {
       id.encode(writer.writeByte(2));
       writer
           .writeVarLong(sequence)
+          .writeBoolean(isUrgent)
           .writeNullable(data, (bytes, output) -> output.writeBytes(bytes));
     }
 
@@ -118,6 +123,7 @@ public sealed interface GroupMessage extends Message {
           new SnapshotChunk(
               TransferId.decode(reader),
               reader.readVarLong(),
+              reader.readBoolean(),
               reader.readNullable(ByteReader::readBytes));
       case 3 -> new SnapshotReply(TransferId.decode(reader), reader.readSignedVarLong());
       default -> throw new MalformedDataException("group message tag=" + tag + " is unknown");

@@ -4,6 +4,7 @@ import io.curie.replication.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * Runs the replicas that have work, in two stages at the end of each batch of events. The progress
@@ -14,10 +15,11 @@ final class ReplicaDriver {
   /** Bounds the time between two polls of the network. */
   static final int MAX_SLICE_BYTES = 256 << 10;
 
-  /** The nominal cost of one step of a snapshot installation. */
+  /** The nominal cost of one step of an urgent snapshot installation. */
   private static final int SNAPSHOT_STEP_BYTES = MAX_SLICE_BYTES / 4;
 
   private final Scheduler scheduler;
+  private final Consumer<Runnable> background;
   private final ShardLog log;
   private final Runnable afterFlush;
   private final Queue<GroupReplica<?>> progressQueue = new ArrayDeque<>();
@@ -28,7 +30,9 @@ final class ReplicaDriver {
   private long sliceBytes = MAX_SLICE_BYTES;
   private boolean isNextSliceScheduled;
 
-  ReplicaDriver(Scheduler scheduler, ShardLog log, Runnable afterFlush) {
+  ReplicaDriver(
+      Scheduler scheduler, Consumer<Runnable> background, ShardLog log, Runnable afterFlush) {
+    this.background = background;
     this.scheduler = scheduler;
     this.log = log;
     this.afterFlush = afterFlush;
@@ -87,6 +91,10 @@ final class ReplicaDriver {
   private boolean runSlice(GroupReplica<?> replica, int remainingReplicaCount) {
     SnapshotReceiver receiver = replica.snapshotReceiver;
     if (receiver != null && receiver.hasWork()) {
+      if (!receiver.isUrgent()) {
+        queueSnapshotStep(replica, receiver);
+        return false;
+      }
       if (sliceBytes > 0) {
         sliceBytes -= SNAPSHOT_STEP_BYTES;
         receiver.runStep();
@@ -96,6 +104,23 @@ final class ReplicaDriver {
     // Every replica applies at least one entry, so that no backlog delays another group.
     sliceBytes -= replica.applyEntries(Math.max(1, sliceBytes / remainingReplicaCount));
     return replica.hasUnappliedEntries();
+  }
+
+  /**
+   * An installation yields to live requests until its leader says that it may not finish in time.
+   */
+  private void queueSnapshotStep(GroupReplica<?> replica, SnapshotReceiver receiver) {
+    if (!receiver.isStepQueued) {
+      receiver.isStepQueued = true;
+      background.accept(
+          () -> {
+            receiver.isStepQueued = false;
+            if (receiver.equals(replica.snapshotReceiver) && receiver.hasWork()) {
+              receiver.runStep();
+              schedule(replica);
+            }
+          });
+    }
   }
 
   private void startNextSlice() {

@@ -22,6 +22,9 @@ final class SnapshotReceiver {
     DONE
   }
 
+  /** Whether a step waits in the background queue. */
+  boolean isStepQueued;
+
   private final GroupReplica<?> replica;
   private final SnapshotOffer offer;
   private final ShardLog log;
@@ -32,6 +35,7 @@ final class SnapshotReceiver {
 
   private Phase phase = Phase.CLEARING;
   private long nextSequence;
+  private boolean isUrgent;
 
   SnapshotReceiver(
       GroupReplica<?> replica, SnapshotOffer offer, ShardLog log, Consumer<GroupMessage> channel) {
@@ -49,7 +53,12 @@ final class SnapshotReceiver {
     return phase != Phase.CHECKPOINTING && id.isAfter(offer.id());
   }
 
+  boolean isUrgent() {
+    return isUrgent;
+  }
+
   void onChunk(SnapshotChunk chunk) {
+    isUrgent |= chunk.isUrgent();
     boolean isNew =
         phase == Phase.RECEIVING
             && chunk.sequence() >= nextSequence

@@ -61,7 +61,12 @@ final class SnapshotSender {
     return leader.equals(currentLeader);
   }
 
-  void onReply(SnapshotReply reply) {
+  /** Returns the index of the last entry in the snapshot. */
+  long getIndex() {
+    return index;
+  }
+
+  void onReply(SnapshotReply reply, boolean isUrgent) {
     if (isInstalled()) {
       return;
     }
@@ -76,7 +81,7 @@ final class SnapshotSender {
     }
     while (acknowledgedCount > 0 && isSourceOpen && hasOpenWindow()) {
       byte[] data = source.readChunk();
-      send(new SnapshotChunk(id, acknowledgedCount + unacknowledged.size(), data));
+      send(new SnapshotChunk(id, acknowledgedCount + unacknowledged.size(), isUrgent, data));
       if (data == null) {
         close();
       }

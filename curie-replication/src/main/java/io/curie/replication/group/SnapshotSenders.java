@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 final class SnapshotSenders {
   private static final int MAX_TRANSFER_COUNT = 8;
 
+  /** A transfer is urgent once the entries after it take this part of the log's retention bound. */
+  private static final int URGENT_LOG_DIVISOR = 4;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSenders.class);
 
   private final Environment environment;
@@ -33,7 +36,10 @@ final class SnapshotSenders {
   void onReply(GroupReplica<?> replica, int node, SnapshotReply reply) {
     SnapshotSender sender = senders.get(replica);
     if (sender != null && sender.node == node && sender.id.equals(reply.id())) {
-      sender.onReply(reply);
+      long retainedBytes =
+          replica.raft.getLog().getSizeBytes(sender.getIndex(), replica.getAppliedIndex());
+      sender.onReply(
+          reply, retainedBytes > environment.tuning().retainedLogBytes() / URGENT_LOG_DIVISOR);
     }
   }
 

@@ -3,6 +3,7 @@ package io.curie.replication.partition;
 import io.curie.crdt.VersionVector;
 import io.curie.replication.catchup.BackgroundQueue;
 import io.curie.replication.catchup.StagedRows;
+import io.curie.replication.control.SiteDirectory;
 import io.curie.replication.group.Group;
 import io.curie.replication.group.GroupHost;
 import io.curie.replication.runtime.Environment;
@@ -36,7 +37,13 @@ public final class Purger {
   private record Target(
       int partition, PartitionState state, VersionVector sequences, long logIndex) {}
 
+  /** The purge of a replica that has moved away waits until no replica has moved for this long. */
+  private static final long SETTLING_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final long MAX_POSTPONEMENT_NANOS = Duration.ofMinutes(10).toNanos();
+
   private final Environment environment;
+  private final SiteDirectory directory;
   private final Store store;
   private final IndexStore indexes;
   private final BackgroundQueue background;
@@ -44,10 +51,13 @@ public final class Purger {
   private final PartitionReplicas replicas;
   private final GroupHost groups;
   private final WriteAheadLog log;
+  private long lastMoveNanos;
+  private long lastSettledNanos;
 
   public Purger(
       ShardServices services, PartitionReplicas replicas, GroupHost groups, WriteAheadLog log) {
     environment = services.environment();
+    directory = services.directory();
     store = services.store();
     indexes = services.records().getIndexes();
     background = services.background();
@@ -62,7 +72,8 @@ public final class Purger {
   }
 
   private void startPurge() {
-    List<Integer> partitions = queue.startBatch(this::isReady);
+    boolean isSettled = checkSettled();
+    List<Integer> partitions = queue.startBatch(partition -> isReady(partition, isSettled));
     if (partitions.isEmpty()) {
       start();
       return;
@@ -92,11 +103,26 @@ public final class Purger {
         });
   }
 
+  /** A purge rewrites all of the shard's indexes, so one should serve a whole series of moves. */
+  private boolean checkSettled() {
+    long nowNanos = getNowNanos();
+    if (directory.hasLayout() && !directory.getLayout().moves().isEmpty()) {
+      lastMoveNanos = nowNanos;
+    }
+    boolean isSettled =
+        nowNanos - lastMoveNanos >= SETTLING_NANOS
+            || nowNanos - lastSettledNanos >= MAX_POSTPONEMENT_NANOS;
+    if (isSettled) {
+      lastSettledNanos = nowNanos;
+    }
+    return isSettled;
+  }
+
   /** The rows of a catch-up, and a snapshot that is being installed, cannot be purged in part. */
-  private boolean isReady(int partition) {
+  private boolean isReady(int partition, boolean isSettled) {
     PartitionState state = replicas.findState(partition);
     return state == null
-        ? replicas.get(partition) == null
+        ? isSettled && replicas.get(partition) == null
         : state.getRows().getPhase() == StagedRows.Phase.IDLE;
   }
 

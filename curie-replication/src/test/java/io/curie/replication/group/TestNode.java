@@ -69,7 +69,8 @@ final class TestNode implements Clock, Network {
           stateMachines.put(group.getId(), machine);
           return machine;
         };
-    host = new GroupHost(environment, createLog(disk), store, factory);
+    host =
+        new GroupHost(environment, createLog(disk), store, environment.scheduler()::defer, factory);
     runNow(host::start);
   }
 

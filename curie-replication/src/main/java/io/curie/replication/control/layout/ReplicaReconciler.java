@@ -71,7 +71,19 @@ public final class ReplicaReconciler {
   /** Persists {@code layout}, applies it, and then runs {@code onApplied}. */
   public void setLayout(SiteLayout layout, boolean isFounder, Runnable onApplied) {
     isFounding |= isFounder;
+    boolean isMinor =
+        durableLayout != null
+            && storedLayout != null
+            && hasSameReplicas(layout, durableLayout)
+            && hasSameReplicas(layout, storedLayout)
+            && layout.isOpen() == durableLayout.isOpen();
     writeLayout(layout);
+    if (isMinor) {
+      // Each move changes the layout twice, which would make every shard of the site flush its
+      // store.
+      onApplied.run();
+      return;
+    }
     host.requestCheckpoint(
         () -> {
           reconcileReplicas(layout);
@@ -113,6 +125,11 @@ public final class ReplicaReconciler {
   /** Returns whether the replicas that the layout asks for have been created. */
   public boolean hasReconciled() {
     return durableLayout != null;
+  }
+
+  private boolean hasSameReplicas(SiteLayout left, SiteLayout right) {
+    return groupIds.stream()
+        .allMatch(group -> left.hasReplica(group, localNode) == right.hasReplica(group, localNode));
   }
 
   /** Adds before it removes, so that a move never lowers the number of copies. */
