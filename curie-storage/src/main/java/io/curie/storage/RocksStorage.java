@@ -16,9 +16,7 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.Env;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.Priority;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
@@ -64,7 +62,6 @@ public final class RocksStorage implements AutoCloseable {
    * checkpoint.
    */
   public RocksStorage(long memoryBytes) {
-    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
     Cache cache = register(new LRUCache(memoryBytes, getCacheShardBits(memoryBytes), false, 0.5));
     databaseOptions =
         register(new DBOptions())
