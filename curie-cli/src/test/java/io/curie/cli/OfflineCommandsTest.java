@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
+import io.curie.replication.runtime.ClusterConfig;
+import io.curie.server.ClusterInitializer;
 import io.curie.server.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +37,9 @@ final class OfflineCommandsTest {
           dev cut -d D --link 0-1                   | 2 | --link must be like 0:2
           dev kill -d D --site 0 --node 3           | 2 | site0/node3 does not exist
           dev pause -d D --site 0                   | 1 | is running
+          dev add-site -d D                         | 1 | the cluster is not running
+          site add -d D north=x,y,z                 | 2 | curie dev add-site
+          site rebuild -d D north                   | 2 | site is north
           get -d D/new cases k                      | 1 | cluster.json: not found
           get -d D --site north cases k             | 2 | site is north
           update -d D cases k --set status          | 2 | expected FIELD=STRING
@@ -52,6 +57,20 @@ final class OfflineCommandsTest {
     CommandResult.execute(command.replace(" D", " " + directory))
         .assertFailure(expectedExitCode, expectedMessage);
     assertThat(directory.resolve("new")).doesNotExist();
+  }
+
+  @Test
+  void rebuildListsThePresentNodesAsFounders() throws IOException {
+    CommandResult.execute("init -d %s --site east=e1,e2,e3,e4".formatted(directory))
+        .assertSuccess();
+    ClusterFile.read(directory).withoutNode(0, 0).write(directory);
+
+    CommandResult.execute("site rebuild -d %s east".formatted(directory)).assertSuccess();
+
+    NodeConfig config = NodeConfig.read(ClusterInitializer.getConfigFile(directory, "east", 3));
+    assertThat(config.cluster().sites().getFirst().nodes())
+        .extracting(ClusterConfig.Node::id)
+        .containsExactly(1, 2, 3);
   }
 
   @Test
