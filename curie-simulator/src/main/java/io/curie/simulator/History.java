@@ -3,6 +3,7 @@ package io.curie.simulator;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Requirement;
@@ -37,8 +38,12 @@ final class History {
     final Map<Integer, SettledRead> settledReads = new HashMap<>();
   }
 
-  /** A key that has not changed since {@code endNanos}; {@code status} is null if it has none. */
-  record SettledRead(long endNanos, @Nullable Value status) {}
+  /** A key that has not changed since {@code endNanos}; {@code body} is null if it is absent. */
+  record SettledRead(long endNanos, @Nullable RecordBody body) {
+    @Nullable Value findField(FieldPath field) {
+      return body == null ? null : body.fields().get(field);
+    }
+  }
 
   private final SimulatedCluster cluster;
   private final List<Write> writes = new ArrayList<>();
@@ -268,9 +273,9 @@ final class History {
   private void recordSettledRead(Read read, KeyHistory key, @Nullable RecordBody body) {
     if (Stream.concat(key.updates.stream(), key.deletes.stream())
         .allMatch(write -> write.isRejected || read.visible().isApplied(write))) {
-      Value status = body == null ? null : body.fields().get(Schema.STATUS);
+
       key.settledReads.putIfAbsent(
-          read.site(), new SettledRead(cluster.getEvents().getNowNanos(), status));
+          read.site(), new SettledRead(cluster.getEvents().getNowNanos(), body));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
@@ -13,13 +14,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs paged queries, paged scans and counts, and checks them against the {@link History}. */
 final class QueryChecker {
   /** A query misses no change older than this, unless it reports {@code indexing}. */
   private static final long INDEX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** One value of an indexed field. */
+  private record Term(String index, FieldPath field, Value value) {
+    Where toWhere() {
+      return Where.equal(field.toString(), value);
+    }
+  }
 
   private final History history;
   private final List<String> keys;
@@ -32,7 +39,7 @@ final class QueryChecker {
   }
 
   void startQuery(SiteClient client) {
-    var pages = new QueryPages(client, random.chooseElement(Schema.STATUSES));
+    var pages = new QueryPages(client, drawTerm(client));
     pages.requestPage(null);
   }
 
@@ -42,18 +49,18 @@ final class QueryChecker {
       requestScanPage(client, read, null, new HashSet<>());
       return;
     }
-    Value status = random.chooseElement(Schema.STATUSES);
+    Term term = drawTerm(client);
     client.submit(
-        new Request.Count(Schema.TABLE, Schema.INDEX, Where.equal("status", status), null),
+        new Request.Count(Schema.TABLE, term.index(), term.toWhere(), null),
         response -> {
           if (response instanceof Response.Counts counts && !counts.indexing()) {
-            int min = listSettledKeys(read, status::equals).size();
-            int max = keys.size() - listSettledKeys(read, other -> !status.equals(other)).size();
+            int min = listSettledKeys(read, term, true).size();
+            int max = keys.size() - listSettledKeys(read, term, false).size();
             if (counts.count() < min || counts.count() > max) {
               throw new Violation(
                   "index",
                   "site=%d count=%d of %s is outside [%d, %d]"
-                      .formatted(read.site(), counts.count(), status, min, max));
+                      .formatted(read.site(), counts.count(), term, min, max));
             }
           }
         });
@@ -83,18 +90,30 @@ final class QueryChecker {
         });
   }
 
+  /** Returns a status, or the note that a key is known to have. */
+  private Term drawTerm(SiteClient client) {
+    History.SettledRead settled =
+        history.findSettledRead(client.getSite(), random.chooseElement(keys));
+    Value note = settled == null ? null : settled.findField(Schema.NOTE);
+    return note != null && random.nextBoolean(0.7)
+        ? new Term(Schema.NOTE_INDEX, Schema.NOTE, note)
+        : new Term(Schema.INDEX, Schema.STATUS, random.chooseElement(Schema.STATUSES));
+  }
+
   private int drawLimit() {
     return (int) random.nextLogUniform(2, 100);
   }
 
-  /** Returns the keys whose status matches and was constant from a second before {@code read}. */
-  private List<String> listSettledKeys(History.Read read, Predicate<@Nullable Value> filter) {
+  /**
+   * Returns the keys that match {@code term}, or that do not, since a second before {@code read}.
+   */
+  private List<String> listSettledKeys(History.Read read, Term term, boolean isMatch) {
     List<String> settledKeys = new ArrayList<>();
     for (String key : keys) {
       History.SettledRead settled = history.findSettledRead(read.site(), key);
       if (settled != null
           && settled.endNanos() <= read.startNanos() - INDEX_DELAY_NANOS
-          && filter.test(settled.status())) {
+          && term.value().equals(settled.findField(term.field())) == isMatch) {
         settledKeys.add(key);
       }
     }
@@ -103,16 +122,16 @@ final class QueryChecker {
 
   private final class QueryPages {
     final SiteClient client;
-    final Value status;
+    final Term term;
     final History.Read read;
     final Order order = random.chooseElement(List.of(Order.values()));
     final boolean hasRecords = random.nextBoolean();
     final List<String> hits = new ArrayList<>();
     boolean wasIndexing;
 
-    QueryPages(SiteClient client, Value status) {
+    QueryPages(SiteClient client, Term term) {
       this.client = client;
-      this.status = status;
+      this.term = term;
       read = history.startRead(client.getSite(), null);
     }
 
@@ -120,8 +139,8 @@ final class QueryChecker {
       var query =
           new Request.Query(
               Schema.TABLE,
-              Schema.INDEX,
-              Where.equal("status", status),
+              term.index(),
+              term.toWhere(),
               order,
               drawLimit(),
               cursor,
@@ -140,11 +159,11 @@ final class QueryChecker {
       wasIndexing |= page.indexing();
       for (RecordData record : Objects.requireNonNullElse(page.records(), List.<RecordData>of())) {
         history.checkRecord(read, record.key(), record);
-        if (!status.equals(record.decodeBody().fields().get(Schema.STATUS))) {
+        if (!term.value().equals(record.decodeBody().fields().get(term.field()))) {
           throw createViolation(record.key(), "has a record that does not match");
         }
       }
-      for (String key : listSettledKeys(read, other -> !status.equals(other))) {
+      for (String key : listSettledKeys(read, term, false)) {
         if (hits.contains(key)) {
           throw createViolation(key, "does not match");
         }
@@ -152,7 +171,7 @@ final class QueryChecker {
       if (page.cursor() != null) {
         requestPage(page.cursor());
       } else if (!wasIndexing) {
-        for (String key : listSettledKeys(read, status::equals)) {
+        for (String key : listSettledKeys(read, term, true)) {
           if (Collections.frequency(hits, key) != 1) {
             throw createViolation(key, "is not returned exactly once");
           }
@@ -163,8 +182,7 @@ final class QueryChecker {
     Violation createViolation(String key, String details) {
       return new Violation(
           "index",
-          "key=%s %s; site=%d status=%s hits=%s"
-              .formatted(key, details, read.site(), status, hits));
+          "key=%s %s; site=%d term=%s hits=%s".formatted(key, details, read.site(), term, hits));
     }
   }
 }

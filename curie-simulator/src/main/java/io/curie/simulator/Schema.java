@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import com.google.common.collect.Lists;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Request;
@@ -14,6 +15,9 @@ import java.util.Map;
 final class Schema {
   static final String TABLE = "cases";
   static final String INDEX = "by_status";
+
+  /** Its terms are selective, so a large site routes its lookups. */
+  static final String NOTE_INDEX = "by_note";
 
   /** A set with the id of each update. */
   static final FieldPath TRACE = FieldPath.parse("trace");
@@ -50,15 +54,16 @@ final class Schema {
 
   private Schema() {}
 
-  /** Starts the nodes, and waits until every site has the table and its index. */
-  static void createTable(SimulatedCluster cluster) {
+  /** Starts the nodes, and waits until every site has the table and its indexes. */
+  static void createTable(SimulatedCluster cluster, Request.PutIndex... otherIndexes) {
     if (!cluster.startNodes()) {
       throw new Violation("liveness", "the nodes did not become ready");
     }
     for (Request request :
-        List.of(
+        Lists.asList(
             new Request.PutTable(TABLE, false),
-            new Request.PutIndex(TABLE, INDEX, List.of(STATUS)))) {
+            new Request.PutIndex(TABLE, INDEX, List.of(STATUS)),
+            otherIndexes)) {
       if (cluster.call(0, request) instanceof Response.Failure failure) {
         throw new Violation("availability", request + " failed with " + failure);
       }
