@@ -13,6 +13,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [evaluate-at-apply](evaluate-at-apply.md) | Each replica evaluates a write in log order |
 | | [read-barriers](read-barriers.md) | Linearizable reads without leases |
 | | [write-forwarding](write-forwarding.md) | When a forwarded write may be reported as not applied |
+| | [idempotency-records](idempotency-records.md) | Generated idempotency keys are numbers that share a row |
 | | [failover](failover.md) | Serving again within a second of a kill or a pause |
 | | [damaged-replicas](damaged-replicas.md) | Detecting and refilling replicas that lost data |
 | | [site-bootstrap](site-bootstrap.md) | Creating a site without trusting an empty disk |
