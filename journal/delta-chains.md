@@ -77,3 +77,18 @@ With the long trace:
 - That shorter chains would be better. A cost model suggested a fifth instead of a third; other threads then took 11.8 µs instead of 8.9, and
   the shard gained nothing.
 - That not reading would be the large gain. Reads of RocksDB were 6% of the profile before chains.
+
+## In the cluster
+
+5 x 3 nodes on 15 cores of a quiet machine, closed loops of 8 to 10 s after 40 to 50 s of warm-up, one run each. "After" also has the other
+changes of that time, among them ZGC and cheaper idempotency keys. Cells are server CPU per write in µs.
+
+| Workload | e982910 | 06a0d5e |
+| --- | --- | --- |
+| The registry's writes, 100,000 records | 606 | 513 |
+| Edits with the usual skew, 20,000 records | 514 | 343 |
+| Half of them on one record | 564 | 284 |
+| A set of 10 elements; of 100,000 | 234; 549 | 112; 205 |
+
+The first row gained far less than the replica benchmark's 46 to 26 µs. Its records all fit the cache and hardly reach a compaction, and in similar
+runs the compiler still took 8% to 16% of each core. 2 million records were not measured.
