@@ -33,6 +33,10 @@ A fixed pause would cost milliseconds per hop on a fast network. The first adapt
 round trip. That includes delayed acknowledgments: 2.3 ms on loopback, where the least round trip is 7 µs, and it would have risen with the
 pause. The pause now follows the least round trip of a TCP handshake, and is off below 0.4 ms. The tunnels have 0.8 ms.
 
+At first every flushed output counted. But an HTTP connection has one response at a time, so no pause merges its packets, and by
+arithmetic 0.27 ms for each would cap a shard at 3,700 responses a second. A client now counts only if the flush carries several of its
+responses, and another shard of the node never does. The table predates that change.
+
 In the two overloaded runs, gets and writes waited for seconds while queries did not: the client retried them on the same leader. It now
 retries a get on another node.
 

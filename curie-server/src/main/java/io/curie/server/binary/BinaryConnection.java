@@ -11,6 +11,7 @@ import io.curie.server.api.ClientErrors;
 import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
 import io.curie.server.api.Session;
+import io.curie.server.net.ShardLoop.Output;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -59,7 +60,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
     output = limits.createOutput(channel);
     readDeadline = limits.createDeadline(channel);
     writeDeadline = limits.createDeadline(channel);
-    flushTrigger = gateway.getLoop().createFlushTrigger(this::flush);
+    flushTrigger = gateway.getLoop().createFlushTrigger(Output.CLIENT, this::flush);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.curie.server.api.ClientErrors;
 import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
 import io.curie.server.api.Session;
+import io.curie.server.net.ShardLoop.Output;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -74,7 +75,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     output = gateway.getLimits().createOutput(channel);
     deadline = gateway.getLimits().createDeadline(channel);
     deadline.startTransferTimeout();
-    flushTrigger = gateway.getLoop().createFlushTrigger(channel::flush);
+    flushTrigger = gateway.getLoop().createFlushTrigger(Output.CLIENT, channel::flush);
   }
 
   /** Appends the HTTP handlers to a channel on {@code gateway}'s loop. */

@@ -23,19 +23,36 @@ import org.jspecify.annotations.Nullable;
  * FlushPacer} delays output. Methods are confined to this thread unless they state otherwise.
  */
 public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
+  /** What a flush writes to, which decides whether a pause can save its packets. */
+  public enum Output {
+    PEER,
+    CLIENT,
+    SIBLING;
+
+    /** A client that awaits each response before its next request gains nothing from a pause. */
+    boolean isPaced(int messageCount) {
+      return this == PEER || (this == CLIENT && messageCount > 1);
+    }
+  }
+
   private static final long START_NANOS = System.nanoTime();
 
   private final Scheduler scheduler = new Scheduler(this);
   private final Queue<FlushTrigger> pendingFlushes = new ArrayDeque<>();
-  private final FlushPacer pacer = new FlushPacer();
+  private final FlushPacer pacer;
   private final Consumer<Throwable> fatalErrorHandler;
   private @Nullable Future<?> wakeUp;
   private long wakeUpNanos;
 
   /** {@code fatalErrorHandler} receives exceptions that leave the shard in an unknown state. */
   public ShardLoop(int shardIndex, Consumer<Throwable> fatalErrorHandler) {
+    this(shardIndex, fatalErrorHandler, new FlushPacer());
+  }
+
+  ShardLoop(int shardIndex, Consumer<Throwable> fatalErrorHandler, FlushPacer pacer) {
     super(null, new DefaultThreadFactory("shard" + shardIndex), Sockets.createIoHandlerFactory());
     this.fatalErrorHandler = fatalErrorHandler;
+    this.pacer = pacer;
   }
 
   public Scheduler getScheduler() {
@@ -84,9 +101,12 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     pacer.recordRoundTrip(Sockets.getRoundTripNanos(channel));
   }
 
-  /** Returns a trigger that runs {@code flush} once, with the loop's next flush. */
-  public Runnable createFlushTrigger(Runnable flush) {
-    return new FlushTrigger(flush);
+  /**
+   * Returns a trigger that runs {@code flush} once, with the loop's next flush. The owner runs it
+   * for each message.
+   */
+  public Runnable createFlushTrigger(Output output, Runnable flush) {
+    return new FlushTrigger(output, flush);
   }
 
   /** Moves {@code channel} to this loop and then runs {@code task}. Call on the channel's loop. */
@@ -125,8 +145,7 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
       if (nowNanos < pacer.getNextFlushNanos()) {
         deadlineNanos = Math.min(deadlineNanos, pacer.getNextFlushNanos());
       } else {
-        pacer.recordFlush(pendingFlushes.size(), nowNanos);
-        runFlushes();
+        pacer.recordFlush(runFlushes(), nowNanos);
       }
     }
     if (deadlineNanos != Long.MAX_VALUE && (wakeUp == null || deadlineNanos < wakeUpNanos)) {
@@ -144,26 +163,31 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     }
   }
 
-  private void runFlushes() {
+  /** Returns the number of sockets that count for the {@link FlushPacer}. */
+  private int runFlushes() {
+    int socketCount = 0;
     while (!pendingFlushes.isEmpty()) {
       FlushTrigger trigger = pendingFlushes.remove();
-      trigger.isPending = false;
+      socketCount += trigger.output.isPaced(trigger.messageCount) ? 1 : 0;
+      trigger.messageCount = 0;
       trigger.flush.run();
     }
+    return socketCount;
   }
 
   private final class FlushTrigger implements Runnable {
+    private final Output output;
     private final Runnable flush;
-    private boolean isPending;
+    private int messageCount;
 
-    FlushTrigger(Runnable flush) {
+    FlushTrigger(Output output, Runnable flush) {
+      this.output = output;
       this.flush = flush;
     }
 
     @Override
     public void run() {
-      if (!isPending) {
-        isPending = true;
+      if (messageCount++ == 0) {
         pendingFlushes.add(this);
       }
     }

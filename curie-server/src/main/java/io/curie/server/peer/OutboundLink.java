@@ -3,6 +3,7 @@ package io.curie.server.peer;
 import io.curie.protocol.ByteWriter;
 import io.curie.replication.runtime.Message;
 import io.curie.server.net.ShardLoop;
+import io.curie.server.net.ShardLoop.Output;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ final class OutboundLink {
     dialer = new Dialer(transport, loop, route, this::useConnection, this::onAttemptFailed);
     onUnreachable =
         () -> transport.getNetwork(route.source().shard()).reportUnreachable(route.destination());
-    flushTrigger = loop.createFlushTrigger(this::flush);
+    flushTrigger = loop.createFlushTrigger(Output.PEER, this::flush);
   }
 
   void send(Message message) {

@@ -1,6 +1,7 @@
 package io.curie.server.peer;
 
 import io.curie.replication.runtime.Message;
+import io.curie.server.net.ShardLoop.Output;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,13 +23,13 @@ final class SiblingLink {
   SiblingLink(ShardNetwork source, ShardNetwork destination) {
     this.source = source;
     this.destination = destination;
-    flushTrigger = source.getLoop().createFlushTrigger(this::flush);
+    flushTrigger = source.getLoop().createFlushTrigger(Output.SIBLING, this::flush);
   }
 
   void send(Message message) {
     long heldBytes = message.getHeldBytes();
-    if (queuedMessageCount.get() < MAX_QUEUED_MESSAGE_COUNT
-        && (heldBytes == 0 || queuedBytes.get() < MAX_QUEUED_BYTES)) {
+    if (queuedMessageCount.get() + batch.size() < MAX_QUEUED_MESSAGE_COUNT
+        && (heldBytes == 0 || queuedBytes.get() + batchBytes < MAX_QUEUED_BYTES)) {
       batch.add(message);
       batchBytes += heldBytes;
       flushTrigger.run();
