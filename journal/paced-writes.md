@@ -47,6 +47,13 @@ The load generator is the suspect: its collections took 1 to 4 s on its two core
 On 5 x 3 nodes with one disk, three pairs of runs gave 83, 20 and 107 ms without pacing, and 27, 37 and 158 ms with it. They show nothing: the
 compiler still took 14% to 20% of each core, and reads were as slow as writes.
 
+## A burst after a quiet interval
+
+Following the load at the next checkpoint was too late. After 30 quiet seconds the first full checkpoint was paced to take 10 s, and
+a bulk load filled the other buffers meanwhile. One store with buffers of 192 MiB got 100 MB/s of random values for 8 s, with the shard's
+thresholds. It was congested, which stops all applying, for 7.2, 7.1 and 7.2 s. A full second buffer now ends the interval at
+once, and three alternating runs had no congestion.
+
 ## Not solved
 
 On a file system that is mounted with `discard`, deleting a file of 32 MiB took 10 ms, and syncs waited for up to 17 ms. RocksDB can delete

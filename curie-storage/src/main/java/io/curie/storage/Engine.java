@@ -11,6 +11,9 @@ interface Engine extends StoreReader, AutoCloseable {
    */
   void write(List<WriteBuffer> buffers, Runnable onDurable);
 
+  /** See {@link Store#expediteCheckpoint}. */
+  default void expediteWrite() {}
+
   /** Returns whether reads of {@code table} often wait for the disk. */
   default boolean isReadSlow(StoreTable table) {
     return false;

@@ -136,6 +136,11 @@ final class RocksEngine implements Engine {
   }
 
   @Override
+  public void expediteWrite() {
+    pacer.recordFullBuffer(System.nanoTime());
+  }
+
+  @Override
   public void compact(
       StoreTable table, byte[] from, byte @Nullable [] toExclusive, Runnable onCompacted) {
     RocksTask compaction =

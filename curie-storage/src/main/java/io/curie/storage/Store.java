@@ -159,6 +159,11 @@ public final class Store implements StoreReader, AutoCloseable {
     startWrite();
   }
 
+  /** Raises the write rate of the running checkpoint, because the next one is already due. */
+  public void expediteCheckpoint() {
+    engine.expediteWrite();
+  }
+
   /** Runs {@code listener} at the start of each checkpoint, which includes its writes. */
   public void setCheckpointListener(Runnable listener) {
     checkpointListener = listener;

@@ -41,10 +41,18 @@ final class WritePacer {
   }
 
   synchronized void recordCheckpoint(long nowNanos, long byteCount) {
-    intervalNanos = Math.clamp(nowNanos - checkpointNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    intervalNanos = getIntervalNanos(nowNanos);
     checkpointNanos = nowNanos;
     checkpointBytes = byteCount;
     updateRate();
+  }
+
+  /** Ends the interval early, because a rising load has the next checkpoint's data ready. */
+  synchronized void recordFullBuffer(long nowNanos) {
+    if (getIntervalNanos(nowNanos) < intervalNanos) {
+      intervalNanos = getIntervalNanos(nowNanos);
+      updateRate();
+    }
   }
 
   /** Records how many bytes compactions have yet to write. */
@@ -56,6 +64,10 @@ final class WritePacer {
   synchronized void setCompactingManually(boolean isCompactingManually) {
     this.isCompactingManually = isCompactingManually;
     updateRate();
+  }
+
+  private long getIntervalNanos(long endNanos) {
+    return Math.clamp(endNanos - checkpointNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
   }
 
   private void updateRate() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -11,6 +12,21 @@ final class WritePacerTest {
   @BeforeAll
   static void loadLibrary() {
     new RocksStorage(1 << 20).close();
+  }
+
+  @Test
+  void fullBufferRaisesTheRateOfTheRunningCheckpoint() {
+    var pacer = new WritePacer(0);
+    try (var limiter = pacer.getLimiter()) {
+      pacer.recordCheckpoint(Duration.ofSeconds(30).toNanos(), 200 << 20);
+      assertThat(limiter.getBytesPerSecond()).isEqualTo(20 << 20);
+
+      pacer.recordFullBuffer(Duration.ofSeconds(32).toNanos());
+      assertThat(limiter.getBytesPerSecond()).isEqualTo(300 << 20);
+
+      pacer.recordFullBuffer(Duration.ofSeconds(33).toNanos());
+      assertThat(limiter.getBytesPerSecond()).isEqualTo(300 << 20);
+    }
   }
 
   @ParameterizedTest(name = "{0}")

@@ -114,6 +114,9 @@ final class ShardLog {
 
   void flush() {
     log.flush();
+    if (isCheckpointRunning && isStoreBehind()) {
+      store.expediteCheckpoint();
+    }
   }
 
   void requestCheckpoint(Runnable onDurable) {
