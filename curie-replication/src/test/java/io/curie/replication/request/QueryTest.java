@@ -221,6 +221,25 @@ final class QueryTest {
   }
 
   @Test
+  void pageThatCanCheckNoHitDoesNotScanItsWholeTerm() {
+    FakeSite site = createSite(3, 1, 8);
+    for (String key : listKeysInIndexOrder(IS_OPEN)) {
+      site.groups
+          .get(site.getPartition(key))
+          .unappliedRecords
+          .put(RecordKey.of(TABLE, key), CrdtRecord.EMPTY);
+    }
+    site.remainingCheckCount = 0;
+
+    var page = site.execute(createQuery(OPEN, Order.ANY, 20, null), Response.QueryPage.class);
+
+    assertThat(page.indexing()).isTrue();
+    assertThat(page.keys()).isEmpty();
+    int refusedCheckCount = -site.remainingCheckCount;
+    assertThat(refusedCheckCount).isBetween(21, 3 * 21);
+  }
+
+  @Test
   void cursorIsBoundToItsQuery() {
     FakeSite site = createSite(3, 1, 8);
     byte[] cursor =

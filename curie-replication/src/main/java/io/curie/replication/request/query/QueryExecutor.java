@@ -48,6 +48,12 @@ public final class QueryExecutor {
   /** So few hits, as of a lookup by a unique field, are checked regardless of the budget. */
   private static final int MAX_SELECTIVE_HIT_COUNT = 16;
 
+  /**
+   * A slice that omits hits, and has fewer than one row for this many, ends its partitions, instead
+   * of scanning the whole term.
+   */
+  private static final int MAX_HITS_PER_ROW = 8;
+
   private static final int SCAN_GROWTH_FACTOR = 4;
 
   private static final byte[] NO_TERM = {};
@@ -300,6 +306,7 @@ public final class QueryExecutor {
     final Replicas replicas;
     final Consumer<ReplicaReply> callback;
     final boolean needsRecords;
+    int hitCount;
 
     MatchSlice(
         ReadPage request,
@@ -326,6 +333,7 @@ public final class QueryExecutor {
           callback,
           isDelayed -> {
             List<IndexHit> hits = page.getHits();
+            hitCount += hits.size();
             IndexHit end = hits.size() < limit ? null : hits.getLast();
             Predicate<CrdtRecord> filter = query.getTermQuery()::matches;
             if (!needsRecords) {
@@ -340,13 +348,15 @@ public final class QueryExecutor {
                     addHits(hits, end == null, current, filter, true);
                     return finishAfterHits(end);
                   });
-            } else if (addHits(hits, end == null, replicas, filter, false)
-                && end != null
-                && !isFull()
-                && SCAN_GROWTH_FACTOR * limit <= MAX_SLICE_KEY_COUNT) {
-              readHits(end, SCAN_GROWTH_FACTOR * limit);
             } else {
-              callback.accept(finishAfterHits(end));
+              boolean hasOmitted = addHits(hits, end == null, replicas, filter, false);
+              if (!hasOmitted || end == null || isFull()) {
+                callback.accept(finishAfterHits(end));
+              } else if (rows.size() * MAX_HITS_PER_ROW < hitCount) {
+                callback.accept(finish(null));
+              } else {
+                readHits(end, Math.min(SCAN_GROWTH_FACTOR * limit, MAX_SLICE_KEY_COUNT));
+              }
             }
           });
     }
