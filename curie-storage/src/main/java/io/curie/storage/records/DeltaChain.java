@@ -56,10 +56,11 @@ record DeltaChain(CrdtRecord record, int weight) {
     return prependLength(delta.toBytes());
   }
 
-  /** Returns whether the row should be replaced by the record alone. */
-  boolean isTooLong() {
+  /** Returns whether to replace the row by the record alone, for speed or to drop erased data. */
+  boolean needsReplacement() {
     int recordBytes = record.getSizeBytes();
-    return weight - recordBytes > Math.min(recordBytes / RECORD_TO_EXCESS_RATIO, MAX_EXCESS_WEIGHT);
+    return record.isErased()
+        || weight - recordBytes > Math.min(recordBytes / RECORD_TO_EXCESS_RATIO, MAX_EXCESS_WEIGHT);
   }
 
   private static byte[] prependLength(byte[] bytes) {

@@ -82,7 +82,7 @@ public final class RecordStore {
     int weight = cache.getWeight(key);
     var chain = new DeltaChain(after, weight + delta.estimateSize());
     if (weight > 0
-        && !chain.isTooLong()
+        && !chain.needsReplacement()
         && store.tryAppend(StoreTable.RECORDS, storeKey, DeltaChain.encodeSuffix(delta))) {
       updateCache(key, before, chain);
     } else {

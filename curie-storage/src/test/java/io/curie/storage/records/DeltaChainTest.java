@@ -77,6 +77,24 @@ final class DeltaChainTest {
     assertThat(getRowLength()).isEqualTo(DeltaChain.encodeRow(record).length);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 16, 64})
+  void erasureReplacesTheRowHoweverManyActorsWroteIt(int actorCount) {
+    var records = new RecordStore(store, 16 << 20);
+    Mutation update = Mutation.of(Update.builder().set("name", "Ada").build());
+    for (int actor = 0; actor < actorCount; actor++) {
+      CrdtRecord before = records.get(0, KEY);
+      records.apply(
+          0, KEY, before, before.evaluate(update, null, new Dot(100 + actor, 1L << 30), 1));
+    }
+    store.checkpoint(() -> {});
+
+    CrdtRecord erased = writer.write(records, KEY, Mutation.ERASE);
+
+    assertThat(store.get(StoreTable.RECORDS, RecordKeys.encode(0, KEY)))
+        .isEqualTo(DeltaChain.encodeRow(erased));
+  }
+
   private int getRowLength() {
     return store.get(StoreTable.RECORDS, RecordKeys.encode(0, KEY)).length;
   }
