@@ -116,7 +116,11 @@ and no request failed; the write p99 was 150 ms, against 45 ms before the split.
 
 - **The admission overloads a busy site when nearly all keys are pending.** In run 4 throughput fell to a quarter for 15 s. We have no profile
   of those seconds. A minute later, in run 3, a saturated shard spent 21% on streams and their replay, 19% on rows and 9% on checks. Lowering the
-  least share from 15% to 8% did not help. One suspect is the omission of hits: until some rows are applied, a page scans its whole term.
+  least share from 15% to 8% did not help. One cause was the omission of hits: until some rows were applied, a page scanned its whole term.
+  A shard now gives up when fewer than one hit in eight is usable. With 200,000 keys at 2,000 operations/s, on two sites that shared 5 busy cores,
+  the worst 10 s of pages had a p99 of 1,053 ms instead of 1,614 (normal: 5 to 8), in one run each. Terms are ten times larger at full size, where
+  this has not run. A profile on that overloaded machine showed applying at half of the shard's CPU time although requests were late, so the
+  next suspect is the share itself. Two fifths of the applying was the point lookup of each stored record, which a cursor in key order could replace.
 - **A slow follower cannot slow the leaders of its partitions.** Each shard adapts only its own steps.
 - Counting the replay against the background share was rejected: under a steady remote load above that share, rows would never
   be applied.
