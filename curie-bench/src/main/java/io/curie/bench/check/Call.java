@@ -21,10 +21,10 @@ record Call(Kind kind, Table table, String target, ObjectNode body, @Nullable St
     MULTI_GET("POST", "/multi-get"),
     QUERY("POST", "/indexes/%s/query"),
     CHANGES("GET", "/changes"),
-    // Only the setup and the final reads use the rest, and only through HTTP.
     SCAN("GET", "/records"),
-    CONFLICTS("GET", "/conflicts"),
     COUNT("POST", "/indexes/%s/count"),
+    // Only the setup and the final reads use the rest, and only through HTTP.
+    CONFLICTS("GET", "/conflicts"),
     PUT_TABLE("PUT", ""),
     PUT_INDEX("PUT", "/indexes/%s");
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * Moves records between the terms of an index on {@code status}, while clients page through those
@@ -22,6 +23,8 @@ final class CaseWorkload {
 
   private static final int KEYS_PER_CLIENT = 4;
   private static final int PAGE_SIZE = 24;
+  private static final int SCAN_INTERVAL = 32;
+  private static final int MAX_SEGMENT_COUNT = 20;
 
   /** The states of a client's own key, in order. */
   enum Phase {
@@ -71,6 +74,9 @@ final class CaseWorkload {
       }
       default -> advanceOwnKey(session);
     }
+    if (session.draw(SCAN_INTERVAL) == 0) {
+      scan(session);
+    }
   }
 
   /** Reads one page of the change feed, and returns whether it was an empty one. */
@@ -91,7 +97,19 @@ final class CaseWorkload {
     if (session.draw(2) == 0) {
       query = query.with("/order", session.drawElement(List.of("asc", "desc")));
     }
-    session.sendPaged(session.draw(4) == 0 ? query.with("/fields", List.of("status")) : query);
+    session.sendPaged(
+        List.of(session.draw(4) == 0 ? query.with("/fields", List.of("status")) : query));
+  }
+
+  /** Scans the table in a random number of segments. */
+  private static void scan(CheckSession session) throws InterruptedException {
+    int segmentCount = 1 + session.draw(MAX_SEGMENT_COUNT);
+    Call scan =
+        Call.of(Call.Kind.SCAN, Table.CASES, "")
+            .with("/limit", PAGE_SIZE)
+            .with("/segment_count", segmentCount);
+    session.sendPaged(
+        IntStream.range(0, segmentCount).mapToObj(index -> scan.with("/segment", index)).toList());
   }
 
   private void advanceOwnKey(CheckSession session) throws InterruptedException {

@@ -106,39 +106,40 @@ final class CheckSession {
     } else {
       record(targetSite, call, startMicros, reply);
     }
-    if (isDuplicated && reply.isOk() && !reply.body().has("results")) {
+    if (isDuplicated && reply.isOk() && reply.body().findValue("error") == null) {
       // It is not recorded, so any effect that it has is a violation.
       transport.send(targetSite, call, idempotencyKey);
     }
     return reply;
   }
 
-  /** Follows the cursors of {@code call}, and records the pages as one operation. */
-  void sendPaged(Call call) throws InterruptedException {
+  /** Follows the cursors of each of {@code calls}, and records all pages as one operation. */
+  void sendPaged(List<Call> calls) throws InterruptedException {
     Lock gate = recorder.getGate(site).readLock();
     gate.lockInterruptibly();
     try {
       long startMicros = recorder.getMicros();
-      record(site, call, startMicros, fetchPages(call));
+      record(site, calls.getFirst(), startMicros, fetchPages(calls));
     } finally {
       gate.unlock();
     }
   }
 
-  /** Returns the pages of {@code call} as an array, or the first failure. It is not recorded. */
-  Reply fetchPages(Call call) throws InterruptedException {
+  /** Returns the pages of {@code calls} as an array, or the first failure. It is not recorded. */
+  Reply fetchPages(List<Call> calls) throws InterruptedException {
     ArrayNode pages = Json.MAPPER.createArrayNode();
-    for (Reply page = sendUnrecorded(call);
-        ;
-        page = sendUnrecorded(call.with("/cursor", page.getText("/cursor")))) {
+    for (Call call : calls) {
+      Reply page = sendUnrecorded(call);
+      while (page.isOk() && page.body().hasNonNull("cursor")) {
+        pages.add(page.body());
+        page = sendUnrecorded(call.with("/cursor", page.getText("/cursor")));
+      }
       if (!page.isOk()) {
         return page;
       }
       pages.add(page.body());
-      if (!page.body().hasNonNull("cursor")) {
-        return Reply.ofSuccess(pages);
-      }
     }
+    return Reply.ofSuccess(pages);
   }
 
   /** Sends a read, or a write whose effect no checker depends on. */

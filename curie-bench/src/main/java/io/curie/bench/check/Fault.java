@@ -15,7 +15,9 @@ record Fault(Effect effect, List<Integer> sites, long startMicros, long endMicro
     /** The site may refuse requests. */
     MAJORITY_AT_RISK,
     /** The site must not acknowledge a write. */
-    NO_MAJORITY
+    NO_MAJORITY,
+    /** The site has empty disks and no link, so it must not serve any request. */
+    AWAITING_SYNC
   }
 
   boolean covers(long fromMicros, long toMicros) {

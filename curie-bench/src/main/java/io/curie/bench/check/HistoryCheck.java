@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run: creates tables, applies load and faults, waits for convergence, and checks. */
@@ -20,6 +21,8 @@ public final class HistoryCheck {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration STEP_DELAY = Duration.ofMillis(10);
   private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
+  private static final int LARGE_SITE_SIZE = 7;
+  private static final long LARGE_SITE_STALENESS_MICROS = 1_000_000;
   private static final List<CheckSession.Mode> MODES = List.of(CheckSession.Mode.values());
 
   /** A step of a workload: one call, or a few that depend on each other. */
@@ -93,7 +96,9 @@ public final class HistoryCheck {
     }
   }
 
-  static void checkHistory(History history, boolean areFaultsKnown, Findings findings) {
+  /** Lookups without {@code Curie-After} may miss the last {@code stalenessMicros}. */
+  static void checkHistory(
+      History history, boolean areFaultsKnown, long stalenessMicros, Findings findings) {
     OutcomeChecker.check(history, areFaultsKnown, findings);
     LinearizabilityChecker.check(history, findings);
     CausalChecker.check(history, findings);
@@ -101,6 +106,8 @@ public final class HistoryCheck {
     CounterChecker.check(history, findings);
     ErasureChecker.check(history, findings);
     IndexChecker.check(history, findings);
+    LookupChecker.check(history, stalenessMicros, findings);
+    ContextChecker.check(history, findings);
     ChangeFeedChecker.check(history, findings);
   }
 
@@ -148,7 +155,7 @@ public final class HistoryCheck {
     if (options.historyFile() != null) {
       history.write(options.historyFile());
     }
-    checkHistory(history, cluster != null, findings);
+    checkHistory(history, cluster != null, getStalenessMicros(), findings);
     return new CheckReport(
         options.seed(),
         history.operations().stream()
@@ -163,6 +170,14 @@ public final class HistoryCheck {
         findings.listVerdicts());
   }
 
+  private long getStalenessMicros() {
+    int temporaryNodeCount = options.faults().contains(FaultKind.MEMBERSHIP) ? 1 : 0;
+    boolean hasLargeSite =
+        IntStream.range(0, siteCount)
+            .anyMatch(site -> http.listUrls(site).size() + temporaryNodeCount >= LARGE_SITE_SIZE);
+    return hasLargeSite ? LARGE_SITE_STALENESS_MICROS : 0;
+  }
+
   private void createTables() throws IOException, InterruptedException {
     if (!waitUntilHealthy()) {
       throw new IOException("not all nodes are reachable and healthy after " + STARTUP_TIMEOUT);
@@ -175,6 +190,10 @@ public final class HistoryCheck {
       readinessProbes.add(Call.of(Call.Kind.GET, table, "absent"));
     }
     first.sendUnrecorded(CaseWorkload.createIndexDefinition(CaseWorkload.INDEX)).requireBody();
+    for (String field : LookupWorkload.FIELDS) {
+      first.sendUnrecorded(LookupWorkload.createIndexDefinition(field)).requireBody();
+      readinessProbes.add(LookupWorkload.createLookup(Call.Kind.QUERY, field, "absent"));
+    }
     for (CheckSession session : finalSessions) {
       for (Call probe : readinessProbes) {
         if (!Polling.pollUntil(STARTUP_TIMEOUT, () -> session.sendUnrecorded(probe).isOk())) {
@@ -224,6 +243,7 @@ public final class HistoryCheck {
             RegisterWorkload::runStep,
             MergeWorkload::runStep,
             MergeWorkload::runStep,
+            MergeWorkload::runBulkStep,
             MergeWorkload::runInsertStep,
             MergeWorkload::runErasureStep,
             causal::runStep,
@@ -242,7 +262,13 @@ public final class HistoryCheck {
         clients.add(repeatStep(createSession(site, index), causal::runMigrationStep));
       }
     }
+    var lookups = new LookupWorkload(siteCount);
+    var contexts = new ContextWorkload(siteCount);
     for (int site = 0; site < siteCount; site++) {
+      for (int index = 0; index < MODES.size(); index++) {
+        clients.add(repeatStep(createSession(site, index), lookups::runStep));
+      }
+      clients.add(repeatStep(createSession(site, site), contexts::runStep));
       feedSessions.add(createSession(site, site));
       clients.add(repeatStep(feedSessions.getLast(), cases::readChanges));
       clients.add(repeatStep(createSession(site, 0), MergeWorkload::runBacklogStep));

@@ -1,6 +1,7 @@
 package io.curie.bench.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -10,8 +11,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the queries of {@link CaseWorkload}. A site is known to have a key in a phase once it has
- * acknowledged that write or returned it from a query, and the key never returns to an earlier one.
+ * Checks the queries and scans of {@link CaseWorkload}. A site is known to have a key in a phase
+ * once it has acknowledged that write or returned it from a query, and the key never returns to an
+ * earlier one.
  */
 final class IndexChecker {
   private record KeyPhase(String key, CaseWorkload.Phase phase) {
@@ -66,6 +68,8 @@ final class IndexChecker {
     for (Operation operation : operations) {
       if (operation.isOk() && operation.kind() == Call.Kind.QUERY) {
         checker.checkQuery(operation);
+      } else if (operation.isOk() && operation.kind() == Call.Kind.SCAN) {
+        checker.checkScan(operation);
       } else if (operation.isOk() && operation.kind().isWrite() && isOwnKey(operation.target())) {
         checker.getSite(operation).addSighting(getKeyPhase(operation), operation);
       } else if (operation.isFinal()
@@ -113,8 +117,42 @@ final class IndexChecker {
     }
     if (pages.valueStream().noneMatch(page -> page.path("indexing").asBoolean())) {
       checkCompleteness(query, phase, hitCounts);
+      checkOrder(query, request.path("order").asText(), pages);
     }
     hitCounts.keySet().forEach(key -> checkHit(query, new KeyPhase(key, phase)));
+  }
+
+  private void checkOrder(Operation query, String order, JsonNode pages) {
+    if (!order.isEmpty()) {
+      List<String> keys =
+          pages.valueStream().flatMap(page -> Json.listTexts(page.path("keys")).stream()).toList();
+      List<String> sortedKeys = keys.stream().sorted().toList();
+      findings.check(
+          Promise.PAGING,
+          keys.equals(order.equals("asc") ? sortedKeys : sortedKeys.reversed()),
+          () -> "the keys are not in the order " + order,
+          query);
+    }
+  }
+
+  private void checkScan(Operation scan) {
+    List<String> keys = scan.parseResponse().findValuesAsText("key");
+    SiteState site = getSite(scan);
+    for (KeyPhase candidate : site.candidates) {
+      Operation sighting = site.findSightingBefore(candidate, scan);
+      Operation delete = writes.get(new KeyPhase(candidate.key(), CaseWorkload.Phase.DELETED));
+      if (sighting != null && (delete == null || !delete.mayAffect(scan))) {
+        int hitCount = Collections.frequency(keys, candidate.key());
+        findings.check(
+            Promise.SCAN,
+            hitCount == 1,
+            () ->
+                "key %s existed throughout, and was listed %d times"
+                    .formatted(candidate.key(), hitCount),
+            sighting,
+            scan);
+      }
+    }
   }
 
   private void checkHit(Operation query, KeyPhase hit) {

@@ -15,6 +15,7 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
+import io.curie.protocol.ScanSegment;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
@@ -81,7 +82,7 @@ final class JavaTransport implements Transport, AutoCloseable {
           new Request.Query(
               table,
               call.target(),
-              Where.equal("status", body.at("/where/status").asText()),
+              toWhere(body),
               switch (body.path("order").asText()) {
                 case "asc" -> Order.ASCENDING;
                 case "desc" -> Order.DESCENDING;
@@ -93,9 +94,22 @@ final class JavaTransport implements Transport, AutoCloseable {
       case CHANGES ->
           new Request.ReadChanges(
               table, limit, decodeToken(body, "cursor"), body.path("wait_s").asLong() * 1000);
-      case SCAN, CONFLICTS, COUNT, PUT_TABLE, PUT_INDEX ->
+      case COUNT -> new Request.Count(table, call.target(), toWhere(body), null);
+      case SCAN ->
+          new Request.Scan(
+              table,
+              limit,
+              decodeToken(body, "cursor"),
+              null,
+              new ScanSegment(body.path("segment").asInt(), body.path("segment_count").asInt(1)));
+      case CONFLICTS, PUT_TABLE, PUT_INDEX ->
           throw new IllegalArgumentException("kind=" + call.kind() + " is sent only through HTTP");
     };
+  }
+
+  private static Where toWhere(JsonNode body) {
+    String field = body.path("where").fieldNames().next();
+    return Where.equal(field, body.path("where").path(field).asText());
   }
 
   private static Update toUpdate(JsonNode body) {
@@ -146,6 +160,12 @@ final class JavaTransport implements Transport, AutoCloseable {
           page.records().forEach(record -> json.withArray("records").add(toJson(record)));
         }
       }
+      case Response.RecordPage page -> {
+        ArrayNode records = json.put("cursor", encodeToken(page.cursor())).putArray("records");
+        page.records().forEach(record -> records.add(toJson(record)));
+      }
+      case Response.Counts counts ->
+          json.put("count", counts.count()).put("indexing", counts.indexing());
       case Response.ChangePage page -> {
         ArrayNode changes = json.put("cursor", encodeToken(page.cursor())).putArray("changes");
         page.changes()

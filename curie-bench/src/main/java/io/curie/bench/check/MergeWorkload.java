@@ -1,5 +1,6 @@
 package io.curie.bench.check;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,13 +22,29 @@ final class MergeWorkload {
     String value = session.createUniqueValue();
     switch (session.draw(4)) {
       case 0 -> session.send(update.with("/add/elements", List.of(value)));
-      case 1 ->
-          session.send(
-              update
-                  .with("/add/increments", List.of(value))
-                  .with("/increment/total", CounterChecker.getAmount(value)));
+      case 1 -> session.send(addIncrement(update, value));
       default -> readAndReplace(session, update, value);
     }
+  }
+
+  /** Sends a bulk that increments several keys, and adds and then removes an element of one. */
+  static void runBulkStep(CheckSession session) throws InterruptedException {
+    String key = session.drawKey(32, 1);
+    Call update = Call.of(Call.Kind.UPDATE, Table.MERGES, key);
+    List<String> elements = List.of(session.createUniqueValue());
+    List<Call> updates = new ArrayList<>(List.of(update.with("/add/elements", elements)));
+    for (int index = 0; index < BULK_SIZE; index++) {
+      Call increment = Call.of(Call.Kind.UPDATE, Table.MERGES, session.drawKey(32, 1));
+      updates.add(addIncrement(increment, session.createUniqueValue()));
+    }
+    updates.add(update.with("/remove/elements", elements));
+    // EditChecker expects a read before each removal.
+    session.send(Call.of(Call.Kind.GET, Table.MERGES, key));
+    session.send(
+        Call.of(Call.Kind.BULK, Table.MERGES, "")
+            .with(
+                "/operations",
+                updates.stream().map(call -> call.with("/key", call.target()).body()).toList()));
   }
 
   /** Writes keys that are never written again, alone or in a bulk. */
@@ -59,6 +76,12 @@ final class MergeWorkload {
     session.sendUnrecorded(
         Call.of(Call.Kind.UPDATE, Table.BACKLOG, "k" + session.draw(64))
             .with("/set/value", session.createUniqueValue() + "x".repeat(BACKLOG_FIELD_LENGTH)));
+  }
+
+  private static Call addIncrement(Call update, String id) {
+    return update
+        .with("/add/increments", List.of(id))
+        .with("/increment/total", CounterChecker.getAmount(id));
   }
 
   private static void readAndReplace(CheckSession session, Call update, String value)

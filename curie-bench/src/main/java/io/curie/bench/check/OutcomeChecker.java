@@ -13,9 +13,14 @@ final class OutcomeChecker {
           operation.isOk() || isTransientFailure || isExpectedRefusal(operation),
           () -> "a valid request failed with " + operation.error(),
           operation);
-      if (operation.kind().isWrite()
-          && history.listFaults(Fault.Effect.NO_MAJORITY, operation.site()).stream()
-              .anyMatch(fault -> fault.covers(operation.startMicros(), operation.endMicros()))) {
+      if (isCovered(operation, Fault.Effect.AWAITING_SYNC, history)) {
+        findings.check(
+            Promise.FIRST_SYNC,
+            !operation.isOk(),
+            () -> "a wiped site served a request before its first sync",
+            operation);
+      }
+      if (operation.kind().isWrite() && isCovered(operation, Fault.Effect.NO_MAJORITY, history)) {
         findings.check(
             Promise.REFUSAL,
             !operation.isOk(),
@@ -24,7 +29,7 @@ final class OutcomeChecker {
       }
       if (areFaultsKnown
           && operation.mode() == CheckSession.Mode.JAVA
-          && !operation.isAfter()
+          && !mayWaitForOtherSite(operation)
           && history.listFaults(Fault.Effect.MAJORITY_AT_RISK, operation.site()).stream()
               .noneMatch(fault -> fault.overlaps(operation))) {
         findings.check(
@@ -34,6 +39,17 @@ final class OutcomeChecker {
             operation);
       }
     }
+  }
+
+  private static boolean isCovered(Operation operation, Fault.Effect effect, History history) {
+    return history.listFaults(effect, operation.site()).stream()
+        .anyMatch(fault -> fault.covers(operation.startMicros(), operation.endMicros()));
+  }
+
+  /** Returns whether the call has a version or context that may come from another site. */
+  private static boolean mayWaitForOtherSite(Operation operation) {
+    return operation.isAfter()
+        || (operation.table() == Table.CONTEXTS && operation.parseRequest().has("context"));
   }
 
   private static boolean isExpectedRefusal(Operation operation) {

@@ -14,6 +14,8 @@ public enum Promise {
   MULTI_GET,
   /** A read with {@code Curie-After} includes everything that the version saw. */
   CURIE_AFTER,
+  /** A site accepts a context only once it has the writes and deletes that its read observed. */
+  CONTEXTS,
   /** A set element, register value or increment stays until a write that observed it removes it. */
   NO_LOST_EDIT,
   /** What was removed does not come back. */
@@ -22,12 +24,20 @@ public enum Promise {
   EXACT_COUNTERS,
   /** Every key that a query returns matches. */
   INDEX_MATCH,
-  /** A paged query returns each key that matches throughout exactly once, in full pages. */
+  /** A query or count includes the site's writes; in a large site, all but the last second's. */
+  INDEX_FRESHNESS,
+  /**
+   * A paged query returns each key that matches throughout exactly once, in order and full pages.
+   */
   PAGING,
+  /** A scan, whole or in segments, lists each record that exists throughout exactly once. */
+  SCAN,
   /** The change feed never goes back to an older state, and misses no change. */
   CHANGE_FEED,
   /** An erased record stays absent and refuses writes, in every site. */
   ERASURE,
+  /** A site that starts with empty disks serves nothing until its first sync. */
+  FIRST_SYNC,
   /** Within 5 minutes of the last fault, all replicas of all sites hold identical records. */
   CONVERGENCE,
   /** After convergence, queries, counts and the conflict list equal a full scan. */

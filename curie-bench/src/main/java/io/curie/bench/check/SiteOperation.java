@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /**
  * One operation on a whole site, while the other sites serve. As an operator would, it keeps the
- * site's clients away while the site lacks writes that it has acknowledged.
+ * site's clients away while the site would serve them without writes that it has acknowledged.
  */
 record SiteOperation(
     ManagedCluster cluster, int site, HttpTransport http, Recorder recorder, Findings findings) {
@@ -35,7 +35,7 @@ record SiteOperation(
         cluster.addSite();
         http.setEndpoints(cluster.getEndpoints());
       }
-      case SITE_REBUILD -> runWithoutClients(this::rebuild);
+      case SITE_REBUILD -> rebuild();
       case SITE_SALVAGE -> {
         isolate();
         Thread.sleep(LOAD_TIME);
@@ -47,13 +47,30 @@ record SiteOperation(
     recorder.printProgress(kind + " is complete");
   }
 
+  /** The clients return before the empty site starts, because it must refuse them by itself. */
   private void rebuild() throws IOException, InterruptedException {
-    waitForReplication(site);
-    applyToSite(NodeFault.KILL);
-    Thread.sleep(SILENCE);
-    cluster.retireSite(site);
-    applyToSite(NodeFault.WIPE);
-    applyToSite(NodeFault.RESTART);
+    Lock gate = recorder.getGate(site).writeLock();
+    gate.lockInterruptibly();
+    long outageStartMicros = recorder.getMicros();
+    try {
+      waitForReplication(site);
+      applyToSite(NodeFault.KILL);
+      Thread.sleep(SILENCE);
+      cluster.retireSite(site);
+      applyToSite(NodeFault.WIPE);
+      isolate();
+    } finally {
+      gate.unlock();
+    }
+    try {
+      applyToSite(NodeFault.RESTART);
+      Thread.sleep(LOAD_TIME);
+      recorder.addFault(Fault.Effect.AWAITING_SYNC, List.of(site), outageStartMicros);
+      cluster.getFaultInjector().healLinks();
+      waitForRecovery();
+    } finally {
+      recorder.addFault(Fault.Effect.MAJORITY_AT_RISK, List.of(site), outageStartMicros);
+    }
   }
 
   /** The survivor has had time to receive every write, so none may be lost. */
@@ -116,12 +133,16 @@ record SiteOperation(
     gate.lockInterruptibly();
     try {
       task.run();
-      Polling.waitUntil("site " + site + " is healthy", TIMEOUT, () -> http.isHealthy(site));
-      for (int writer : listSites()) {
-        waitForReplication(writer);
-      }
+      waitForRecovery();
     } finally {
       gate.unlock();
+    }
+  }
+
+  private void waitForRecovery() throws IOException, InterruptedException {
+    Polling.waitUntil("site " + site + " is healthy", TIMEOUT, () -> http.isHealthy(site));
+    for (int writer : listSites()) {
+      waitForReplication(writer);
     }
   }
 

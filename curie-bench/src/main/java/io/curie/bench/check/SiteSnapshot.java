@@ -71,7 +71,7 @@ record SiteSnapshot(
       throws IOException, InterruptedException {
     ArrayNode elements = Json.MAPPER.createArrayNode();
     session
-        .fetchPages(call.with("/limit", PAGE_SIZE))
+        .fetchPages(List.of(call.with("/limit", PAGE_SIZE)))
         .requireBody()
         .forEach(page -> page.path(member).forEach(elements::add));
     return elements;

@@ -10,6 +10,8 @@ enum Table {
   MERGES,
   ERASURES,
   CASES,
+  LOOKUPS,
+  CONTEXTS,
   BACKLOG;
 
   String getName(String prefix) {

@@ -9,10 +9,11 @@ import java.util.List;
  * <pre>
  * CLIENT SITE START END KIND TARGET REQUEST -> RESPONSE or ERROR_CODE
  * fault EFFECT SITE START END
+ * staleness DURATION
  * </pre>
  *
- * <p>Client 9 is a Java client, the client {@code final} makes the final reads, and the kind {@code
- * AFTER} is a GET with {@code Curie-After}.
+ * <p>Client 9 is a Java client, the client {@code final} makes the final reads, and a kind with the
+ * suffix {@code +AFTER} has {@code Curie-After}.
  */
 final class Histories {
   private Histories() {}
@@ -20,9 +21,12 @@ final class Histories {
   static List<Promise> listViolations(Table table, String text) {
     List<Operation> operations = new ArrayList<>();
     List<Fault> faults = new ArrayList<>();
+    long stalenessMicros = 0;
     for (String line : text.replace('\'', '"').lines().toList()) {
       String[] words = line.strip().split(" +", 7);
-      if (words[0].equals("fault")) {
+      if (words[0].equals("staleness")) {
+        stalenessMicros = Long.parseLong(words[1]);
+      } else if (words[0].equals("fault")) {
         faults.add(
             new Fault(
                 Fault.Effect.valueOf(words[1]),
@@ -34,7 +38,7 @@ final class Histories {
       }
     }
     var findings = new Findings();
-    HistoryCheck.checkHistory(new History(operations, faults), true, findings);
+    HistoryCheck.checkHistory(new History(operations, faults), true, stalenessMicros, findings);
     return listViolations(findings);
   }
 
@@ -51,12 +55,12 @@ final class Histories {
         exchange[1].matches("[a-z_]+")
             ? Reply.ofError(exchange[1], "")
             : Reply.ofSuccess(Json.parse(exchange[1]));
-    boolean isAfter = words[4].equals("AFTER");
+    boolean isAfter = words[4].endsWith("+AFTER");
     return new Operation(
         words[0].equals("final") ? Operation.FINAL_CLIENT : Integer.parseInt(words[0]),
         words[0].equals("9") ? CheckSession.Mode.JAVA : CheckSession.Mode.HTTP,
         Integer.parseInt(words[1]),
-        isAfter ? Call.Kind.GET : Call.Kind.valueOf(words[4]),
+        Call.Kind.valueOf(words[4].replace("+AFTER", "")),
         table,
         words[5],
         isAfter,
