@@ -2,11 +2,14 @@ package io.curie.bench.check;
 
 /**
  * Uses a context that has observed a delete in another site, which holds the deleted field and may
- * not have received the delete yet. The field {@code kept} survives the delete, or is written after
- * it.
+ * not have received the delete yet. That site has written the field {@code kept}, which arrives
+ * just before or after the delete. In the second case the delete has left no trace in the record.
  */
 record ContextWorkload(int siteCount) {
   static final String REPLACEMENT = "replacement";
+
+  /** About the time that a write takes to reach another site. */
+  private static final int MAX_DELETE_DELAY_MILLIS = 100;
 
   /** Stops at the first failure, after which the record's state is unknown. */
   void runStep(CheckSession session) throws InterruptedException {
@@ -14,37 +17,30 @@ record ContextWorkload(int siteCount) {
     int otherSite = session.draw(siteCount);
     Call update = Call.of(Call.Kind.UPDATE, Table.CONTEXTS, key);
     Call get = Call.of(Call.Kind.GET, Table.CONTEXTS, key);
-    Call keep = update.with("/set/kept", "original");
-    boolean isRecreated = session.draw(4) == 0;
-
-    Reply firstRead = writeAndRead(session, update.with("/set/deleted", "original"), get);
+    if (!session.send(update.with("/set/deleted", "original")).isOk()) {
+      return;
+    }
+    Reply firstRead = session.send(get);
     if (!firstRead.hasRecord()) {
       return;
     }
-    Reply sharedRead = isRecreated ? firstRead : writeAndRead(session, keep, get);
-    if (!sharedRead.hasRecord()
-        || !session.sendToSite(otherSite, get.withAfter(sharedRead.getText("/version"))).isOk()) {
-      return;
-    }
+    Reply remoteWrite =
+        session.sendToSite(
+            otherSite,
+            update.with("/set/kept", "original").withAfter(firstRead.getText("/version")));
+    Thread.sleep(session.draw(MAX_DELETE_DELAY_MILLIS));
     Call delete =
         Call.of(Call.Kind.DELETE, Table.CONTEXTS, key)
             .with("/context", firstRead.getText("/context"));
-    Reply lastRead = writeAndRead(session, delete, get);
-    if (isRecreated && lastRead.isOk()) {
-      lastRead = writeAndRead(session, keep, get);
+    if (!remoteWrite.isOk() || !session.send(delete).isOk()) {
+      return;
     }
+    Reply lastRead = session.send(get.withAfter(remoteWrite.getText("/version")));
     if (lastRead.hasRecord()) {
       session.sendToSite(
           otherSite,
           update.with("/set/kept", REPLACEMENT).with("/context", lastRead.getText("/context")));
       session.sendToSite(otherSite, get);
     }
-  }
-
-  /** Returns the reply to {@code read}, or the failure of {@code write}. */
-  private static Reply writeAndRead(CheckSession session, Call write, Call read)
-      throws InterruptedException {
-    Reply reply = session.send(write);
-    return reply.isOk() ? session.send(read) : reply;
   }
 }

@@ -16,8 +16,8 @@ final class OutcomeChecker {
       if (isCovered(operation, Fault.Effect.AWAITING_SYNC, history)) {
         findings.check(
             Promise.FIRST_SYNC,
-            !operation.isOk(),
-            () -> "a wiped site served a request before its first sync",
+            isTransientFailure,
+            () -> "a wiped site answered a request before its first sync",
             operation);
       }
       if (operation.kind().isWrite() && isCovered(operation, Fault.Effect.NO_MAJORITY, history)) {
