@@ -39,3 +39,15 @@ take effect after a later one.
 
 Besides the corrupted histories of the unit tests, one run left the fault model on purpose: it wiped all nodes of a cut-off
 site. The check reported violations of 12 guarantees, among them durability, linearizability, causal order and erasure.
+
+The later checks were also run against a server with two deliberate bugs, on 3 x 3 nodes with `--faults site_rebuild`:
+
+| Bug | First attempt | After a change to the check |
+| --- | --- | --- |
+| A context ignores the deletes that emptied its record | **Missed** in 160 assertions. The workload recreated the record in the deleting site, and causal order then delivered the delete anyway. | 7 violations in 204. The other site now writes the surviving field, and that write races with the delete. |
+| A wiped site opens at once | Reported only as `unknown_table`, because any error counted as a refusal | 1,548 violations of `FIRST_SYNC`, which now needs an error that a client would retry |
+
+The unit tests had passed both times: a corrupted history shows that a checker can fail, but not that its workload reaches the bug.
+
+No metric tells whether a large site routes its lookups, but the history does. On 2 x 7 nodes, 267 of 5,568 lookups missed an insert that their
+site had acknowledged. None of them had `Curie-After`, and none started more than 0.75 s after the insert.
