@@ -268,7 +268,8 @@ public final class Run implements AutoCloseable {
     String fault = "the sites did not converge within " + timeout.toSeconds() + " s";
     waitUntil(() -> visibility.getCommonHorizonNanos() > startNanos, deadlineNanos, fault);
     for (String index : indexes) {
-      var query = new Request.Query(getTable(), index, Where.ALL, Order.ANY, 1, null, null);
+      // An ordered page asks every partition; an unordered one would ask a single shard.
+      var query = new Request.Query(getTable(), index, Where.ALL, Order.ASCENDING, 1, null, null);
       for (int site : IntStream.range(0, getSiteCount()).toArray()) {
         waitUntil(
             () -> send(site, query) instanceof Response.QueryPage page && !page.indexing(),
