@@ -56,8 +56,23 @@ touch a control member's partitions, they waited for up to 14 s. The JVMs were s
 
 Not built: fewer partitions on control members, and one register round per node instead of per shard.
 
+## Five sites of 40 nodes
+
+The figures are in [performance.md](../docs/performance.md#scale). An earlier run, with the durable directory, 16 larger clients and 1.6 million
+active records, reached 318,000 operations a second at 760 µs each. This one reached 903,000 at 323 µs, with 40 clients that each drive one site. The
+clients probably limited the earlier run, so the ratio overstates the gain.
+
+Left unexplained:
+
+- Replication fell behind at 750,000 operations a second, in three of the five sites, while the median node used 2.0 of its 4 cores and the busiest 3.0.
+  Admission waits for the slowest partition, so one slow machine may be enough.
+- The coordinators changed about 70 times in ten minutes, mostly under the mixed load and never during the bulk load.
+- The last 10% of a heal's transfer took as long as the first 90%.
+
 ## Wrong turns
 
 - One load generator thread handles about 22,000 operations a second. The first run measured that and not the servers.
+- The benchmark reported the heal as complete after 298 s, while the status showed partitions applying for 100 s more. It tested `indexing` with an
+  unordered page, which asks one shard. It now uses an ordered one.
 - Without `-XX:+AlwaysPreTouch`, first-touch page faults made a different node the slowest every few seconds, and 40 nodes ran at 65,000 operations
   a second for three minutes.

@@ -31,6 +31,9 @@ The in-memory directory was first dismissed for three reasons, and each had an a
 
 No timer decides whether a hit is right: hits still come from the record's partition, after a read barrier.
 
+The first version had a wrong answer, found by reading it and fixed by `8bbfbc1`: a lookup on a second index during a poll made that poll count as
+the end of the index's scan. The random simulation missed it, since it has one index and rarely seven nodes.
+
 ## Options for counts
 
 A cache on each gateway would see each of 40 diseases about once a second at peak, and miss half the time. So one shard per count, chosen
