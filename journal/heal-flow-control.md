@@ -112,6 +112,11 @@ and no request failed; the write p99 was 150 ms, against 45 ms before the split.
 | Rows filled the write buffer, and lags reached 4 s with writes stopped. | Applying pauses at two thirds. |
 | A pin lacked deltas that the source had received but not applied, and its neighbor had dropped them, so a second catch-up followed. | While a site is cut off, the backlog keeps what connected sites have not applied. |
 
+### The times above are lower bounds
+
+On 5 x 40 the benchmark reported a heal after 298 s, while the status showed rows being applied until about 400 s. Its check for `indexing`
+was an unordered page of one key, which a single shard answers. It now asks every partition. Runs with one shard on three nodes are not affected.
+
 ## What still misses
 
 - **The admission overloads a busy site when nearly all keys are pending.** In run 4 throughput fell to a quarter for 15 s. We have no profile
