@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>curie-support</artifactId>
-  <description>Blocking helpers of the command-line tools and benchmarks</description>
+  <description>Blocking utilities of the command-line tools and benchmarks</description>
 
   <dependencies>
     <dependency>

@@ -28,8 +28,8 @@ Each page carries the digest of its whole records. Checksums alone would accept 
 
 The plan was to rename the dots written after the fork and join them. That needs each partition's sequence at the fork. After a rollback
 nobody knows it: the site cannot tell its restart from any other. A wrong guess either drops acknowledged writes or counts increments
-twice, in every site. The salvage therefore goes to a separate table, for a person to apply. For a lost majority the fork is known and
-an automatic merge is possible, but it is not built.
+twice, in every site. The first salvage therefore went to a separate table, for a person to apply.
+[ending-incarnations.md](ending-incarnations.md) describes how the fork is found, and the merge that replaced that table.
 
 The test of the rejoin found the salvaged table empty. A write made after the rollback had reached the other sites: it was stamped with
 an epoch that they had already admitted, and the coordinator's detection does not stop the partitions' streams. A receiver now refuses a

@@ -57,7 +57,7 @@ Write p99 in ms as steady / drain / replace / add, one run per entry:
 
 With 4 cores the gain is about a fifth in `drain` and a tenth in `replace`, and within the noise between runs; the saving in CPU is
 not. The steady phase of the new version was slower in two of the three pairs, for a reason that was not found, and that flatters its
-ratios. The last two changes were not measured apart. The low priority (commit "Run compactions at a low CPU priority") gained nothing, and could starve compactions on a saturated
+ratios. The last two changes were not measured apart. The low priority (`783823c`) gained nothing, and could starve compactions on a saturated
 node, so it was reverted.
 
 The first change costs 2,100 to 2,300 µs per operation, and the later ones 1,250 to 1,450. The likely cause is the compilers, which redo
