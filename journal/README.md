@@ -5,6 +5,7 @@ One file per design decision: the problem, the options with their numbers, and w
 
 | Area | File | Decision |
 | --- | --- | --- |
+| Overall | [site-as-actor](site-as-actor.md) | A site is one actor, and orders its history in epochs |
 | Records | [dots-per-partition](dots-per-partition.md) | A dot counts one site's deltas in one partition, and carries no epoch |
 | | [contexts](contexts.md) | A context names exactly the changes to its own record, deletes included, without a tombstone |
 | | [record-encoding](record-encoding.md) | A record is its encoded bytes |

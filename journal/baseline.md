@@ -1,7 +1,7 @@
 # The baseline
 
 Commit `01f3781de85234a6835e49114f3877e7c9cc2b8b`, tagged `baseline`, is the first version that runs the
-main job end to end. Nothing in it is tuned.
+registry workload end to end. Nothing in it is tuned.
 
 ## First run with a million records
 
@@ -28,5 +28,5 @@ With 15 server cores, TLS, 3 GiB of heap and 100,000 records, the median of thre
 426 µs each. [docs/performance.md](../docs/performance.md#against-the-baseline) has all runs beside the current code's. So much of
 the 988 µs above came from the shared machine, the small heap and the larger data set, and is no gain of later tuning.
 
-The heal above was not repeated on the tag. A later run of the current code with a million records, at three times the load and with
-ZGC, took 30 s to heal and had failed requests; the cause was not investigated.
+The heal above was not repeated on the tag. A later run with a million records, at three times the load and with
+ZGC, took 30 s to heal and had failed requests; [heal-flow-control.md](heal-flow-control.md) has the later work on heals.
