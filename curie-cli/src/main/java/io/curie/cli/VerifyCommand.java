@@ -1,13 +1,16 @@
 package io.curie.cli;
 
+import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.Json;
+import io.curie.cli.api.RetiredSites;
 import io.curie.cli.verify.Report;
 import io.curie.cli.verify.Verifier;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,11 +61,20 @@ final class VerifyCommand extends BaseCommand {
   }
 
   private List<Verifier.Site> listSites() throws IOException {
-    ClusterFile cluster = target.describeCluster();
     List<Verifier.Site> sites = new ArrayList<>();
-    for (String url : target.getUrls()) {
-      sites.add(new Verifier.Site(url, cluster.connect(List.of(url), target.getTimeout())));
+    if (target.getUrls().isEmpty()) {
+      Map<String, ApiClient> clientsByName = target.connectToAllSites();
+      for (String name : RetiredSites.findSkippedNames(clientsByName)) {
+        printRemark("Skipping " + name + ", which is retired and unreachable.");
+        clientsByName.remove(name);
+      }
+      clientsByName.forEach((name, client) -> sites.add(new Verifier.Site(name, client)));
+    } else {
+      ClusterFile cluster = target.describeCluster();
+      for (String url : target.getUrls()) {
+        sites.add(new Verifier.Site(url, cluster.connect(List.of(url), target.getTimeout())));
+      }
     }
-    return sites.isEmpty() ? Verifier.listSites(cluster, target.getTimeout()) : sites;
+    return sites;
   }
 }

@@ -281,6 +281,7 @@ final class RecoveryTest {
     Polling.waitUntil("the backlog is pruned", TIMEOUT, () -> getBacklogBytes() == 0);
     assertThat(execute("status").output()).contains("retired");
     execute("erase cases filler0 --yes --wait 120").assertSuccess();
+    assertThat(execute("verify --wait 120").assertSuccess().output()).contains("sites: 2");
 
     wipeSite(2);
     assertConvergence();

@@ -4,10 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 
 /** The progress of one erasure in each site, by site name. */
 public record ErasureReport(Map<String, SiteState> sites) {
@@ -27,7 +25,7 @@ public record ErasureReport(Map<String, SiteState> sites) {
     ApiRequest request =
         ApiRequest.administer("erasure.status", Map.of("table", table, "key", key));
     Map<String, SiteState> sites = new LinkedHashMap<>();
-    Set<String> retiredSites = new HashSet<>();
+    var retiredSites = new RetiredSites();
     for (Map.Entry<String, ApiClient> site : clients.entrySet()) {
       try {
         JsonNode result = site.getValue().send(request);
@@ -36,24 +34,13 @@ public record ErasureReport(Map<String, SiteState> sites) {
             site.getKey(),
             new SiteState(
                 result.path("state").asText(), nodes.isEmpty() ? "" : "pending on nodes " + nodes));
-        for (JsonNode peer : site.getValue().send(ApiRequest.getStatus()).path("peers")) {
-          if (peer.path("link").asText().equals("retired")) {
-            retiredSites.add(peer.path("site").asText());
-          }
-        }
+        retiredSites.readStatus(site.getValue());
       } catch (ApiException e) {
-        if (e.getStatus() != ApiException.UNREACHABLE && !e.isTransient()) {
-          throw e;
-        }
+        retiredSites.recordFailure(site.getKey(), e);
         sites.put(site.getKey(), new SiteState("unreachable", String.valueOf(e.getMessage())));
       }
     }
-    sites
-        .entrySet()
-        .removeIf(
-            site ->
-                site.getValue().state().equals("unreachable")
-                    && retiredSites.contains(site.getKey()));
+    sites.keySet().removeAll(retiredSites.getSkippedNames());
     return new ErasureReport(sites);
   }
 

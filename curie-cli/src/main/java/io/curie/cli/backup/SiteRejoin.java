@@ -108,7 +108,10 @@ public final class SiteRejoin {
         fence.path("fenced_actors").forEach(fenced -> finalActors.add(fenced.asInt()));
         return true;
       }
-      obstacle = fence.path("pending_sites") + "; retire any site that is lost";
+      obstacle =
+          "the agreement of "
+              + fence.path("pending_sites")
+              + "; a site that is lost for good must be retired";
     }
     if (!obstacle.equals(lastProgress)) {
       lastProgress = obstacle;
