@@ -1,33 +1,24 @@
 package io.curie.replication.control.coordinator;
 
-import io.curie.crdt.VersionVector;
-import io.curie.protocol.CurieException;
-import io.curie.protocol.Value;
-import io.curie.replication.control.AdminArguments;
 import io.curie.replication.control.CatchUp;
 import io.curie.replication.control.ControlMessage;
 import io.curie.replication.control.Epoch;
 import io.curie.replication.control.PartitionProgress;
-import io.curie.replication.control.Pin;
 import io.curie.replication.control.SiteLayout;
 import io.curie.replication.control.coordinator.ControlCommand.MarkRolledBack;
 import io.curie.replication.control.coordinator.ControlCommand.StartEpoch;
 import io.curie.replication.control.coordinator.ControlReplica.Services;
-import io.curie.replication.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.replication.control.coordinator.CoordinatorMessage.AdminRequest;
 import io.curie.replication.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.replication.control.coordinator.CoordinatorMessage.ShardReport;
 import io.curie.replication.control.layout.LayoutEditor;
 import io.curie.replication.control.layout.LayoutMessage.LayoutReply;
 import io.curie.replication.group.Group;
-import io.curie.replication.group.ProposalListener;
 import io.curie.replication.runtime.Address;
-import io.curie.replication.runtime.ClusterConfig.Node;
 import io.curie.replication.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,14 +32,11 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
-  private static final String STOP_CHECK_OPERATION = "node.ok_to_stop";
-
   /** Shares its wake-ups with Raft's tick, so an idle coordinator adds none. */
   private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
 
-  // The next tick rounds these up to 1 s and 250 ms.
+  /** The next tick rounds this up to 1 s. */
   private static final long MAX_EPOCH_NANOS = Duration.ofMillis(975).toNanos();
-  private static final long PEER_UPDATE_INTERVAL_NANOS = Duration.ofMillis(225).toNanos();
 
   private static final int TICKS_PER_CATCH_UP_CHECK = 2;
   private static final int TICKS_PER_REBALANCE = 10;
@@ -57,6 +45,7 @@ public final class Coordinator {
   private final Environment environment;
   private final Group<Boolean> group;
   private final ControlState state;
+  private final LeadershipTerm term = new LeadershipTerm();
   private final List<SiteLink> links = new ArrayList<>();
   private final Neighbors neighbors;
   private final ProgressTable progress;
@@ -69,18 +58,17 @@ public final class Coordinator {
   private final FirstSync firstSync = new FirstSync(links);
   private final LayoutManager layoutManager;
   private final Retirements retirements;
+  private final AdminHandler adminHandler;
+  private final PeerUpdateSender peerUpdateSender;
   private final Runnable peerUpdateTrigger;
 
   /** Whether this term has committed an epoch, which orders its messages after earlier terms'. */
   private boolean isEstablished;
 
-  private boolean isClosed;
   private boolean isEpochInFlight;
   private boolean isEpochCheckScheduled;
-  private boolean hasNewLeaderHints;
+  private boolean isAnnouncementDue;
   private long epochStartNanos;
-  private long peerUpdateNanos;
-  private long peerUpdateCount;
   private long catchUpStartNanos;
   private long tickCount;
 
@@ -121,24 +109,38 @@ public final class Coordinator {
             retirements,
             links,
             neighbors);
+    adminHandler =
+        new AdminHandler(
+            environment,
+            term,
+            state,
+            layoutManager,
+            nodes,
+            backups,
+            retirements,
+            this::createStatusReport);
+    peerUpdateSender =
+        new PeerUpdateSender(
+            environment, services.directory(), state, links, exchange, catchUpPlanner, retirements);
     peerUpdateTrigger = environment.scheduler().createTrigger(this::sendPeerUpdates);
     catchUpStartNanos = getNowNanos();
   }
 
   void start() {
-    if (isClosed) {
+    if (term.hasEnded()) {
       return;
     }
     LOG.info("This node is the epoch coordinator in term {}", group.getTerm());
 
     layoutManager.commitEdit(
-        editor -> editor.addConfiguredSites(environment.cluster()), onCommit(this::proposeEpoch));
+        editor -> editor.addConfiguredSites(environment.cluster()),
+        term.createListener(this::proposeEpoch));
     isEpochInFlight = true;
     environment.scheduler().scheduleAligned(TICK_INTERVAL, this::tick);
   }
 
   void close() {
-    isClosed = true;
+    term.end();
   }
 
   /** Handles a message for the coordinator. Before the term's first epoch it is dropped. */
@@ -153,19 +155,12 @@ public final class Coordinator {
           .filter(link -> link.getSite() == update.getSite())
           .forEach(link -> receivePeerUpdate(link, update));
     } else if (message instanceof AdminRequest request) {
-      if (request.operation().equals(STOP_CHECK_OPERATION)) {
-        // Only reports that follow the request show a node that was stopped just before it.
-        environment
-            .scheduler()
-            .schedule(NodeTracker.HEALTH_TIMEOUT, () -> answerAdmin(source, request));
-      } else {
-        answerAdmin(source, request);
-      }
+      adminHandler.receive(source, request);
     }
   }
 
   private void tick() {
-    if (isClosed) {
+    if (term.hasEnded()) {
       return;
     }
     environment.scheduler().scheduleAligned(TICK_INTERVAL, this::tick);
@@ -175,7 +170,7 @@ public final class Coordinator {
     tickCount++;
     neighbors.updateLags(state.getEpoch());
     if ((tickCount % TICKS_PER_CATCH_UP_CHECK == 0 && catchUpPlanner.updateRequest())
-        || getNowNanos() - peerUpdateNanos >= PEER_UPDATE_INTERVAL_NANOS) {
+        || peerUpdateSender.isDue()) {
       peerUpdateTrigger.run();
     }
     if (tickCount % TICKS_PER_REBALANCE == 0) {
@@ -190,20 +185,22 @@ public final class Coordinator {
     }
   }
 
-  /** Starts an epoch or announces new leaders if that is due, and repeats while there is work. */
+  /**
+   * Starts an epoch or repeats the announcement if that is due, and repeats while there is work.
+   */
   private void checkEpoch() {
     isEpochCheckScheduled = false;
-    if (isClosed) {
+    if (term.hasEnded()) {
       return;
     }
     boolean hasWork =
         progress.hasWork() || planner.hasLargeAdmission() || planner.isCatchUpStepDue();
-    if (hasWork || hasNewLeaderHints) {
+    if (hasWork || isAnnouncementDue) {
       scheduleEpochCheck();
     }
     if (mayStartEpoch() && (hasWork || getNowNanos() - epochStartNanos >= MAX_EPOCH_NANOS)) {
       proposeEpoch();
-    } else if (hasNewLeaderHints && !isEpochInFlight) {
+    } else if (isAnnouncementDue && !isEpochInFlight) {
       announceEpoch(services.registerClient().getLatestEpoch());
     }
   }
@@ -245,7 +242,7 @@ public final class Coordinator {
     epochStartNanos = getNowNanos();
     group.propose(
         command.toBytes(),
-        onCommit(
+        term.createListener(
             () -> {
               isEstablished = true;
               recordCatchUpStep(
@@ -261,7 +258,7 @@ public final class Coordinator {
         .publishEpoch(
             epoch,
             published -> {
-              if (isClosed) {
+              if (term.hasEnded()) {
                 return;
               }
               if (published == null) {
@@ -279,7 +276,7 @@ public final class Coordinator {
     if (!layoutManager.getProposedLayout().isOpen()
         && published != null
         && firstSync.checkCompletion(published)) {
-      layoutManager.commitEdit(LayoutEditor::openSite, onCommit(this::announceOpening));
+      layoutManager.commitEdit(LayoutEditor::openSite, term.createListener(this::announceOpening));
     }
   }
 
@@ -292,7 +289,7 @@ public final class Coordinator {
     if (published == null) {
       return;
     }
-    hasNewLeaderHints = false;
+    isAnnouncementDue = false;
     SiteLayout layout = state.getLayout();
     var announcement =
         new Announcement(
@@ -330,14 +327,14 @@ public final class Coordinator {
     if (report.layoutVersion() < layout.version()) {
       environment.network().send(source, new LayoutReply(0, layout));
     }
-    hasNewLeaderHints |= nodes.recordReport(source, report);
+    isAnnouncementDue |= nodes.recordReport(source, report);
     boolean hasWork = false;
     for (PartitionProgress partitionProgress : report.progress()) {
       progress.recordProgress(partitionProgress);
       hasWork |= partitionProgress.hasWork();
     }
     layoutManager.finishMoves(report);
-    if (hasWork || hasNewLeaderHints) {
+    if (hasWork || isAnnouncementDue) {
       scheduleEpochCheck();
     }
     // After idleness the first write does not wait for the next check.
@@ -356,7 +353,7 @@ public final class Coordinator {
       // A deposed coordinator also lacks epochs that others have seen, but it cannot commit.
       group.propose(
           new MarkRolledBack().toBytes(),
-          onCommit(
+          term.createListener(
               () ->
                   LOG.error(
                       "Site {} has retired this incarnation, or has seen epochs that it lost in a rollback; merging has stopped",
@@ -372,7 +369,7 @@ public final class Coordinator {
     }
     if ((previous == null && link.findLiveUpdate() != null) || hadDiverged != link.hasDiverged()) {
       // The announcement starts or stops the shards' streams with the site.
-      hasNewLeaderHints = true;
+      isAnnouncementDue = true;
       scheduleEpochCheck();
     }
     if (link.hasDiverged()) {
@@ -399,117 +396,21 @@ public final class Coordinator {
     }
   }
 
+  private StatusReport createStatusReport() {
+    var view =
+        new StatusReport.CoordinatorView(
+            nodes,
+            progress.listCurrent(),
+            links,
+            state.isRolledBack(),
+            getNowNanos() - catchUpStartNanos);
+    return new StatusReport(environment, state.getLayout(), state.getEpoch(), view);
+  }
+
   private void sendPeerUpdates() {
-    if (isClosed) {
-      return;
+    if (!term.hasEnded()) {
+      peerUpdateSender.sendUpdates();
     }
-    peerUpdateNanos = getNowNanos();
-    Epoch epoch = state.getEpoch();
-    SiteLayout layout = state.getLayout();
-    Map<Integer, VersionVector> requests = exchange.planRequests();
-    boolean isTransferring = catchUpPlanner.isTransferring();
-    List<Node> configuredNodes =
-        environment.cluster().sites().get(environment.address().site()).nodes();
-    for (SiteLink link : links) {
-      int site = link.getSite();
-      PeerUpdate last = link.isHeard() ? link.findLastUpdate() : null;
-      int knownNodesHash = last == null ? configuredNodes.hashCode() : last.knownNodesHash();
-      Pin pin = PinPlanner.findPin(epoch, site);
-      var update =
-          new PeerUpdate(
-              epoch.actor(),
-              environment.address().node(),
-              ++peerUpdateCount,
-              link.isHeard(),
-              state.isRolledBack(),
-              link.seesDivergence(),
-              layout.isOpen(),
-              epoch.vector(),
-              exchange.createHistory(link, requests.getOrDefault(site, VersionVector.EMPTY)),
-              new PeerUpdate.CatchUpState(
-                  catchUpPlanner.getPinRequestId(site),
-                  catchUpPlanner.getHeldPinId(site),
-                  isTransferring,
-                  pin,
-                  pin == null ? TermHistory.EMPTY : state.getTerms()),
-              retirements.getAnnounced(),
-              layout.siteNodes().get(site).hashCode(),
-              knownNodesHash == layout.nodes().hashCode() ? List.of() : layout.nodes());
-      link.send(update, services.directory().getNodeIds(site));
-    }
-  }
-
-  private void answerAdmin(Address source, AdminRequest request) {
-    if (isClosed) {
-      return;
-    }
-    try {
-      executeAdmin(source, request);
-    } catch (CurieException error) {
-      environment.network().send(source, new AdminReply(request.id(), Value.NULL, error));
-    }
-  }
-
-  private void executeAdmin(Address source, AdminRequest request) {
-    SiteLayout layout = layoutManager.getProposedLayout();
-    if (request.operation().equals(AdminClient.STATUS_OPERATION)) {
-      var view =
-          new StatusReport.CoordinatorView(
-              nodes,
-              progress.listCurrent(),
-              links,
-              state.isRolledBack(),
-              getNowNanos() - catchUpStartNanos);
-      Value status =
-          new StatusReport(environment, state.getLayout(), state.getEpoch(), view).toValue();
-      environment.network().send(source, new AdminReply(request.id(), status, null));
-    } else if (BackupOperations.serves(request.operation())) {
-      Value result = backups.execute(request.operation(), new AdminArguments(request.arguments()));
-      environment.network().send(source, new AdminReply(request.id(), result, null));
-    } else if (request.operation().equals("site.describe")
-        || request.operation().equals("site.fence")) {
-      var arguments = new AdminArguments(request.arguments());
-      Value result =
-          request.operation().equals("site.fence")
-              ? retirements.fence(arguments)
-              : retirements.describeSite(arguments);
-      environment.network().send(source, new AdminReply(request.id(), result, null));
-    } else if (request.operation().equals(STOP_CHECK_OPERATION)) {
-      Value result =
-          new NodeOperations(layout, request.arguments())
-              .checkStop(nodes.listUnhealthyNodes(layout));
-      environment.network().send(source, new AdminReply(request.id(), result, null));
-    } else {
-      layoutManager.commitEdit(
-          switch (request.operation()) {
-            case "site.open" -> LayoutEditor::openSite;
-            case "site.retire" -> retirements.retire(new AdminArguments(request.arguments()));
-            default ->
-                new NodeOperations(layout, request.arguments()).planEdit(request.operation());
-          },
-          onCommit(
-              () -> {
-                Value result = Value.from(Map.of("layout_version", state.getLayout().version()));
-                environment.network().send(source, new AdminReply(request.id(), result, null));
-              }));
-    }
-  }
-
-  /** Returns a listener that runs {@code task} if the command commits while this term lasts. */
-  private ProposalListener<Boolean> onCommit(Runnable task) {
-    return new ProposalListener<>() {
-      @Override
-      public void onApplied(Boolean result) {
-        if (!isClosed) {
-          task.run();
-        }
-      }
-
-      @Override
-      public void onUnknown() {
-        // Leadership has ended, and the next coordinator starts from the committed state.
-      }
-    };
   }
 
   private long getNowNanos() {

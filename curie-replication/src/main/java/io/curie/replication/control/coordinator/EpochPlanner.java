@@ -38,14 +38,14 @@ final class EpochPlanner {
       Retirements retirements,
       List<SiteLink> links,
       Neighbors neighbors) {
-    this.retirements = retirements;
-    this.backups = backups;
     this.environment = environment;
     this.state = state;
     this.progress = progress;
     this.received = received;
     this.exchange = exchange;
     this.catchUpPlanner = catchUpPlanner;
+    this.backups = backups;
+    this.retirements = retirements;
     this.links = links;
     this.neighbors = neighbors;
     pacer = new ReplayPacer(environment.clock(), received);
