@@ -11,7 +11,6 @@ import io.curie.replication.group.GroupMessage.Envelope;
 import io.curie.replication.group.GroupMessage.SnapshotChunk;
 import io.curie.replication.group.GroupMessage.SnapshotOffer;
 import io.curie.replication.group.GroupMessage.SnapshotReply;
-import io.curie.replication.group.GroupMessage.TransferId;
 import io.curie.replication.group.ShardState.StoredReplica;
 import io.curie.replication.runtime.Address;
 import io.curie.replication.runtime.Environment;
@@ -41,12 +40,12 @@ public final class GroupHost {
   private static final int MARK_PERSISTENCE_TICKS = 20;
 
   private final Environment environment;
-
   private final StateMachineFactory factory;
   private final ShardLog log;
   private final Peers peers;
   private final ReplicaDriver driver;
   private final SnapshotSenders snapshotSenders;
+  private final SnapshotReceivers snapshotReceivers;
   private final Map<Integer, GroupReplica<?>> replicasById = new HashMap<>();
 
   /** Destroyed replicas whose state is still being cleared. */
@@ -66,14 +65,13 @@ public final class GroupHost {
       Store store,
       Consumer<Runnable> background,
       StateMachineFactory factory) {
-
     this.environment = environment;
-
     this.factory = factory;
     this.log = new ShardLog(environment, log, store);
     peers = new Peers(environment, this.log);
     driver = new ReplicaDriver(environment.scheduler(), background, this.log, this::flush);
     snapshotSenders = new SnapshotSenders(environment);
+    snapshotReceivers = new SnapshotReceivers(environment, this.log, driver);
   }
 
   /** Recovers the log and the replicas, creates their state machines and starts the timers. */
@@ -115,8 +113,10 @@ public final class GroupHost {
     }
     switch (message) {
       case Batch batch -> receiveBatch(source.node(), batch);
-      case SnapshotOffer offer -> receiveOffer(source, offer);
-      case SnapshotChunk chunk -> receiveChunk(source, chunk);
+      case SnapshotOffer offer ->
+          snapshotReceivers.onOffer(replicasById.get(offer.id().groupId()), source, offer);
+      case SnapshotChunk chunk ->
+          snapshotReceivers.onChunk(replicasById.get(chunk.id().groupId()), source, chunk);
       case SnapshotReply reply -> {
         GroupReplica<?> replica = replicasById.get(reply.id().groupId());
         if (replica != null) {
@@ -232,17 +232,10 @@ public final class GroupHost {
     return sumApplicableBytes() > ReplicaDriver.MAX_SLICE_BYTES;
   }
 
-  /** Returns the size of the entries that are committed, but not applied yet. */
   private long sumApplicableBytes() {
     long sizeBytes = 0;
     for (GroupReplica<?> replica : replicas) {
-      if (replica.hasState()) {
-        sizeBytes +=
-            replica
-                .raft
-                .getLog()
-                .getSizeBytes(replica.getAppliedIndex(), replica.raft.getCommitIndex());
-      }
+      sizeBytes += replica.getApplicableBytes();
     }
     return sizeBytes;
   }
@@ -312,43 +305,6 @@ public final class GroupHost {
       case RaftMessage.VoteRequest _ -> peers.isMajorityChecked(replica.getLatestMembership());
       default -> true;
     };
-  }
-
-  private void receiveOffer(Address source, SnapshotOffer offer) {
-    TransferId id = offer.id();
-    GroupReplica<?> replica = replicasById.get(id.groupId());
-    SnapshotReceiver receiver = replica == null ? null : replica.snapshotReceiver;
-    if (receiver != null && receiver.getId().equals(id)) {
-      receiver.acknowledge();
-    } else if (replica != null
-        && log.hasSpace()
-        && (receiver == null || receiver.canBeReplacedBy(id))
-        && replica.raft.acceptSnapshot(
-            source.node(), id.term(), offer.prefix(), offer.senderBase())) {
-      replica.snapshotReceiver =
-          new SnapshotReceiver(
-              replica, offer, log, reply -> environment.network().send(source, reply));
-      replica.updateLeadership();
-      driver.schedule(replica);
-    } else {
-      rejectSnapshot(source, id);
-    }
-  }
-
-  private void receiveChunk(Address source, SnapshotChunk chunk) {
-    GroupReplica<?> replica = replicasById.get(chunk.id().groupId());
-    if (replica != null
-        && replica.snapshotReceiver != null
-        && replica.snapshotReceiver.getId().equals(chunk.id())) {
-      replica.snapshotReceiver.onChunk(chunk);
-      driver.schedule(replica);
-    } else {
-      rejectSnapshot(source, chunk.id());
-    }
-  }
-
-  private void rejectSnapshot(Address source, TransferId id) {
-    environment.network().send(source, new SnapshotReply(id, SnapshotReply.REJECTED));
   }
 
   /** Turns every replica recovering, in the same log write that starts a new generation. */

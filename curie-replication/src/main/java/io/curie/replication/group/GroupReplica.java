@@ -229,6 +229,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     return raftLog.getSizeBytes(getAppliedIndex(), raftLog.getLastIndex());
   }
 
+  /** Returns the size of the entries that are committed, but not applied yet. */
+  long getApplicableBytes() {
+    return hasState() ? raft.getLog().getSizeBytes(getAppliedIndex(), raft.getCommitIndex()) : 0;
+  }
+
   @Override
   public boolean hasState() {
     return !isDestroyed && raft.hasState();
