@@ -59,7 +59,7 @@ public final class CrdtRecord {
     this.changedFieldMask = changedFieldMask;
   }
 
-  /** Wraps the bytes of an ordinary record without copying or parsing them. */
+  /** Decodes a record. An ordinary one wraps {@code bytes} without copying or parsing them. */
   public static CrdtRecord fromBytes(byte[] bytes) {
     if (bytes.length == 0) {
       return EMPTY;
@@ -142,7 +142,6 @@ public final class CrdtRecord {
         summary.totalCount() == 0
             ? List.of()
             : Entries.filter(openReader().listOutline(), Entry::isTotal);
-
     return new ReadContext(
         getFrontier(), sequences, getOldestSequences(), summary.idDigest(), totals);
   }
@@ -308,12 +307,11 @@ public final class CrdtRecord {
     if (splice.isEmpty()) {
       return this;
     }
+    VersionVector frontier = source.getActors().including(delta.getDot());
     if (!splice.fitsInSegment()) {
-      return create(
-          source.getActors().including(delta.getDot()), splice.listResult(), delta.getFieldMask());
+      return create(frontier, splice.listResult(), delta.getFieldMask());
     }
 
-    VersionVector frontier = source.getActors().including(delta.getDot());
     ByteWriter header = encodeHeader(bytes[FLAGS_OFFSET], frontier);
     var result =
         new CrdtRecord(splice.encode(header, frontier), null, identity, delta.getFieldMask());

@@ -88,8 +88,8 @@ public interface ReplicaReply {
               reader.readBoolean());
       case 20 -> new BackedUp(BackupPage.decode(reader));
       case 21 -> new Confirmed();
-      case 23 -> new Stopped(reader.readList(StoppedReplica::decode), VersionVector.decode(reader));
       case 22 -> new ErasedKeys(reader.readList(RecordKey::decode));
+      case 23 -> new Stopped(reader.readList(StoppedReplica::decode), VersionVector.decode(reader));
       default -> throw new MalformedDataException("replica reply has an unknown tag");
     };
   }
@@ -123,7 +123,7 @@ public interface ReplicaReply {
     }
   }
 
-  /** Nothing was done. The shard believes that {@code leaderNode} leads; -1 if it has no idea. */
+  /** Nothing was done. The shard believes that {@code leaderNode} leads; -1 if unknown. */
   record NotLeader(int leaderNode) implements ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
