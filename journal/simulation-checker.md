@@ -47,6 +47,17 @@ A seed replays only at its own commit.
 | With the lasting outage, before site operations | 9,000 | None |
 | With the first site operations | An estimated 14,000, in batches that were stopped early | 14: one in the checker's handling of `node.add` (below), and 13 during restores, rollbacks and site additions. Four were traced and fixed, in the system or its checker; the other nine preceded those fixes and were not traced |
 | `9e103d5`, and without site operations shortly before it | 2,200, and 5,000 | None |
+| `f8d63bc` | 35,996 completed; about 20,000 more, by the rate, were stopped | No wrong answer. One availability failure, and four seeds that did not end; see below. |
+
+Not fixed at `f8d63bc`:
+
+- **Seed 40000812: a refilled node recovers twice.** A node started with an empty disk and was refilled. Twenty-two seconds later a replica
+  move made it talk to a peer that still remembered its old disk. The empty start had not counted as a loss of data, so the node put all of
+  that shard's replicas into recovery again. A second replica was down, and the partition waited for it. The likely fix is to ignore marks from before an
+  empty start unless the node has founding replicas. It touches the detection of rollbacks, so it needs a large run of its own.
+- **Four batches of 1,000 each had one seed still running**, minutes after others had ended. The runner does not print which. Two were in the rolling restart
+  of a site addition, where `node.ok_to_stop` never agreed, so these are probably liveness failures. A partition that is written faster than it can be
+  copied is known never to finish its move, and may be the cause. The other two were in the ordinary workload.
 
 ## Bugs in the checker
 
