@@ -10,12 +10,10 @@ import io.curie.bench.oracle.View;
 import io.curie.bench.oracle.Visibility;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
-import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
 import io.curie.protocol.Value;
-import io.curie.protocol.Where;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,14 +23,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -40,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of a workload on one new table. Only the workload's thread may change phases. */
 public final class Run implements AutoCloseable {
-  private static final long POLL_INTERVAL_MILLIS = 25;
   private static final int MAX_PRINTED_FAULTS = 20;
 
   /**
@@ -71,9 +66,9 @@ public final class Run implements AutoCloseable {
   private final Oracle oracle;
   private final CpuAccount cpu;
   private final VisibilityProbe probe;
+  private final Convergence convergence;
   private final List<Driver.Connection> setupConnections = new ArrayList<>();
   private final List<Session> sessions = new ArrayList<>();
-  private final List<String> indexes = new CopyOnWriteArrayList<>();
   private final Set<ErrorCode> printedErrorCodes = ConcurrentHashMap.newKeySet();
   private final AtomicLong wrongResultCount = new AtomicLong();
   private final ScheduledExecutorService scheduler =
@@ -103,6 +98,7 @@ public final class Run implements AutoCloseable {
       setupConnections.add(testbed.setupDriver().connect(site));
     }
     probe = new VisibilityProbe(getProbeTable(), setupConnections, visibility, this::getPhase);
+    convergence = new Convergence(settings, setupConnections, visibility, probe);
   }
 
   /** Declares the table in all sites, and starts probing and reporting progress. */
@@ -141,6 +137,10 @@ public final class Run implements AutoCloseable {
 
   public Testbed getTestbed() {
     return testbed;
+  }
+
+  public Convergence getConvergence() {
+    return convergence;
   }
 
   public Phase getPhase() {
@@ -203,7 +203,7 @@ public final class Run implements AutoCloseable {
     var definition = new Request.PutIndex(getTable(), index, fields);
     List<Integer> sites = new ArrayList<>();
     for (int site = 0; site < getSiteCount(); site++) {
-      if (send(site, definition) instanceof Response.Failure failure) {
+      if (setupConnections.get(site).send(definition).join() instanceof Response.Failure failure) {
         reportError(failure);
       } else {
         sites.add(site);
@@ -212,15 +212,7 @@ public final class Run implements AutoCloseable {
     if (sites.isEmpty()) {
       throw new IOException("no site accepted the definition of index " + index);
     }
-    long deadlineNanos = Clock.getNanos() + settings.timeout().toNanos();
-    for (int site : sites) {
-      var request = new Request.GetIndex(getTable(), index);
-      waitUntil(
-          () -> send(site, request) instanceof Response.IndexInfo info && info.ready(),
-          deadlineNanos,
-          "index " + index + " is not ready in site " + site);
-    }
-    indexes.add(index);
+    convergence.awaitIndex(index, sites);
   }
 
   /** Returns the fault injector, or throws {@link IllegalArgumentException} if there is none. */
@@ -257,46 +249,6 @@ public final class Run implements AutoCloseable {
     }
   }
 
-  public double awaitConvergence() throws IOException, InterruptedException {
-    return awaitConvergence(settings.timeout());
-  }
-
-  /** Waits until all sites hold and index every write acknowledged so far; returns the seconds. */
-  public double awaitConvergence(Duration timeout) throws IOException, InterruptedException {
-    long startNanos = Clock.getNanos();
-    long deadlineNanos = startNanos + timeout.toNanos();
-    String fault = "the sites did not converge within " + timeout.toSeconds() + " s";
-    waitUntil(() -> visibility.getCommonHorizonNanos() > startNanos, deadlineNanos, fault);
-    for (String index : indexes) {
-      // An ordered page asks every partition; an unordered one would ask a single shard.
-      var query = new Request.Query(getTable(), index, Where.ALL, Order.ASCENDING, 1, null, null);
-      for (int site : IntStream.range(0, getSiteCount()).toArray()) {
-        waitUntil(
-            () -> send(site, query) instanceof Response.QueryPage page && !page.indexing(),
-            deadlineNanos,
-            fault);
-      }
-    }
-    return Clock.getSecondsSince(startNanos);
-  }
-
-  /** Waits until each side of a split holds every write that it has acknowledged so far. */
-  public void awaitConvergenceOfSides() throws IOException, InterruptedException {
-    long startNanos = Clock.getNanos();
-    waitUntil(
-        () -> visibility.hasDeliveredReachable(startNanos),
-        startNanos + settings.timeout().toNanos(),
-        "the sides did not converge within " + settings.timeout().toSeconds() + " s");
-  }
-
-  /** Waits until the sites that were cut off from each other lag by less than a second again. */
-  public void awaitLagRecovery() throws IOException, InterruptedException {
-    waitUntil(
-        probe::hasRecovered,
-        Clock.getNanos() + settings.timeout().toNanos(),
-        "the replication lag did not recover within " + settings.timeout().toSeconds() + " s");
-  }
-
   /**
    * Compares converged sites with each other and with the writes, and each index with a full scan.
    */
@@ -310,7 +262,10 @@ public final class Run implements AutoCloseable {
     }
   }
 
-  /** Returns the result of an administrative operation, or throws {@link UncheckedIOException}. */
+  /**
+   * Returns the result of an administrative operation, or throws {@link
+   * java.io.UncheckedIOException}.
+   */
   public Value administer(int site, String operation, Map<String, ?> arguments) {
     return ((Response.Admin)
             setupConnections.get(site).call(new Request.Admin(operation, Value.from(arguments))))
@@ -323,7 +278,6 @@ public final class Run implements AutoCloseable {
 
   /** Returns the number of deleted records that are still stored, summed over the sites. */
   public long countTombstones() {
-
     return IntStream.range(0, getSiteCount())
         .mapToObj(site -> administer(site, "verify", Map.of()).asMap())
         .mapToLong(result -> Objects.requireNonNull(result.get("tombstone_count")).asLong())
@@ -356,7 +310,7 @@ public final class Run implements AutoCloseable {
   public void verifyUnmeasured() throws IOException, InterruptedException {
     long startNanos = Clock.getNanos();
     double startCpuSeconds = cpu.readTotalSeconds();
-    awaitConvergence();
+    convergence.awaitAllSites();
     verify();
     phase.excludeWork(Clock.getSecondsSince(startNanos), cpu.readTotalSeconds() - startCpuSeconds);
   }
@@ -413,20 +367,5 @@ public final class Run implements AutoCloseable {
   private void checkScan(
       Driver.Connection connection, BiConsumer<String, Value.ObjectValue> listener) {
     oracle.checkScan(connection.scanTable(getTable()), visibility.openView(0), listener);
-  }
-
-  private Response send(int site, Request request) {
-    return setupConnections.get(site).send(request).join();
-  }
-
-  private static void waitUntil(
-      BooleanSupplier condition, long deadlineNanos, String timeoutMessage)
-      throws IOException, InterruptedException {
-    while (!condition.getAsBoolean()) {
-      if (Clock.getNanos() > deadlineNanos) {
-        throw new IOException(timeoutMessage);
-      }
-      Thread.sleep(POLL_INTERVAL_MILLIS);
-    }
   }
 }

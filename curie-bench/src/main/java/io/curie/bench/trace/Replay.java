@@ -155,7 +155,8 @@ final class Replay implements AutoCloseable {
     switch (control) {
       case TraceLine.DefineIndex index -> run.defineIndex(index.name(), index.fields());
       case TraceLine.AwaitConvergence wait ->
-          run.getPhase().addFigure("convergence_seconds", run.awaitConvergence(wait.timeout()));
+          run.getPhase()
+              .addFigure("convergence_seconds", run.getConvergence().awaitAllSites(wait.timeout()));
       case TraceLine.BeginPhase phase ->
           runExclusively(() -> run.beginPhase(phase.name(), phase.timed()));
       case TraceLine.Cut cut -> runExclusively(() -> run.cutLinks(cut.links()));

@@ -50,7 +50,7 @@ public final class ClassesWorkload implements Workload {
       throws IOException, InterruptedException {
     run.beginPhase(name, timed);
     Steps.applyLoad(run, source, options.getPacing(), seconds);
-    run.awaitConvergence();
+    run.getConvergence().awaitAllSites();
     run.endPhase();
   }
 }

@@ -128,15 +128,20 @@ public final class FailoverWorkload implements Workload {
     long startNanos = injectionNanos - WINDOW_BEFORE_INJECTION.toNanos();
     long endNanos = injectionNanos + WINDOW_AFTER_INJECTION.toNanos();
     phase.addFigure(
-        "other_p99_ms_before", computeMillis(samples, Scope.OTHER, Long.MIN_VALUE, startNanos, 99));
+        "other_p99_ms_before",
+        computePercentileMillis(samples, Scope.OTHER, Long.MIN_VALUE, startNanos, 99));
     phase.addFigure(
-        "other_p99_ms_during", computeMillis(samples, Scope.OTHER, startNanos, endNanos, 99));
+        "other_p99_ms_during",
+        computePercentileMillis(samples, Scope.OTHER, startNanos, endNanos, 99));
     phase.addFigure(
-        "other_p99_ms_after", computeMillis(samples, Scope.OTHER, endNanos, Long.MAX_VALUE, 99));
+        "other_p99_ms_after",
+        computePercentileMillis(samples, Scope.OTHER, endNanos, Long.MAX_VALUE, 99));
     phase.addFigure(
-        "affected_max_ms", computeMillis(samples, Scope.AFFECTED, Long.MIN_VALUE, endNanos, 100));
+        "affected_max_ms",
+        computePercentileMillis(samples, Scope.AFFECTED, Long.MIN_VALUE, endNanos, 100));
     phase.addFigure(
-        "query_max_ms", computeMillis(samples, Scope.QUERY, Long.MIN_VALUE, endNanos, 100));
+        "query_max_ms",
+        computePercentileMillis(samples, Scope.QUERY, Long.MIN_VALUE, endNanos, 100));
     run.endPhase();
   }
 
@@ -150,7 +155,7 @@ public final class FailoverWorkload implements Workload {
           Duration.ofSeconds(
               repair == NodeFault.RESTART ? options.warmupSeconds : options.durationSeconds));
     }
-    run.awaitConvergence();
+    run.getConvergence().awaitAllSites();
     run.endPhase();
   }
 
@@ -167,7 +172,7 @@ public final class FailoverWorkload implements Workload {
   }
 
   /** Returns a percentile of the latency of the requests that were due in the given interval. */
-  private static double computeMillis(
+  private static double computePercentileMillis(
       Collection<Sample> samples, Scope scope, long startNanos, long endNanos, double percentile) {
     var micros = new Histogram(3);
     for (Sample sample : samples) {

@@ -56,7 +56,7 @@ public final class HealWorkload implements Workload {
     Steps.sendBulks(run, (site, random) -> changesBySite.get(site).createRequest(site, random));
     Steps.recordDiskBytes(run);
     if (options.splitSeconds > 0) {
-      run.awaitConvergenceOfSides();
+      run.getConvergence().awaitSides();
       if (pacing.isOpenLoop()) {
         run.beginPhase("split", true);
         Steps.applyLoad(run, liveSource, pacing, options.splitSeconds);
@@ -66,7 +66,7 @@ public final class HealWorkload implements Workload {
     try (Load _ = run.startLoad(liveSource, pacing)) {
       long wireBytes = Steps.healSplit(run);
       if (pacing.isOpenLoop()) {
-        run.awaitLagRecovery();
+        run.getConvergence().awaitLagRecovery();
         heal.addFigure("lag_recovery_seconds", Clock.getSecondsSince(heal.getStartNanos()));
       } else {
         long changeBytes = countDeliveredChangeBytes(run);

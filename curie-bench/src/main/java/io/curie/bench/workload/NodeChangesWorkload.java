@@ -70,7 +70,7 @@ public final class NodeChangesWorkload implements Workload {
       }
     }
     run.endPhase();
-    run.awaitConvergence();
+    run.getConvergence().awaitAllSites();
   }
 
   private static Map<String, Value> describeNode(Value node) {

@@ -66,6 +66,6 @@ public final class PatternsWorkload implements Workload {
       phase.excludeWork(PAUSE_SECONDS, 0);
     }
     run.endPhase();
-    run.awaitConvergence();
+    run.getConvergence().awaitAllSites();
   }
 }

@@ -54,7 +54,7 @@ final class Steps {
     Phase phase = run.beginPhase(name, false);
     sendBulks(run, createBulkSource(run, writeCount, writeBytes, factory));
     phase.addFigure("acknowledged_seconds", Clock.getSecondsSince(phase.getStartNanos()));
-    run.awaitConvergence();
+    run.getConvergence().awaitAllSites();
     recordDiskBytes(run);
     PhaseResult result = run.endPhase();
     if (result.errorCount() > writeCount / 100) {
@@ -88,7 +88,7 @@ final class Steps {
     if (options.warmupSeconds > 0) {
       run.beginPhase("warmup", false);
       applyLoad(run, source, options.getPacing(), options.warmupSeconds);
-      run.awaitConvergence();
+      run.getConvergence().awaitAllSites();
       run.endPhase();
     }
   }
@@ -102,7 +102,7 @@ final class Steps {
     run.beginPhase(name, true);
     applyLoad(run, source, pacing, seconds);
     PhaseResult result = run.endPhase();
-    run.awaitConvergence();
+    run.getConvergence().awaitAllSites();
     return result;
   }
 
@@ -163,7 +163,7 @@ final class Steps {
   static long healSplit(Run run) throws IOException, InterruptedException {
     Map<FaultInjector.Link, Long> bytesBefore = run.getFaultInjector().readLinkBytes();
     run.healLinks();
-    run.getPhase().addFigure("convergence_seconds", run.awaitConvergence());
+    run.getPhase().addFigure("convergence_seconds", run.getConvergence().awaitAllSites());
     Map<FaultInjector.Link, Long> bytes = new HashMap<>(run.getFaultInjector().readLinkBytes());
     bytesBefore.forEach((link, count) -> bytes.merge(link, -count, Long::sum));
     long splitBytes =
@@ -175,7 +175,8 @@ final class Steps {
   }
 
   static void runVerification(Run run) throws IOException, InterruptedException {
-    run.beginPhase("verify", false).addFigure("convergence_seconds", run.awaitConvergence());
+    run.beginPhase("verify", false)
+        .addFigure("convergence_seconds", run.getConvergence().awaitAllSites());
     run.verify();
     run.endPhase();
   }
