@@ -1,5 +1,8 @@
 package io.curie.cli.dev;
 
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * The properties of a local cluster that are fixed at its creation.
  *
@@ -45,5 +48,10 @@ public record ClusterShape(
       throw new IllegalArgumentException(
           "%s is %d; the minimum is %d".formatted(name, value, minimum));
     }
+  }
+
+  /** Returns the nodes that {@code site} has when it is created. */
+  List<NodeId> listInitialNodes(int site) {
+    return IntStream.range(0, nodeCount).mapToObj(node -> new NodeId(site, node)).toList();
   }
 }

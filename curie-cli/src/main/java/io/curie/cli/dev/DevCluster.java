@@ -1,9 +1,6 @@
 package io.curie.cli.dev;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
-import io.curie.cli.api.ApiException;
-import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.Membership;
 import io.curie.cli.proxy.LinkId;
@@ -25,7 +22,6 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,23 +33,14 @@ import java.util.stream.Stream;
 public final class DevCluster implements AutoCloseable {
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(15);
 
-  /** Limits the wait for a restarted node, which may depend on nodes that are down. */
-  private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(30);
-
-  /** The state of a node's process. */
-  public enum NodeState {
-    STOPPED,
-    PAUSED,
-    UNREADY,
-    READY
-  }
-
   private final DevDirectory directory;
   private final Launcher launcher;
+  private final NodeMonitor monitor;
 
   private DevCluster(Path root) throws IOException {
     directory = new DevDirectory(root.toRealPath());
     launcher = new Launcher(directory);
+    monitor = new NodeMonitor(directory);
   }
 
   public static boolean exists(Path root) {
@@ -66,13 +53,9 @@ public final class DevCluster implements AutoCloseable {
     var ports = new PortPlan(shape, 0);
     List<NodeId> nodes = new ArrayList<>();
     List<ClusterConfig.Site> sites = new ArrayList<>();
-    for (int site : IntStream.range(0, shape.siteCount()).toArray()) {
-      List<NodeId> siteNodes =
-          IntStream.range(0, shape.nodeCount()).mapToObj(node -> new NodeId(site, node)).toList();
-      nodes.addAll(siteNodes);
-      sites.add(
-          new ClusterConfig.Site(
-              NodeId.getSiteName(site), siteNodes.stream().map(ports::describeNode).toList()));
+    for (int site = 0; site < shape.siteCount(); site++) {
+      nodes.addAll(shape.listInitialNodes(site));
+      sites.add(ports.describeSite(site));
     }
     var cluster = new DevCluster(PrivateFiles.createDirectories(root));
     String token =
@@ -115,32 +98,22 @@ public final class DevCluster implements AutoCloseable {
   }
 
   public List<NodeId> listNodes(int site) throws IOException {
-    DevState state = directory.readState();
-    checkSite(state, site);
-    return state.nodes().stream().filter(id -> id.site() == site).toList();
+    return directory.readState().listNodes(site);
   }
 
   /** Returns a client that fails over between the nodes of {@code site}. */
   public ApiClient connectToSite(int site) throws IOException {
-    checkSite(directory.readState(), site);
+    directory.readState().checkSite(site);
     return describe().connectToSite(site, ApiClient.DEFAULT_TIMEOUT);
   }
 
   /** Returns a client for one node. */
   public ApiClient connectToNode(NodeId id, Duration timeout) throws IOException {
-    String url = directory.readState().getPorts().getClientUrl(id);
-    return ClusterFile.read(getDirectory()).connect(List.of(url), timeout);
+    return monitor.connectToNode(id, timeout);
   }
 
   public NodeState getNodeState(NodeId id) throws IOException {
-    DetachedProcess process = directory.getNodeProcess(id);
-    if (!process.isRunning()) {
-      return NodeState.STOPPED;
-    }
-    if (process.isPaused()) {
-      return NodeState.PAUSED;
-    }
-    return connectToNode(id, Duration.ZERO).isReady() ? NodeState.READY : NodeState.UNREADY;
+    return monitor.getNodeState(id);
   }
 
   /** Returns whether the cluster has been started and not stopped. */
@@ -172,8 +145,7 @@ public final class DevCluster implements AutoCloseable {
           launcher.startNodes(state, state.nodes());
           return state;
         });
-    waitUntilAll(
-        directory.readState().nodes(), "ready", node -> node.isReady() || isFirstSyncBlocked(node));
+    monitor.waitUntilStarted(directory.readState().nodes());
   }
 
   /** Stops all processes gracefully and forgets the cuts. The data remains. */
@@ -198,8 +170,8 @@ public final class DevCluster implements AutoCloseable {
         state -> {
           Set<LinkId> cuts = new HashSet<>(state.cuts());
           for (LinkId link : links) {
-            checkSite(state, link.sourceSite());
-            checkSite(state, link.targetSite());
+            state.checkSite(link.sourceSite());
+            state.checkSite(link.targetSite());
             if (link.sourceSite() == link.targetSite()) {
               throw new IllegalArgumentException("link " + link + " needs two different sites");
             }
@@ -235,8 +207,7 @@ public final class DevCluster implements AutoCloseable {
           launcher.startNodes(state, nodes);
           return state;
         });
-    waitUntilAll(nodes, "live", ApiClient::isLive);
-    Polling.pollUntil(REJOIN_TIMEOUT, () -> !isWorthWaitingFor(nodes));
+    monitor.waitUntilRejoined(nodes);
   }
 
   /** Kills {@code nodes} and deletes their data. Those that were running start again. */
@@ -255,15 +226,16 @@ public final class DevCluster implements AutoCloseable {
             FileTrees.deleteTree(directory.getDataDirectory(id));
           }
           for (int site = 0; site < state.shape().siteCount(); site++) {
-            if (nodes.containsAll(listNodes(site))) {
+            List<NodeId> siteNodes = state.listNodes(site);
+            if (nodes.containsAll(siteNodes)) {
               ClusterInitializer.setFounders(
-                  listNodes(site).stream().map(directory::getConfigFile).toList());
+                  siteNodes.stream().map(directory::getConfigFile).toList());
             }
           }
           launcher.startNodes(state, runningNodes);
           return state;
         });
-    waitUntilAll(runningNodes, "live", ApiClient::isLive);
+    monitor.waitUntilLive(runningNodes);
   }
 
   /** Sends SIGSTOP to {@code nodes}. */
@@ -278,7 +250,7 @@ public final class DevCluster implements AutoCloseable {
 
   /** Returns the lowest node id that {@code site} has never used. */
   public NodeId findUnusedNodeId(int site) throws IOException {
-    checkSite(directory.readState(), site);
+    directory.readState().checkSite(site);
     var id = new NodeId(site, 0);
     while (Files.exists(directory.getConfigFile(id))) {
       id = new NodeId(site, id.node() + 1);
@@ -310,10 +282,13 @@ public final class DevCluster implements AutoCloseable {
           launcher.startNodes(state, List.of(id));
           return state;
         });
-    waitUntilAll(List.of(id), "ready", ApiClient::isReady);
+    monitor.waitUntilReady(List.of(id));
   }
 
-  /** Stops each of {@code nodes} gracefully once its site can spare it, and starts it again. */
+  /**
+   * Stops each of {@code nodes} gracefully once {@code node.ok_to_stop} allows it, and starts it
+   * again.
+   */
   public void restartInTurn(List<NodeId> nodes) throws IOException {
     for (NodeId id : nodes) {
       var membership = new Membership(connectToSite(id.site()));
@@ -327,7 +302,7 @@ public final class DevCluster implements AutoCloseable {
             launcher.startNodes(state, List.of(id));
             return state;
           });
-      waitUntilAll(List.of(id), "ready", ApiClient::isReady);
+      monitor.waitUntilReady(List.of(id));
     }
   }
 
@@ -341,10 +316,7 @@ public final class DevCluster implements AutoCloseable {
     }
     DevState before = directory.readState();
     int site = before.shape().siteCount();
-    List<NodeId> siteNodes =
-        IntStream.range(0, before.shape().nodeCount())
-            .mapToObj(node -> new NodeId(site, node))
-            .toList();
+    List<NodeId> siteNodes = before.shape().listInitialNodes(site);
     directory.update(
         previousState -> {
           DevState state = previousState.withSite(siteNodes);
@@ -352,15 +324,13 @@ public final class DevCluster implements AutoCloseable {
           ClusterInitializer.addSite(
               getDirectory(),
               previousState.nodes().stream().map(directory::getConfigFile).toList(),
-              new ClusterConfig.Site(
-                  NodeId.getSiteName(site),
-                  siteNodes.stream().map(state.getPorts()::describeNode).toList()));
+              state.getPorts().describeSite(site));
           launcher.configureProxy(state);
           return state;
         });
     restartInTurn(before.nodes());
     restart(siteNodes);
-    waitUntilAll(siteNodes, "ready", ApiClient::isReady);
+    monitor.waitUntilReady(siteNodes);
     return site;
   }
 
@@ -407,63 +377,6 @@ public final class DevCluster implements AutoCloseable {
     }
   }
 
-  @FunctionalInterface
-  private interface Probe {
-    boolean isPassed(ApiClient node) throws IOException;
-  }
-
-  /** Waits until all {@code nodes} pass {@code probe}, and fails as soon as one of them exits. */
-  private void waitUntilAll(List<NodeId> nodes, String stateName, Probe probe) throws IOException {
-    List<DetachedProcess> processes = nodes.stream().map(directory::getNodeProcess).toList();
-    for (NodeId id : nodes) {
-      ApiClient client = connectToNode(id, Duration.ZERO);
-      Polling.waitUntil(
-          "%s is %s; see %s".formatted(id, stateName, directory.getNodeProcess(id).getLogFile()),
-          Launcher.START_TIMEOUT,
-          () -> {
-            for (DetachedProcess process : processes) {
-              process.checkRunning();
-            }
-            return probe.isPassed(client);
-          });
-    }
-  }
-
-  /** Returns whether one of {@code nodes} is unready although most of its site is up. */
-  private boolean isWorthWaitingFor(List<NodeId> nodes) throws IOException {
-    for (NodeId id : nodes) {
-      directory.getNodeProcess(id).checkRunning();
-      int downCount = 0;
-      for (NodeId peer : listNodes(id.site())) {
-        DetachedProcess process = directory.getNodeProcess(peer);
-        downCount += process.isRunning() && !process.isPaused() ? 0 : 1;
-      }
-      if (downCount <= 1
-          && getNodeState(id) == NodeState.UNREADY
-          && !isFirstSyncBlocked(connectToNode(id, Duration.ZERO))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns whether the site of {@code node} awaits a first sync that a cut may prevent. */
-  private boolean isFirstSyncBlocked(ApiClient node) throws IOException {
-    if (directory.readState().cuts().isEmpty()) {
-      return false;
-    }
-    try {
-      JsonNode status = node.send(ApiRequest.getStatus());
-      return status.path("awaiting_first_sync").asBoolean()
-          && status.path("state").asText().equals("healthy");
-    } catch (ApiException e) {
-      if (e.getStatus() != ApiException.UNREACHABLE && !e.isTransient()) {
-        throw e;
-      }
-      return false;
-    }
-  }
-
   private List<DetachedProcess> getProcesses(DevState state, List<NodeId> nodes) {
     for (NodeId id : nodes) {
       if (!state.nodes().contains(id)) {
@@ -471,13 +384,5 @@ public final class DevCluster implements AutoCloseable {
       }
     }
     return nodes.stream().map(directory::getNodeProcess).toList();
-  }
-
-  private static void checkSite(DevState state, int site) {
-    int siteCount = state.shape().siteCount();
-    if (site < 0 || site >= siteCount) {
-      throw new IllegalArgumentException(
-          "site is %d, but the sites are 0 to %d".formatted(site, siteCount - 1));
-    }
   }
 }

@@ -55,4 +55,17 @@ record DevState(
         nodes.stream().flatMap(node -> ports.listRoutes(node).stream()).toList(),
         cuts);
   }
+
+  List<NodeId> listNodes(int site) {
+    checkSite(site);
+    return nodes.stream().filter(id -> id.site() == site).toList();
+  }
+
+  void checkSite(int site) {
+    int siteCount = shape.siteCount();
+    if (site < 0 || site >= siteCount) {
+      throw new IllegalArgumentException(
+          "site is %d, but the sites are 0 to %d".formatted(site, siteCount - 1));
+    }
+  }
 }

@@ -69,6 +69,13 @@ record PortPlan(ClusterShape shape, int addedSiteCount) {
     return (shape.tls() ? "https://" : "http://") + describeNode(id).clientEndpoint();
   }
 
+  /** Returns {@code site} with its initial nodes. */
+  ClusterConfig.Site describeSite(int site) {
+    return new ClusterConfig.Site(
+        NodeId.getSiteName(site),
+        shape.listInitialNodes(site).stream().map(this::describeNode).toList());
+  }
+
   ClusterConfig.Node describeNode(NodeId id) {
     return new ClusterConfig.Node(
         id.node(),
