@@ -89,10 +89,9 @@ final class SiteAdminCommand {
 
     @Override
     void run() throws IOException {
-      if (!isConfirmed) {
-        throw new IllegalArgumentException(
-            "until it has synced, the site would report the other sites' records as absent; confirm with --yes");
-      }
+      checkConfirmed(
+          isConfirmed,
+          "until it has synced, the site would report the other sites' records as absent");
       connect().send(ApiRequest.administer("site.open", Map.of()));
       printResult("The site serves clients.");
     }
@@ -114,9 +113,7 @@ final class SiteAdminCommand {
     void run() throws IOException {
       var retirement = SiteRetirement.plan(target.connectToAllSites(), name, this::printRemark);
       printResult(retirement.describeLoss());
-      if (!isConfirmed) {
-        throw new IllegalArgumentException("nothing changed; confirm with --yes");
-      }
+      checkConfirmed(isConfirmed, "nothing changed");
       retirement.commit();
       printResult(
           "Retired %s%s in %d sites."
@@ -163,10 +160,7 @@ final class SiteAdminCommand {
 
     @Override
     void run() throws IOException {
-      if (!isConfirmed) {
-        throw new IllegalArgumentException(
-            "a salvage stops the site until its nodes restart; confirm with --yes");
-      }
+      checkConfirmed(isConfirmed, "a salvage stops the site until its nodes restart");
       Manifest manifest =
           new BackupWriter(connect(), new BackupDirectory(root), this::printRemark).createSalvage();
       printResult(manifest.id());
@@ -183,7 +177,6 @@ final class SiteAdminCommand {
       name = "rejoin",
       description = "Merge a salvage into the cluster, once its site is rebuilt.")
   static final class Rejoin extends SiteCommand {
-
     @Parameters(
         paramLabel = "BACKUPS",
         description = "The directory given to `curie site salvage`.")
@@ -194,6 +187,12 @@ final class SiteAdminCommand {
       long changedCount =
           new SiteRejoin(connect(), new BackupDirectory(root)).run(this::printRemark);
       printResult("Merged the salvage; it changed %d records.".formatted(changedCount));
+    }
+  }
+
+  private static void checkConfirmed(boolean isConfirmed, String consequence) {
+    if (!isConfirmed) {
+      throw new IllegalArgumentException(consequence + "; confirm with --yes");
     }
   }
 }

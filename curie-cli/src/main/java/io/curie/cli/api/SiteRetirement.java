@@ -30,7 +30,7 @@ public record SiteRetirement(
     List<ApiClient> survivors = new ArrayList<>();
     Set<Integer> actors = new TreeSet<>();
     Set<Integer> runningActors = new TreeSet<>();
-    String witness = "";
+    String reportingSite = "";
     long lagMillis = Long.MAX_VALUE;
     for (Map.Entry<String, ApiClient> site : sites.entrySet()) {
       if (site.getKey().equals(name)) {
@@ -42,7 +42,7 @@ public record SiteRetirement(
         description.path("actors").forEach(actor -> actors.add(actor.asInt()));
         for (JsonNode actor : description.path("running_actors")) {
           runningActors.add(actor.asInt());
-          witness = site.getKey();
+          reportingSite = site.getKey();
         }
         lagMillis = Math.min(lagMillis, readLagMillis(site.getValue(), name));
         survivors.add(site.getValue());
@@ -60,7 +60,7 @@ public record SiteRetirement(
     }
     if (actors.isEmpty() && !runningActors.isEmpty()) {
       throw new IOException(
-          "%s still hears from %s; stop that site first".formatted(witness, name));
+          "%s still hears from %s; stop that site first".formatted(reportingSite, name));
     }
     return new SiteRetirement(name, survivors, actors, !runningActors.isEmpty(), lagMillis);
   }

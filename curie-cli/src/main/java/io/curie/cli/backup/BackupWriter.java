@@ -73,29 +73,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
           "The nodes %s did not answer. If their disks are intact, start them and repeat this."
               .formatted(stop.path("silent_nodes")));
     }
-    JsonNode sourceNodes = stop.path("source_nodes");
-    return writeDirectory(
-        stop,
-        id ->
-            createManifest(
-                id,
-                null,
-                stop,
-                new Manifest.Salvage(stop.path("actor").asInt()),
-                sourceNodes.size(),
-                writePartitions(
-                    id,
-                    sourceNodes.size(),
-                    partition ->
-                        sourceNodes.path(partition).asInt() < 0
-                            ? null
-                            : ApiRequest.administer(
-                                "salvage.read",
-                                Map.of(
-                                    "node",
-                                    sourceNodes.path(partition).asInt(),
-                                    "partition",
-                                    partition)))));
+    return writeDirectory(stop, id -> writeSalvage(id, stop));
   }
 
   @FunctionalInterface
@@ -140,6 +118,23 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
             });
     return createManifest(
         id, parent == null ? null : parent.id(), pin, null, partitionCount, files);
+  }
+
+  private Manifest writeSalvage(String id, JsonNode stop) throws IOException {
+    JsonNode sourceNodes = stop.path("source_nodes");
+    List<PartitionFile> files =
+        writePartitions(
+            id,
+            sourceNodes.size(),
+            partition -> {
+              int node = sourceNodes.path(partition).asInt();
+              return node < 0
+                  ? null
+                  : ApiRequest.administer(
+                      "salvage.read", Map.of("node", node, "partition", partition));
+            });
+    var salvage = new Manifest.Salvage(stop.path("actor").asInt());
+    return createManifest(id, null, stop, salvage, sourceNodes.size(), files);
   }
 
   private static Manifest createManifest(

@@ -39,7 +39,7 @@ public final class SiteRejoin {
   private final int actor;
   private final AtomicLong changedCount = new AtomicLong();
   private final List<Integer> finalActors = new ArrayList<>();
-  private String lastProgress = "";
+  private String lastPendingStep = "";
 
   /** Prepares the merge of the latest salvage in {@code directory}. */
   public SiteRejoin(ApiClient site, BackupDirectory directory) throws IOException {
@@ -96,7 +96,7 @@ public final class SiteRejoin {
     if (status.path("incarnation").asText().equals(Integer.toHexString(actor))) {
       throw new IOException("the site is still the damaged incarnation; wipe it first");
     }
-    String obstacle = "its first sync";
+    String pendingStep = "its first sync";
     if (!status.path("awaiting_first_sync").asBoolean(true)) {
       JsonNode fence =
           site.send(
@@ -108,14 +108,14 @@ public final class SiteRejoin {
         fence.path("fenced_actors").forEach(fenced -> finalActors.add(fenced.asInt()));
         return true;
       }
-      obstacle =
+      pendingStep =
           "the agreement of "
               + fence.path("pending_sites")
               + "; a site that is lost for good must be retired";
     }
-    if (!obstacle.equals(lastProgress)) {
-      lastProgress = obstacle;
-      progress.accept("The site waits for " + obstacle + ".");
+    if (!pendingStep.equals(lastPendingStep)) {
+      lastPendingStep = pendingStep;
+      progress.accept("The site waits for " + pendingStep + ".");
     }
     return false;
   }
