@@ -68,6 +68,16 @@ final class CurieClientTest {
   }
 
   @Test
+  void eraseSendsAnErasureWithAnIdempotencyKey() {
+    site.handler = exchange -> exchange.respond(MockSite.createWritten(7));
+
+    assertThat(table.erase("a")).containsExactly(7);
+    var erasure = (Request.EraseRecord) site.exchanges.element().request();
+    assertThat(erasure.key()).isEqualTo("a");
+    assertThat(erasure.idempotencyKey()).isNotNull();
+  }
+
+  @Test
   void routesToCurrentLeaderAndShard() throws InterruptedException {
     for (int leaderOffset = 0; leaderOffset < 2; leaderOffset++) {
       site.leaderOffset = leaderOffset;
