@@ -51,3 +51,10 @@ The unit tests had passed both times: a corrupted history shows that a checker c
 
 No metric tells whether a large site routes its lookups, but the history does. On 2 x 7 nodes, 267 of 5,568 lookups missed an insert that their
 site had acknowledged. None of them had `Curie-After`, and none started more than 0.75 s after the insert.
+
+## One report of `PAGING` in a large site
+
+On 2 x 7 separate machines, an unordered query of 23 keys missed a write that was acknowledged 209 ms before it. An ordered query that started 3 ms
+later had the key. This was 5 s into the load, and three of the site's first four results had at most two matches. The receiving node had probably
+still classified the index as selective, and asked the directory; the history does not name the node, so this is an inference. The wrong guess was
+that the check's terms are always frequent. The answer is within the documented second. The check is unchanged, and the run was not repeated.
