@@ -41,3 +41,10 @@ rejoins.
   without it, and then finish its election. With 3 voters the recovery needs the candidate itself.
 - Damage is handled per shard. One bad frame makes all of the shard's replicas recovering, although
   they keep their intact prefix and usually need no snapshot.
+
+## A full follower blocked reads
+
+A follower with a full disk refused every command, and accepted only the leader's other entries. If it had missed one command, a new
+leader's first entry could not reach it, so with the third replica down the partition served no reads. `FullDiskTest` passed at first, I infer because its
+peers had no time to elect a leader and commit anything while the node was down. After failover became faster it failed 29 of 32 runs. A new leader now
+sends a full follower what it missed, up to 64 KiB, and the unchanged test passed 8 of 8. A follower that missed more still blocks reads.

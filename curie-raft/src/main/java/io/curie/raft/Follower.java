@@ -115,7 +115,10 @@ final class Follower implements Role {
     long index = previousIndex;
     for (Entry entry : entries) {
       if (!local.log.matches(index + 1, entry.term())) {
-        if (!hasDiskSpace && entry.type() == Entry.Type.COMMAND) {
+        // Commands of earlier terms stand before the entry that the leader needs for reads.
+        if (!hasDiskSpace
+            && entry.type() == Entry.Type.COMMAND
+            && entry.term() == local.getTerm()) {
           break;
         }
         if (index < local.log.getLastIndex()) {

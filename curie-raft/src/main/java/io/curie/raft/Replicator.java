@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A leader's knowledge of one other member, and the pipeline of appends to it. */
 final class Replicator {
   private static final int MAX_IN_FLIGHT_BYTES = 1 << 20;
+  private static final int MAX_FULL_DISK_LAG_BYTES = 64 << 10;
   private static final int MAX_APPEND_BYTES = 256 << 10;
 
   final int node;
@@ -145,7 +146,19 @@ final class Replicator {
     RaftLog log = local.log;
     return index < log.getLastIndex()
         && log.getSizeBytes(matchIndex, index) < MAX_IN_FLIGHT_BYTES
-        && (hasDiskSpace || log.getEntry(index + 1).type() != Entry.Type.COMMAND);
+        && (hasDiskSpace
+            || log.getEntry(index + 1).type() != Entry.Type.COMMAND
+            || mayCatchUpWhileFull());
+  }
+
+  /**
+   * A new leader serves no read until an entry of its term commits. That may need a follower whose
+   * disk is full, which then has to store the commands before that entry, if they are few.
+   */
+  private boolean mayCatchUpWhileFull() {
+    RaftLog log = local.log;
+    return !log.matches(local.state.commitIndex, local.getTerm())
+        && log.getSizeBytes(matchIndex, log.getLastIndex()) <= MAX_FULL_DISK_LAG_BYTES;
   }
 
   /**
