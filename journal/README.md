@@ -21,7 +21,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [placement](placement.md) | Even replica placement with few peers per node |
 | | [load-balance](load-balance.md) | Spreading uneven load over a site's nodes |
 | | [node-changes](node-changes.md) | Restarting, adding and draining nodes under load |
-| | [tail-latency](tail-latency.md) | Thread priorities and the collector raise the rate within a p99 of 10 ms; more batching does not |
+| | [tail-latency](tail-latency.md) | Thread priorities, pinning, the collector and pacing, against a p99 of 10 ms |
 | | [idle-cpu](idle-cpu.md) | Fewer wake-ups on an idle node |
 | | [scrub](scrub.md) | Comparing replicas while they change |
 | Between sites | [epoch-exchange](epoch-exchange.md) | One level-triggered message for epochs and catch-ups |

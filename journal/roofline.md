@@ -18,24 +18,22 @@ barriers and index maintenance. The measurements are those of [docs/performance.
 
 | Class | Model | Roofline, µs | Distance |
 | --- | --- | --- | --- |
-| Read | One get | 11 | 5.4x |
-| Postcode page | One scan | 41 | 2.6x |
-| Patient page | One seek | 11 | 4.8x |
-| Count | One stored counter | 11 | 7.7x |
-| Write | 5 log entries and 15 merges | 170 | 3.8x |
-| Mix | Weighted sum | 46 | 6.2x |
+| Read | One get | 11 | 4.2x |
+| Postcode page | One scan | 41 | 2.4x |
+| Patient page | One seek | 11 | 2.9x |
+| Count | One stored counter | 11 | 7.5x |
+| Write | 5 log entries and 15 merges | 170 | 2.5x |
+| Mix | Weighted sum | 46 | 4.4x |
 
 With a read-modify-write on each replica, a write would cost at least 485 µs. The goal of 50 µs for the mix is thus at the roofline itself.
 
 ## The largest bottleneck
 
-It appears to be the fixed cost of each iteration of the shard loop: wake-ups, system calls and syncs. The CPU per operation depends on
-the load much more than on the class: 1,290 µs at 6,000/s, 877 at 12,000/s and 258 at saturation (ZGC). At 14,500/s, the highest rate within
-10 ms, the nodes already use 11 of their 15 cores. And the classes measured alone, with larger batches, sum to 181 µs, against 286 for
-the mix. Next come writes, which are 128 of those 181 µs.
+The classes measured alone, with larger batches, sum to 128 µs, against 203 for the mix. Writes are 86 of those 128. A saturated node of 2 x 3
+spent 35% of its CPU applying entries, 8% sending, 7% in the log's thread, 6% on queries, and 3% each compiling, collecting and checkpointing.
 
-A minimum interval between polls of the shard loop was tried on 2 x 3 nodes at 6,000 operations/s. Intervals of 0, 0.4 and 1 ms gave 720,
-736 and 565 µs per operation, one run each on a noisy host. It was not kept.
+At low load the CPU per operation is far higher, 1,196 µs at 6,562/s, because batches are small. That looked like the largest bottleneck,
+but batches grow by themselves under load, and no form of pacing lowered the p99: see [tail-latency.md](tail-latency.md).
 
 [delta-chains.md](delta-chains.md) compares appending without reading, delta chains, and separate storage of large values.
 

@@ -4,7 +4,8 @@
 
 The cluster saturated at 51,000 operations/s, but kept a p99 of 10 ms only up to 8,000/s (G1) or 14,500/s (ZGC). The CPU per operation fell
 from 1,290 µs to 258 µs as the load rose, so the first guess was that fixed costs per loop iteration set the limit, and that more
-batching would raise it. That guess was wrong. What set it was other threads on the shard's core, the collector and the scheduler.
+batching would raise it. No form of batching did. Thread priorities, pinning and the collector helped in short trials, but
+[the final search](#the-final-search-did-not-confirm-the-gain) did not confirm that gain.
 
 ## Method
 
@@ -86,6 +87,19 @@ ZGC's workers were lowered at first. One site, a core per node, a closed loop af
 | 1 GiB | 17,409 | 16,900 | 79; 291 ms |
 
 Such a stall can start an election. The workers now keep their priority, and heaps under 1 GiB use G1.
+
+## Less inlining
+
+`-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` brought one site's first 20 s from 6,900 and 6,000 operations/s to 15,000 and 15,500. After two
+minutes it cost 122 and 106 µs per operation, against 107 and 124. But in series 2 its median write at 56,000/s was 12 to 17 ms against 9, after a
+shorter warm-up. It is not the default, because a loss in the steady state was not excluded. It suits short runs.
+
+## The final search did not confirm the gain
+
+With the defaults that resulted, trials of 10 s passed only up to 13,125/s, against 24,000/s in series 1 and 14,500/s before any change. Writes had a
+p99 of 7.7 ms even at 6,562/s, where an earlier build had 4.9 on another host. Reads were at 4.7, so the disk is the first suspect: in series 3, syncs of
+over 4 ms took 1.6% to 6% of the time outside checkpoints. Whether the host or a change causes those, direct I/O included, is not known; that needs both
+builds alternately on one host. Series 1 also had shorter trials, and lowered the collector and the compilers to nice 19.
 
 ## What remains
 
