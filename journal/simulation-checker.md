@@ -49,6 +49,8 @@ A seed replays only at its own commit.
 | `9e103d5`, and without site operations shortly before it | 2,200, and 5,000 | None |
 | `f8d63bc` | 35,996 completed; about 20,000 more, by the rate, were stopped | No wrong answer. One availability failure, and four seeds that did not end; see below. |
 
+Another 12,000 seeds shortly before that commit, and 1,500 at `698e740`, had no failure.
+
 Not fixed at `f8d63bc`:
 
 - **Seed 40000812: a refilled node recovers twice.** A node started with an empty disk and was refilled. Twenty-two seconds later a replica

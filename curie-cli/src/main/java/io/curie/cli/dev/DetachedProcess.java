@@ -70,8 +70,15 @@ record DetachedProcess(Path directory) {
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     Process process = builder.start();
     PrivateFiles.write(getPidFile(), Long.toString(process.pid()));
-    // The command line is empty for a moment while the launcher executes the JVM.
-    Polling.waitUntil(this + " starts", EXIT_TIMEOUT, () -> isRunning() || !process.isAlive());
+    // A launcher's command line has the marker too, and is empty while it executes the JVM.
+    Polling.waitUntil(
+        this + " starts",
+        EXIT_TIMEOUT,
+        () -> (isJvm(process) && isRunning()) || !process.isAlive());
+  }
+
+  private static boolean isJvm(Process process) {
+    return process.info().command().orElse("").endsWith("/java");
   }
 
   /** Returns the PID of the last start, whether or not that process still exists. */
