@@ -217,9 +217,6 @@ final class PartitionState {
     WriteId id = write.id();
     OutcomeGroup outcomes = idempotency.openGroup(id.group());
     Outcome outcome = outcomes.find(id.slot());
-    if (outcome != null) {
-      purgeIfErased(records.get(partition, write.key()));
-    }
     if (outcome == null) {
       ReadContext context = write.context();
       CrdtRecord before = readForUpdate(write.key());
@@ -235,9 +232,12 @@ final class PartitionState {
               id.bodyDigest(),
               evaluate(write.key(), before, write.mutation(), context, timestampMillis));
       outcomes.add(id.slot(), outcome);
-    } else if (outcome.bodyDigest() != id.bodyDigest()) {
-      return WriteResult.reject(
-          ErrorCode.IDEMPOTENCY_KEY_REUSED, "Idempotency-Key was used for a different request");
+    } else {
+      purgeIfErased(records.get(partition, write.key()));
+      if (outcome.bodyDigest() != id.bodyDigest()) {
+        return WriteResult.reject(
+            ErrorCode.IDEMPOTENCY_KEY_REUSED, "Idempotency-Key was used for a different request");
+      }
     }
     CurieException error = outcome.getError();
     return error == null ? new WriteResult.Applied(getVersion()) : new WriteResult.Rejected(error);
