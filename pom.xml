@@ -18,11 +18,17 @@
   <!-- A module may depend only on modules listed before it. -->
   <modules>
     <module>curie-protocol</module>
+    <module>curie-testing</module>
     <module>curie-client</module>
     <module>curie-crdt</module>
     <module>curie-raft</module>
     <module>curie-storage</module>
-    <module>curie-replication</module>
+    <module>curie-runtime</module>
+    <module>curie-records</module>
+    <module>curie-multiraft</module>
+    <module>curie-control</module>
+    <module>curie-partition</module>
+    <module>curie-shard</module>
     <module>curie-server</module>
     <module>curie-simulator</module>
     <module>curie-support</module>
@@ -98,6 +104,11 @@
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>
       </dependency>
+      <dependency>
+        <groupId>org.assertj</groupId>
+        <artifactId>assertj-core</artifactId>
+        <version>3.27.7</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -115,7 +126,6 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

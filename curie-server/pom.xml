@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>io.curie</groupId>
-      <artifactId>curie-replication</artifactId>
+      <artifactId>curie-shard</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -7,12 +7,12 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>curie-storage</artifactId>
-  <description>Write-ahead log, record store and index store</description>
+  <description>Write-ahead log and key-value store</description>
 
   <dependencies>
     <dependency>
       <groupId>io.curie</groupId>
-      <artifactId>curie-crdt</artifactId>
+      <artifactId>curie-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -22,6 +22,12 @@
     <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -5,6 +5,7 @@ import io.curie.cli.backup.BackupWriter;
 import io.curie.cli.backup.Manifest;
 import io.curie.cli.backup.SiteRestore;
 import io.curie.cli.backup.TableRestore;
+import io.curie.cli.text.TextTable;
 import io.curie.client.CurieClient;
 import io.curie.protocol.Limits;
 import java.io.IOException;

@@ -7,6 +7,7 @@ import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.NodeId;
 import io.curie.cli.proxy.LinkId;
 import io.curie.cli.proxy.LinkStatus;
+import io.curie.cli.text.TextTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

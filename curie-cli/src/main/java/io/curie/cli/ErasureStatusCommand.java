@@ -1,6 +1,7 @@
 package io.curie.cli;
 
 import io.curie.cli.api.ErasureReport;
+import io.curie.cli.text.TextTable;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;

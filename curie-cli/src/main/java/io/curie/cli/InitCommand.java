@@ -1,7 +1,7 @@
 package io.curie.cli;
 
 import io.curie.cli.api.ClusterFile;
-import io.curie.replication.runtime.ClusterConfig;
+import io.curie.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
 import io.curie.server.net.Endpoint;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.Membership;
 import io.curie.cli.dev.DevCluster;
-import io.curie.replication.runtime.ClusterConfig;
+import io.curie.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
 import io.curie.server.NodeConfig;
 import java.io.IOException;

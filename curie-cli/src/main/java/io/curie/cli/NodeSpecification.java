@@ -1,6 +1,6 @@
 package io.curie.cli;
 
-import io.curie.replication.runtime.ClusterConfig;
+import io.curie.runtime.ClusterConfig;
 import io.curie.server.net.Endpoint;
 
 /** Parses a node on the command line. Its peer listener has the port after its client listener. */

@@ -8,7 +8,7 @@ import io.curie.cli.backup.BackupWriter;
 import io.curie.cli.backup.Manifest;
 import io.curie.cli.backup.SiteRejoin;
 import io.curie.cli.dev.DevCluster;
-import io.curie.replication.runtime.ClusterConfig;
+import io.curie.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package io.curie.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiRequest;
+import io.curie.cli.text.TextTable;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.StringJoiner;

@@ -1,9 +1,9 @@
 package io.curie.cli;
 
 import io.curie.cli.api.ApiRequest;
-import io.curie.replication.request.catalog.Credential;
-import io.curie.replication.request.catalog.Role;
 import io.curie.server.ClusterInitializer;
+import io.curie.shard.catalog.Credential;
+import io.curie.shard.catalog.Role;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.curie.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -20,13 +21,25 @@ final class ArchitectureTest {
           "crdt",
           "raft",
           "storage",
-          "replication",
+          "runtime",
+          "records",
+          "multiraft",
+          "control",
+          "partition",
+          "shard",
           "server",
           "support",
           "bench",
           "cli");
   private static final String[] PROTOCOL_PACKAGES = {
-    "io.curie.crdt..", "io.curie.raft..", "io.curie.replication.."
+    "io.curie.crdt..",
+    "io.curie.raft..",
+    "io.curie.runtime..",
+    "io.curie.records..",
+    "io.curie.multiraft..",
+    "io.curie.control..",
+    "io.curie.partition..",
+    "io.curie.shard.."
   };
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -49,6 +62,11 @@ final class ArchitectureTest {
           .resideInAnyPackage(higherPackages)
           .check(CLASSES);
     }
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("io.curie.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
-import io.curie.replication.runtime.ClusterConfig;
+import io.curie.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
 import io.curie.server.NodeConfig;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.curie.server;
 
-import io.curie.replication.request.catalog.Credential;
-import io.curie.replication.runtime.ClusterConfig;
+import io.curie.runtime.ClusterConfig;
 import io.curie.server.net.Endpoint;
+import io.curie.shard.catalog.Credential;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;

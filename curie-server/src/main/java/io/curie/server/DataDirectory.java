@@ -4,7 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.curie.replication.request.catalog.Credential;
+import io.curie.shard.catalog.Credential;
 import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

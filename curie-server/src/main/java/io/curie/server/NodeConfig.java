@@ -1,7 +1,7 @@
 package io.curie.server;
 
-import io.curie.replication.runtime.ClusterConfig;
-import io.curie.replication.runtime.Tuning;
+import io.curie.runtime.ClusterConfig;
+import io.curie.runtime.Tuning;
 import io.curie.server.net.Endpoint;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.curie.server;
 
-import io.curie.replication.runtime.ClusterConfig;
+import io.curie.runtime.ClusterConfig;
 import io.curie.server.NodeConfig.DialOverride;
 import io.curie.server.NodeConfig.Tls;
 import io.curie.server.net.Endpoint;

@@ -2,7 +2,6 @@ package io.curie.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.curie.replication.MessageCodec;
 import io.curie.server.api.Gateway;
 import io.curie.server.api.RequestMetrics;
 import io.curie.server.audit.AuditLog;
@@ -13,6 +12,7 @@ import io.curie.server.net.ShardLoop;
 import io.curie.server.net.Sockets;
 import io.curie.server.net.TlsContexts;
 import io.curie.server.peer.PeerTransport;
+import io.curie.shard.MessageCodec;
 import io.curie.storage.RocksStorage;
 import io.curie.storage.StoreCorruptedException;
 import io.netty.channel.Channel;

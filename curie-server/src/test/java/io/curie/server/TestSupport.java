@@ -1,6 +1,6 @@
 package io.curie.server;
 
-import io.curie.replication.runtime.ClusterConfig;
+import io.curie.runtime.ClusterConfig;
 import io.curie.server.net.TlsContexts;
 import java.io.IOException;
 import java.net.InetAddress;

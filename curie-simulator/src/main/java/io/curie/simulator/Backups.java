@@ -2,18 +2,18 @@ package io.curie.simulator;
 
 import static io.curie.simulator.AdminCalls.getMember;
 
+import io.curie.control.api.AdminArguments;
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.BranchHistory;
+import io.curie.partition.SalvageMerge;
+import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.RestoreChunks;
+import io.curie.partition.catchup.Row;
 import io.curie.protocol.Value;
-import io.curie.replication.catchup.BackupPage;
-import io.curie.replication.catchup.CatchUpMessage.RowChunk;
-import io.curie.replication.catchup.RestoreChunks;
-import io.curie.replication.catchup.Row;
-import io.curie.replication.control.AdminArguments;
-import io.curie.replication.partition.BranchHistory;
-import io.curie.replication.partition.SalvageMerge;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

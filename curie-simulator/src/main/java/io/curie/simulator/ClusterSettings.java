@@ -1,7 +1,7 @@
 package io.curie.simulator;
 
-import io.curie.replication.runtime.ClusterConfig;
-import io.curie.replication.runtime.Tuning;
+import io.curie.runtime.ClusterConfig;
+import io.curie.runtime.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,13 +2,13 @@ package io.curie.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.curie.replication.control.ControlMessage;
-import io.curie.replication.control.coordinator.CoordinatorMessage;
-import io.curie.replication.group.GroupMessage;
-import io.curie.replication.request.call.RequestMessage;
-import io.curie.replication.runtime.Address;
-import io.curie.replication.runtime.Message;
-import io.curie.replication.runtime.PartitionMessage;
+import io.curie.control.api.ControlMessage;
+import io.curie.control.coordinator.CoordinatorMessage;
+import io.curie.multiraft.GroupMessage;
+import io.curie.runtime.Address;
+import io.curie.runtime.Message;
+import io.curie.runtime.PartitionMessage;
+import io.curie.shard.rpc.RequestMessage;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import io.curie.simulator.SimulatedNode.ShardDisk;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package io.curie.simulator;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
-import io.curie.replication.runtime.ClusterConfig;
+import io.curie.runtime.ClusterConfig;
 import java.time.Duration;
 import java.util.Map;
 

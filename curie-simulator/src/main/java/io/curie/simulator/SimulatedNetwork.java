@@ -1,9 +1,9 @@
 package io.curie.simulator;
 
 import io.curie.protocol.ByteWriter;
-import io.curie.replication.MessageCodec;
-import io.curie.replication.runtime.Address;
-import io.curie.replication.runtime.Message;
+import io.curie.runtime.Address;
+import io.curie.runtime.Message;
+import io.curie.shard.MessageCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.curie.simulator;
 
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
-import io.curie.replication.runtime.Address;
+import io.curie.runtime.Address;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
 import io.curie.storage.wal.MemoryDisk;

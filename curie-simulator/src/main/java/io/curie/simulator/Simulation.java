@@ -3,7 +3,7 @@ package io.curie.simulator;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
-import io.curie.replication.runtime.Address;
+import io.curie.runtime.Address;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,14 +1,14 @@
 package io.curie.simulator;
 
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.control.layout.LayoutMessage;
+import io.curie.multiraft.GroupMessage;
+import io.curie.partition.catchup.CatchUpMessage;
 import io.curie.raft.RaftMessage;
-import io.curie.replication.catchup.CatchUpMessage;
-import io.curie.replication.control.CatchUp;
-import io.curie.replication.control.Epoch;
-import io.curie.replication.control.coordinator.CoordinatorMessage.Announcement;
-import io.curie.replication.control.layout.LayoutMessage;
-import io.curie.replication.group.GroupMessage;
-import io.curie.replication.runtime.Address;
-import io.curie.replication.runtime.Message;
+import io.curie.runtime.Address;
+import io.curie.runtime.Message;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.protocol.Update;
-import io.curie.replication.catchup.CatchUpMessage.RowChunk;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -2,9 +2,9 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.api.ControlMessage;
 import io.curie.protocol.Value;
-import io.curie.replication.control.ControlMessage;
-import io.curie.replication.runtime.Tuning;
+import io.curie.runtime.Tuning;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;

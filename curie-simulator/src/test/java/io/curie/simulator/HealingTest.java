@@ -2,15 +2,15 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.coordinator.PeerUpdate;
+import io.curie.partition.catchup.CatchUpMessage;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import io.curie.replication.catchup.CatchUpMessage;
-import io.curie.replication.control.coordinator.PeerUpdate;
-import io.curie.replication.runtime.Tuning;
-import io.curie.replication.stream.StreamMessage;
+import io.curie.runtime.Tuning;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
 import java.util.ArrayList;

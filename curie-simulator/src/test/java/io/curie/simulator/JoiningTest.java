@@ -2,12 +2,12 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.layout.LayoutMessage.LayoutReply;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import io.curie.replication.control.layout.LayoutMessage.LayoutReply;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;

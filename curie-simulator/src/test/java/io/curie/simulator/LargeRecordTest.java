@@ -8,7 +8,7 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
-import io.curie.replication.runtime.Tuning;
+import io.curie.runtime.Tuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

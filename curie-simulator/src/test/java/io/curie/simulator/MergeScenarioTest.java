@@ -10,7 +10,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import io.curie.replication.runtime.Tuning;
+import io.curie.runtime.Tuning;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -6,7 +6,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.MalformedDataException;
-import io.curie.replication.MessageCodec;
+import io.curie.shard.MessageCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

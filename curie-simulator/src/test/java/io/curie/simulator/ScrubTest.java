@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import io.curie.replication.runtime.Tuning;
+import io.curie.runtime.Tuning;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreTable;

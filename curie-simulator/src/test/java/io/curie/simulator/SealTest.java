@@ -2,15 +2,15 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
-import io.curie.replication.group.GroupMessage;
-import io.curie.replication.request.call.RequestMessage;
-import io.curie.replication.runtime.Address;
-import io.curie.replication.runtime.PartitionMessage;
-import io.curie.replication.runtime.Tuning;
+import io.curie.runtime.Address;
+import io.curie.runtime.PartitionMessage;
+import io.curie.runtime.Tuning;
+import io.curie.shard.rpc.RequestMessage;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
 import java.util.List;

@@ -2,13 +2,13 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.api.ControlMessage;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
-import io.curie.replication.control.ControlMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.Update;
-import io.curie.replication.group.GroupMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
 import io.curie.protocol.Topology;
 import io.curie.protocol.Update;
-import io.curie.replication.runtime.Tuning;
+import io.curie.runtime.Tuning;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,7 @@ package io.curie.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.testing.TaskQueue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;

@@ -1,7 +1,7 @@
 package io.curie.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.curie.replication.runtime.ClusterConfig;
+import io.curie.runtime.ClusterConfig;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.curie.cli.backup;
 
+import io.curie.control.api.AdminArguments;
 import io.curie.crdt.VersionVector;
-import io.curie.replication.control.AdminArguments;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import io.curie.cli.transfer.ContentWriter;
 import io.curie.cli.transfer.KeyedContent;
 import io.curie.client.CurieClient;
 import io.curie.protocol.RecordContent;
-import io.curie.storage.records.KeyedRecord;
+import io.curie.records.KeyedRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;

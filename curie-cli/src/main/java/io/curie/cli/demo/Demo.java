@@ -1,12 +1,12 @@
 package io.curie.cli.demo;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.curie.cli.TextTable;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.Json;
 import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.RunOptions;
+import io.curie.cli.text.TextTable;
 import io.curie.cli.verify.Report;
 import io.curie.cli.verify.Verifier;
 import io.curie.support.Parallel;

@@ -42,7 +42,7 @@ record DetachedProcess(Path directory) {
    * @param commandPrefix a command that executes the JVM, such as {@code taskset}, or nothing
    */
   void start(
-      List<String> commandPrefix, List<String> jvmOptions, Class<?> mainClass, String... arguments)
+      List<String> commandPrefix, List<String> jvmOptions, String mainClass, String... arguments)
       throws IOException {
     // Native libraries are extracted here, and a killed JVM leaves them behind.
     Path temporaryDirectory = directory.resolve("tmp");
@@ -58,7 +58,7 @@ record DetachedProcess(Path directory) {
     command.add("-XX:+ExitOnOutOfMemoryError");
     command.add("-XX:+PerfDisableSharedMem");
     command.addAll(jvmOptions);
-    command.add(mainClass.getName());
+    command.add(mainClass);
     command.addAll(List.of(arguments));
     var builder =
         new ProcessBuilder(command)

@@ -6,7 +6,7 @@ import io.curie.cli.api.Membership;
 import io.curie.cli.proxy.LinkId;
 import io.curie.cli.proxy.LinkStatus;
 import io.curie.cli.proxy.ProxyProcess;
-import io.curie.replication.runtime.ClusterConfig;
+import io.curie.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
 import io.curie.server.NodeConfig;
 import io.curie.server.PrivateFiles;

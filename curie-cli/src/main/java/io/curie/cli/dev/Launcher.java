@@ -1,6 +1,5 @@
 package io.curie.cli.dev;
 
-import io.curie.cli.Main;
 import io.curie.cli.api.Json;
 import io.curie.cli.proxy.ProxyProcess;
 import io.curie.server.NodeConfig;
@@ -16,6 +15,7 @@ import java.util.List;
 record Launcher(DevDirectory directory) {
   static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
+  private static final String SERVER_MAIN_CLASS = "io.curie.cli.Main";
   private static final int AUDIT_MEBIBYTES = 64;
 
   /** In a smaller heap, the allocation stalls of ZGC are longer than the pauses of G1. */
@@ -30,7 +30,8 @@ record Launcher(DevDirectory directory) {
     Json.writeFile(configFile, state.toProxyConfig());
     DetachedProcess process = directory.getProxyProcess();
     if (!process.isRunning()) {
-      process.start(List.of(), PROXY_JVM_OPTIONS, ProxyProcess.class, configFile.toString());
+      process.start(
+          List.of(), PROXY_JVM_OPTIONS, ProxyProcess.class.getName(), configFile.toString());
     }
     int controlPort = state.getPorts().getControlPort();
     Polling.waitUntil("the link proxy responds", START_TIMEOUT, () -> tryReload(controlPort));
@@ -51,7 +52,7 @@ record Launcher(DevDirectory directory) {
             cores.getCommandPrefix(
                 state.nodes().indexOf(id), state.nodes().size(), state.shape().shardCount()),
             getNodeJvmOptions(state),
-            Main.class,
+            SERVER_MAIN_CLASS,
             "server",
             "--config",
             configFile.toString());

@@ -2,7 +2,7 @@ package io.curie.cli.dev;
 
 import io.curie.cli.proxy.LinkId;
 import io.curie.cli.proxy.ProxyConfig.Route;
-import io.curie.replication.runtime.ClusterConfig;
+import io.curie.runtime.ClusterConfig;
 import io.curie.server.NodeConfig.DialOverride;
 import io.curie.support.FreePorts;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.curie.server.api;
 
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
-import io.curie.replication.request.catalog.Catalog;
+import io.curie.shard.catalog.Catalog;
 import java.util.function.Consumer;
 
 /** What a {@link Gateway} needs from its shard. Calls and callbacks run on the shard's loop. */

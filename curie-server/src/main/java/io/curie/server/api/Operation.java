@@ -1,8 +1,8 @@
 package io.curie.server.api;
 
 import io.curie.protocol.Request;
-import io.curie.replication.request.catalog.Credential;
-import io.curie.replication.request.catalog.Role;
+import io.curie.shard.catalog.Credential;
+import io.curie.shard.catalog.Role;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 

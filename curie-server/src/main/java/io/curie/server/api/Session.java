@@ -1,7 +1,7 @@
 package io.curie.server.api;
 
-import io.curie.replication.request.catalog.Catalog;
-import io.curie.replication.request.catalog.Credential;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.Credential;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;

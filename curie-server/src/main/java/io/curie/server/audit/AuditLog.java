@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
-import io.curie.replication.runtime.Scheduler;
+import io.curie.runtime.Scheduler;
 import io.curie.server.json.JsonValues;
 import io.curie.storage.FileSync;
 import io.prometheus.metrics.core.metrics.Counter;

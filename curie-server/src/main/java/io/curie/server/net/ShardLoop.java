@@ -2,8 +2,8 @@ package io.curie.server.net;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.curie.replication.runtime.Clock;
-import io.curie.replication.runtime.Scheduler;
+import io.curie.runtime.Clock;
+import io.curie.runtime.Scheduler;
 import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;

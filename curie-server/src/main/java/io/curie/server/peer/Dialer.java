@@ -1,6 +1,6 @@
 package io.curie.server.peer;
 
-import io.curie.replication.runtime.Address;
+import io.curie.runtime.Address;
 import io.curie.server.net.Endpoint;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.Sockets;

@@ -1,8 +1,8 @@
 package io.curie.server.peer;
 
 import io.curie.protocol.ByteReader;
-import io.curie.replication.runtime.Address;
-import io.curie.replication.runtime.Message;
+import io.curie.runtime.Address;
+import io.curie.runtime.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

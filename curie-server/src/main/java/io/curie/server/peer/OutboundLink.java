@@ -1,7 +1,7 @@
 package io.curie.server.peer;
 
 import io.curie.protocol.ByteWriter;
-import io.curie.replication.runtime.Message;
+import io.curie.runtime.Message;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.ShardLoop.Output;
 import io.netty.buffer.ByteBuf;

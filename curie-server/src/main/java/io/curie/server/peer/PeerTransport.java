@@ -2,9 +2,9 @@ package io.curie.server.peer;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.replication.runtime.Address;
-import io.curie.replication.runtime.ClusterConfig;
-import io.curie.replication.runtime.Message;
+import io.curie.runtime.Address;
+import io.curie.runtime.ClusterConfig;
+import io.curie.runtime.Message;
 import io.curie.server.net.Endpoint;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.TlsContexts;

@@ -1,8 +1,8 @@
 package io.curie.server.peer;
 
-import io.curie.replication.runtime.Address;
-import io.curie.replication.runtime.Message;
-import io.curie.replication.runtime.Network;
+import io.curie.runtime.Address;
+import io.curie.runtime.Message;
+import io.curie.runtime.Network;
 import io.curie.server.net.ShardLoop;
 import java.time.Duration;
 import java.util.HashMap;

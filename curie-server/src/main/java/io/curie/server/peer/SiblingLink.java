@@ -1,6 +1,6 @@
 package io.curie.server.peer;
 
-import io.curie.replication.runtime.Message;
+import io.curie.runtime.Message;
 import io.curie.server.net.ShardLoop.Output;
 import java.util.ArrayList;
 import java.util.List;

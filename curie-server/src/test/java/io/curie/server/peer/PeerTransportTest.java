@@ -7,9 +7,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ByteWriter;
-import io.curie.replication.runtime.Address;
-import io.curie.replication.runtime.ClusterConfig;
-import io.curie.replication.runtime.Message;
+import io.curie.runtime.Address;
+import io.curie.runtime.ClusterConfig;
+import io.curie.runtime.Message;
 import io.curie.server.ClusterInitializer;
 import io.curie.server.NodeConfig;
 import io.curie.server.TestSupport;

@@ -1,0 +1,277 @@
+package io.curie.control;
+
+import static java.util.Objects.requireNonNull;
+
+import io.curie.control.api.ControlMessage;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.EpochService;
+import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.ScrubStatus;
+import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.SiteLayout;
+import io.curie.control.coordinator.AdminClient;
+import io.curie.control.coordinator.ControlReplica;
+import io.curie.control.coordinator.Coordinator;
+import io.curie.control.coordinator.CoordinatorClient;
+import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
+import io.curie.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.control.coordinator.PeerUpdate;
+import io.curie.control.layout.Bootstrap;
+import io.curie.control.layout.LayoutMessage;
+import io.curie.control.layout.LayoutMessage.LayoutReply;
+import io.curie.control.layout.LayoutMessage.LayoutRequest;
+import io.curie.control.layout.LayoutMessage.LeadershipRequest;
+import io.curie.control.layout.LeaderBalancer;
+import io.curie.control.layout.LocalDirectory;
+import io.curie.control.layout.ReplicaReconciler;
+import io.curie.control.register.RegisterClient;
+import io.curie.control.register.RegisterMember;
+import io.curie.control.register.RegisterMessage.RegisterRequest;
+import io.curie.control.register.RegisterMessage.RegisterResponse;
+import io.curie.multiraft.Group;
+import io.curie.multiraft.GroupHost;
+import io.curie.multiraft.StateMachine;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import io.curie.storage.Store;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The control plane of one shard. Confined to the shard's thread. */
+public final class ControlPlane implements EpochService {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+  /** The parts that need the shard's Raft groups. */
+  private record GroupServices(
+      GroupHost host, ReplicaReconciler reconciler, LeaderBalancer leaderBalancer) {}
+
+  private final Environment environment;
+  private final Store store;
+  private final LocalDirectory directory;
+  private final RegisterMember registerMember = new RegisterMember();
+  private final RegisterClient registerClient;
+  private final CoordinatorClient coordinatorClient;
+  private final AdminClient adminClient;
+
+  private @Nullable GroupServices groups;
+  private @Nullable Bootstrap bootstrap;
+  private @Nullable ControlReplica controlReplica;
+
+  /** Loads the layout that {@code store} holds, if any. */
+  public ControlPlane(Environment environment, Store store) {
+    this.environment = environment;
+    this.store = store;
+    directory = new LocalDirectory(environment, this::findGroup);
+    registerClient = new RegisterClient(environment, registerMember);
+    coordinatorClient = new CoordinatorClient(environment, directory);
+    adminClient = new AdminClient(environment, directory, registerClient, coordinatorClient);
+    SiteLayout layout = ReplicaReconciler.readLayout(store);
+    if (layout != null) {
+      exposeLayout(layout);
+    }
+  }
+
+  /** Creates the state machine of {@link GroupHost#CONTROL_GROUP}. */
+  public StateMachine<?> createStateMachine(Group<?> group) {
+    var services =
+        new ControlReplica.Services(
+            environment, store, directory, registerMember, registerClient, this::updateLayout);
+    controlReplica = new ControlReplica(services, group.withResultType());
+    return controlReplica;
+  }
+
+  /** Starts the control plane, in the same task as {@link GroupHost#start} and after it. */
+  public void start(GroupHost host) {
+    var reconciler = new ReplicaReconciler(environment, store, host);
+    groups = new GroupServices(host, reconciler, new LeaderBalancer(environment, host));
+    reconciler.start();
+    if (!reconciler.hasReconciled()) {
+      bootstrap =
+          new Bootstrap(environment, store, host::requestCheckpoint, this::adoptFirstLayout);
+      bootstrap.pollLayout();
+    }
+    environment.scheduler().repeat(TICK_INTERVAL, this::tick);
+  }
+
+  public EpochService getEpochService() {
+    return this;
+  }
+
+  public SiteDirectory getDirectory() {
+    return directory;
+  }
+
+  /** Returns whether this shard has its replicas and an epoch, and its site is open. */
+  public boolean isReady() {
+    return directory.hasLayout() && directory.getLayout().isOpen() && getLatestEpoch() != null;
+  }
+
+  /**
+   * Runs {@code status} or one of the {@code node.*} operations, and calls {@code callback} once.
+   */
+  public void handleAdmin(String operation, Value arguments, Consumer<Response> callback) {
+    adminClient.submit(operation, arguments, callback);
+  }
+
+  /** Makes {@code status} part of the site's status document. */
+  public void reportScrub(ScrubStatus status) {
+    coordinatorClient.reportScrub(status);
+  }
+
+  /** Gives up this shard's leaderships before a stop; runs {@code onDone} within about 2 s. */
+  public void handOffLeaderships(Runnable onDone) {
+    getGroups().leaderBalancer().handOffLeaderships(onDone);
+  }
+
+  @Override
+  public @Nullable Epoch getLatestEpoch() {
+    return registerClient.getLatestEpoch();
+  }
+
+  @Override
+  public void readCurrentEpoch(Consumer<@Nullable Epoch> callback) {
+    registerClient.readCurrentEpoch(callback);
+  }
+
+  @Override
+  public void addListener(Consumer<Epoch> listener) {
+    registerClient.addListener(listener);
+  }
+
+  @Override
+  public void reportProgress(PartitionProgress progress) {
+    coordinatorClient.reportProgress(progress);
+  }
+
+  public void receive(Address source, ControlMessage message) {
+    if (!directory.hasLayout()) {
+      if (bootstrap != null && message instanceof LayoutMessage layoutMessage) {
+        bootstrap.receive(source, layoutMessage);
+      }
+      return;
+    }
+    switch (message) {
+      case RegisterRequest request -> {
+        RegisterResponse response = registerMember.handleRequest(request);
+        if (response != null) {
+          environment.network().send(source, response);
+        }
+      }
+      case RegisterResponse response -> registerClient.receive(source, response);
+      case Announcement announcement -> receiveAnnouncement(source, announcement);
+      case LayoutMessage layoutMessage -> receiveLayoutMessage(source, layoutMessage);
+      case AdminReply reply -> adminClient.receive(reply);
+      default -> receiveForCoordinator(source, message);
+    }
+  }
+
+  private void receiveAnnouncement(Address source, Announcement announcement) {
+    SiteLayout layout = directory.getLayout();
+    Epoch epoch = announcement.epoch();
+    Epoch latest = getLatestEpoch();
+    if (epoch.actor() != layout.actor()) {
+      return;
+    }
+    // A read of the register can overtake the announcement by an epoch.
+    if (latest == null || epoch.number() + 1 >= latest.number()) {
+      coordinatorClient.setCoordinatorNode(source.node());
+      directory.setHints(announcement.leaderHints(), announcement.downNodeIds());
+    }
+    directory.setSiteLinks(announcement.connectedSites(), announcement.divergedSites());
+    if (announcement.layoutVersion() > layout.version()) {
+      coordinatorClient.scheduleReport();
+    }
+    registerClient.learnEpoch(epoch);
+  }
+
+  private void receiveLayoutMessage(Address source, LayoutMessage message) {
+    if (message instanceof LayoutRequest request) {
+      if (mayShareLayout(source.node())) {
+        environment.network().send(source, new LayoutReply(request.nonce(), directory.getLayout()));
+      }
+    } else if (message instanceof LayoutReply reply) {
+      updateLayout(reply.layout());
+    } else if (message instanceof LeadershipRequest request && !hasPins()) {
+      getGroups()
+          .leaderBalancer()
+          .grantLeadership(directory.getLayout(), request.partition(), source.node());
+    }
+  }
+
+  /**
+   * A founding can be abandoned until it has published an epoch. The next founding proves that the
+   * configured nodes have lost the layout, but any other node would keep it.
+   */
+  private boolean mayShareLayout(int nodeId) {
+    return getLatestEpoch() != null || directory.getLayout().findNode(nodeId) != null;
+  }
+
+  private void receiveForCoordinator(Address source, ControlMessage message) {
+    Coordinator coordinator = controlReplica == null ? null : controlReplica.getCoordinator();
+    if (coordinator != null) {
+      coordinator.receive(source, message);
+    } else if (message instanceof PeerUpdate && source.site() != environment.address().site()) {
+      coordinatorClient.send(message);
+    }
+  }
+
+  /** The first layout stays hidden until it is durable: a reply that carries it founds the site. */
+  private void adoptFirstLayout(SiteLayout layout, boolean isFounder) {
+    getGroups().reconciler().setLayout(layout, isFounder, () -> exposeLayout(layout));
+  }
+
+  private void updateLayout(SiteLayout layout) {
+    if (groups == null) {
+      // The control group's log is being replayed.
+      environment.scheduler().defer(() -> updateLayout(layout));
+    } else if (directory.hasLayout()
+        && layout.actor() == directory.getLayout().actor()
+        && layout.version() > directory.getLayout().version()) {
+      exposeLayout(layout);
+      getGroups().reconciler().setLayout(layout, false, () -> {});
+    }
+  }
+
+  private void exposeLayout(SiteLayout layout) {
+    directory.setLayout(layout);
+    registerClient.setActor(layout.actor());
+    registerClient.setConfig(layout.register());
+    coordinatorClient.onLayoutChanged();
+  }
+
+  private void tick() {
+    if (!directory.hasLayout()) {
+      return;
+    }
+    GroupServices services = getGroups();
+    if (getLatestEpoch() == null) {
+      readCurrentEpoch(_ -> {});
+    }
+    coordinatorClient.reportGroups(
+        services.reconciler().advanceMoves(),
+        services.reconciler().listLaggingNodes(),
+        getGroups().host().hasDiskSpace());
+    if (!hasPins()) {
+      services.leaderBalancer().requestLeaderships(directory.getLayout());
+    }
+  }
+
+  /**
+   * A replica that restarted has lost its pinned states, so it must not take over their transfer.
+   */
+  private boolean hasPins() {
+    Epoch latest = getLatestEpoch();
+    return latest == null || !latest.pins().isEmpty();
+  }
+
+  private @Nullable Group<?> findGroup(int groupId) {
+    return groups == null ? null : groups.host().getGroup(groupId);
+  }
+
+  private GroupServices getGroups() {
+    return requireNonNull(groups, "the control plane has not started");
+  }
+}

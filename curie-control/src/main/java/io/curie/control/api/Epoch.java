@@ -1,0 +1,48 @@
+package io.curie.control.api;
+
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One epoch of the local site. It is level-triggered: the latest epoch alone tells a partition
+ * everything, so a partition may skip epochs.
+ *
+ * @param number counts this actor's epochs from 1, without gaps
+ * @param actor the site's incarnation
+ * @param vector the last visible epoch of each actor, including {@code actor = number}
+ * @param pins the states that this site keeps as the source of catch-ups
+ * @param catchUp the catch-up that this site receives
+ * @param closedActors the retired actors of which no site has admitted, or will admit, more than
+ *     {@code vector}
+ * @param asOfMillis per site index, the wall time up to which its writes are visible; 0 if none is
+ */
+public record Epoch(
+    long number,
+    int actor,
+    VersionVector vector,
+    List<Pin> pins,
+    @Nullable CatchUp catchUp,
+    List<Integer> closedActors,
+    List<Long> asOfMillis) {
+  public void encode(ByteWriter writer) {
+    writer.writeVarLong(number).writeInt(actor);
+    vector.encode(writer);
+    writer.writeList(pins, Pin::encode).writeNullable(catchUp, CatchUp::encode);
+    ControlCodecs.writeIds(closedActors, writer);
+    writer.writeList(asOfMillis, (millis, output) -> output.writeVarLong(millis));
+  }
+
+  public static Epoch decode(ByteReader reader) {
+    return new Epoch(
+        reader.readVarLong(),
+        reader.readInt(),
+        VersionVector.decode(reader),
+        reader.readList(Pin::decode),
+        reader.readNullable(CatchUp::decode),
+        ControlCodecs.readIds(reader),
+        reader.readList(ByteReader::readVarLong));
+  }
+}

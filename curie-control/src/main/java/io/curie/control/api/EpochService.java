@@ -1,0 +1,31 @@
+package io.curie.control.api;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's access to the site's published epochs. */
+public interface EpochService {
+  /** Returns the newest epoch known to be published, or null before the first one is known. */
+  @Nullable Epoch getLatestEpoch();
+
+  /** Returns {@link Epoch#asOfMillis} of an epoch that all later reads include; it may be empty. */
+  default List<Long> getAsOfMillis() {
+    Epoch epoch = getLatestEpoch();
+    return epoch == null ? List.of() : epoch.asOfMillis();
+  }
+
+  /**
+   * Calls {@code callback} with a published epoch that is at least as new as every epoch that any
+   * shard of the site had learned before this call, or with null if no majority of the control
+   * members answers within about a second. Listeners learn the epoch before {@code callback} does.
+   * The callback never runs during this call.
+   */
+  void readCurrentEpoch(Consumer<@Nullable Epoch> callback);
+
+  /** Registers {@code listener} for each newer published epoch. Epochs may be skipped. */
+  void addListener(Consumer<Epoch> listener);
+
+  /** Sends {@code progress} to the coordinator. Leaders call it on change and every 250 ms. */
+  void reportProgress(PartitionProgress progress);
+}

@@ -1,0 +1,69 @@
+package io.curie.control.api;
+
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+
+/**
+ * What a partition's leader tells the coordinator.
+ *
+ * @param epoch the newest epoch that the leader had processed when it made this report; {@code
+ *     catchUpSourceSite} counts only if this is at least the last catch-up's admitted epoch
+ * @param stagedEpochs per remote actor, the last epoch that is durably staged without a gap
+ * @param hasWork whether unsealed writes or staged deltas wait for the next epoch
+ * @param catchUpSourceSite -1, or a site that has deltas which no stream can supply
+ * @param stagedCatchUpId the catch-up that is completely and durably staged, or 0
+ * @param appliedCatchUpId the last catch-up that is completely applied, or 0
+ * @param failedCatchUpId a catch-up that cannot complete, or 0
+ * @param backlogBytes bytes of deltas that some other site has not acknowledged
+ * @param catchUpBytes bytes received for the current catch-up
+ * @param catchUpFraction estimated part of the current catch-up that is staged or, once it is
+ *     admitted, applied; in [0, 1]
+ * @param requestRate writes and reads of single keys per second that the leader served lately
+ */
+public record PartitionProgress(
+    int partition,
+    long epoch,
+    VersionVector stagedEpochs,
+    boolean hasWork,
+    int catchUpSourceSite,
+    long stagedCatchUpId,
+    long appliedCatchUpId,
+    long failedCatchUpId,
+    long backlogBytes,
+    long catchUpBytes,
+    double catchUpFraction,
+    int requestRate) {
+  /**
+   * {@code stagedEpochs} exceeds the last applied epoch by more than this only if the epochs in
+   * between hold few deltas.
+   */
+  public static final int WINDOW_EPOCH_COUNT = 64;
+
+  private static final double FRACTION_SCALE = 10_000;
+
+  public void encode(ByteWriter writer) {
+    writer.writeVarInt(partition).writeVarLong(epoch);
+    stagedEpochs.encode(writer);
+    writer.writeBoolean(hasWork).writeVarInt(catchUpSourceSite + 1);
+    writer.writeVarLong(stagedCatchUpId).writeVarLong(appliedCatchUpId);
+    writer.writeVarLong(failedCatchUpId).writeVarLong(backlogBytes).writeVarLong(catchUpBytes);
+    writer.writeVarInt((int) (catchUpFraction * FRACTION_SCALE)).writeVarInt(requestRate);
+  }
+
+  public static PartitionProgress decode(ByteReader reader) {
+    return new PartitionProgress(
+        reader.readVarInt(),
+        reader.readVarLong(),
+        VersionVector.decode(reader),
+        reader.readBoolean(),
+        reader.readVarInt() - 1,
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarInt() / FRACTION_SCALE,
+        reader.readVarInt());
+  }
+}

@@ -1,0 +1,27 @@
+package io.curie.control.api;
+
+import io.curie.crdt.Actor;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+
+/**
+ * Asks each partition to keep its state at the end of {@code epoch} for another site's catch-up. A
+ * pin is first listed in {@code epoch + 1}, and stays listed until the receiver is done or gone.
+ *
+ * @param vector the site's vector in {@code epoch}
+ */
+public record Pin(long catchUpId, int receiverSite, long epoch, VersionVector vector) {
+  /** The site index that stands for a backup, as a pin's receiver and as a catch-up's source. */
+  public static final int BACKUP_SITE = Actor.MAX_SITE_COUNT;
+
+  public void encode(ByteWriter writer) {
+    writer.writeLong(catchUpId).writeVarInt(receiverSite).writeVarLong(epoch);
+    vector.encode(writer);
+  }
+
+  public static Pin decode(ByteReader reader) {
+    return new Pin(
+        reader.readLong(), reader.readVarInt(), reader.readVarLong(), VersionVector.decode(reader));
+  }
+}

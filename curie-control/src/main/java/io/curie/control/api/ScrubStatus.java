@@ -1,0 +1,31 @@
+package io.curie.control.api;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+
+/**
+ * The state of the background scrub on some shards.
+ *
+ * @param pendingCount replicas and indexes whose check is due or running
+ * @param replicaMismatchCount mismatches between replicas in the last 24 hours
+ * @param indexMismatchCount wrong indexes in the last 24 hours
+ */
+public record ScrubStatus(int pendingCount, int replicaMismatchCount, int indexMismatchCount) {
+  public static final ScrubStatus EMPTY = new ScrubStatus(0, 0, 0);
+
+  public ScrubStatus add(ScrubStatus other) {
+    return new ScrubStatus(
+        pendingCount + other.pendingCount,
+        replicaMismatchCount + other.replicaMismatchCount,
+        indexMismatchCount + other.indexMismatchCount);
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeVarInt(pendingCount).writeVarInt(replicaMismatchCount);
+    writer.writeVarInt(indexMismatchCount);
+  }
+
+  public static ScrubStatus decode(ByteReader reader) {
+    return new ScrubStatus(reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
+  }
+}

@@ -1,0 +1,30 @@
+package io.curie.control.api;
+
+import java.util.List;
+
+/** Where partitions and nodes are. */
+public interface SiteDirectory {
+  /** Returns whether this shard has learned the layout. It does not change back to false. */
+  boolean hasLayout();
+
+  /**
+   * Returns the newest known layout of the local site.
+   *
+   * @throws IllegalStateException if {@link #hasLayout} is false
+   */
+  SiteLayout getLayout();
+
+  /** Returns the likeliest leader of {@code partition}, which is always one of its replicas. */
+  int getLeaderNode(int partition);
+
+  /**
+   * Returns whether streams may flow to and from {@code actor}. They start only while the two
+   * coordinators are in contact, and so have found that neither site holds a lost branch.
+   *
+   * @param isFlowing whether they have flowed without a long pause so far
+   */
+  boolean mayStreamWith(int actor, boolean isFlowing);
+
+  /** Returns the known node ids of any {@code site}. The list is never empty. */
+  List<Integer> getNodeIds(int site);
+}

@@ -1,0 +1,136 @@
+package io.curie.control.api;
+
+import io.curie.crdt.Actor;
+import io.curie.multiraft.GroupHost;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.runtime.ClusterConfig.Node;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes of one site and the intended placement of its Raft groups.
+ *
+ * @param actor the site's incarnation
+ * @param version rises with each change within the incarnation
+ * @param isOpen whether the incarnation has had its first sync, and so serves clients
+ * @param siteNodes per site index, its nodes; those of other sites are the last that they reported
+ * @param retiredSites the sites for which nothing is retained, until a new incarnation is heard
+ *     from
+ * @param endedActors the incarnations of any site that may not return
+ * @param drainedNodeIds the nodes that are to hold no replica
+ * @param controlMembers the node ids of the control group
+ * @param replicas per partition, its node ids, with the preferred leader first
+ * @param moves the groups whose Raft membership does not match this layout yet
+ */
+public record SiteLayout(
+    int actor,
+    long version,
+    boolean isOpen,
+    List<List<Node>> siteNodes,
+    List<Integer> retiredSites,
+    EndedActors endedActors,
+    List<Integer> drainedNodeIds,
+    List<Integer> controlMembers,
+    List<List<Integer>> replicas,
+    List<Move> moves,
+    RegisterConfig register) {
+
+  /**
+   * A membership change that the group's leader carries out.
+   *
+   * @param version the layout version that last changed the group's members
+   * @param leavingNodeIds former members, which keep their replicas until the move ends
+   */
+  public record Move(int group, long version, int joiningNodeId, List<Integer> leavingNodeIds) {
+    void encode(ByteWriter writer) {
+      writer.writeSignedVarLong(group).writeVarLong(version).writeVarInt(joiningNodeId);
+      ControlCodecs.writeIds(leavingNodeIds, writer);
+    }
+
+    static Move decode(ByteReader reader) {
+      return new Move(
+          (int) reader.readSignedVarLong(),
+          reader.readVarLong(),
+          reader.readVarInt(),
+          ControlCodecs.readIds(reader));
+    }
+  }
+
+  /** The members of the epoch register. Consecutive versions differ by one member. */
+  public record RegisterConfig(int version, List<Integer> members) {
+    public int getMajoritySize() {
+      return members.size() / 2 + 1;
+    }
+
+    public void encode(ByteWriter writer) {
+      ControlCodecs.writeIds(members, writer.writeVarInt(version));
+    }
+
+    public static RegisterConfig decode(ByteReader reader) {
+      return new RegisterConfig(reader.readVarInt(), ControlCodecs.readIds(reader));
+    }
+  }
+
+  /** Returns the nodes of the local site. */
+  public List<Node> nodes() {
+    return siteNodes.get(Actor.getSite(actor));
+  }
+
+  public boolean isRetired(int site) {
+    return retiredSites.contains(site);
+  }
+
+  public @Nullable Node findNode(int nodeId) {
+    return nodes().stream().filter(node -> node.id() == nodeId).findFirst().orElse(null);
+  }
+
+  /**
+   * Returns the node ids of a partition, with the preferred leader first, or of the control group.
+   */
+  public List<Integer> getReplicas(int group) {
+    return group == GroupHost.CONTROL_GROUP ? controlMembers : replicas.get(group);
+  }
+
+  public @Nullable Move findMove(int group) {
+    for (Move move : moves) {
+      if (move.group() == group) {
+        return move;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether {@code nodeId} is a member of {@code group} or is still leaving it. */
+  public boolean hasReplica(int group, int nodeId) {
+    Move move = findMove(group);
+    return getReplicas(group).contains(nodeId)
+        || (move != null && move.leavingNodeIds().contains(nodeId));
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeInt(actor).writeVarLong(version).writeBoolean(isOpen);
+    writer.writeList(siteNodes, ControlCodecs::writeNodes);
+    ControlCodecs.writeIds(retiredSites, writer);
+    endedActors.encode(writer);
+    ControlCodecs.writeIds(drainedNodeIds, writer);
+    ControlCodecs.writeIds(controlMembers, writer);
+    writer.writeList(replicas, ControlCodecs::writeIds).writeList(moves, Move::encode);
+    register.encode(writer);
+  }
+
+  public static SiteLayout decode(ByteReader reader) {
+    return new SiteLayout(
+        reader.readInt(),
+        reader.readVarLong(),
+        reader.readBoolean(),
+        reader.readList(ControlCodecs::readNodes),
+        ControlCodecs.readIds(reader),
+        EndedActors.decode(reader),
+        ControlCodecs.readIds(reader),
+        ControlCodecs.readIds(reader),
+        reader.readList(ControlCodecs::readIds),
+        reader.readList(Move::decode),
+        RegisterConfig.decode(reader));
+  }
+}

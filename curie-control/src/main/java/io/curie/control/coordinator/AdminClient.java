@@ -1,0 +1,95 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.SiteLayout;
+import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
+import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
+import io.curie.control.register.RegisterClient;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import io.curie.runtime.Environment;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Sends one shard's administrative operations to the coordinator, and retries them briefly. */
+public final class AdminClient {
+  static final String STATUS_OPERATION = "status";
+
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(400);
+  private static final int STATUS_ATTEMPT_COUNT = 2;
+  private static final int CHANGE_ATTEMPT_COUNT = 10;
+  private static final int MAX_PENDING_COUNT = 256;
+
+  private final Environment environment;
+  private final SiteDirectory directory;
+  private final RegisterClient registerClient;
+  private final CoordinatorClient coordinator;
+  private final Map<Long, Consumer<Response>> callbacks = new HashMap<>();
+
+  public AdminClient(
+      Environment environment,
+      SiteDirectory directory,
+      RegisterClient registerClient,
+      CoordinatorClient coordinator) {
+    this.environment = environment;
+    this.directory = directory;
+    this.registerClient = registerClient;
+    this.coordinator = coordinator;
+  }
+
+  public void submit(String operation, Value arguments, Consumer<Response> callback) {
+    if (callbacks.size() >= MAX_PENDING_COUNT) {
+      callback.accept(
+          new Response.Failure(
+              ErrorCode.OVERLOADED, "too many administrative requests are pending"));
+      return;
+    }
+    if (!directory.hasLayout() && !operation.equals(STATUS_OPERATION)) {
+      callback.accept(
+          new Response.Failure(ErrorCode.NO_QUORUM, "the node has not joined its site yet"));
+      return;
+    }
+    var request = new AdminRequest(environment.random().nextLong(), operation, arguments);
+    callbacks.put(request.id(), callback);
+    sendRequest(
+        request, operation.equals(STATUS_OPERATION) ? STATUS_ATTEMPT_COUNT : CHANGE_ATTEMPT_COUNT);
+  }
+
+  public void receive(AdminReply reply) {
+    finishRequest(
+        reply.id(),
+        reply.error() == null
+            ? new Response.Admin(reply.result())
+            : Response.Failure.of(reply.error()));
+  }
+
+  private void sendRequest(AdminRequest request, int remainingAttempts) {
+    if (!callbacks.containsKey(request.id())) {
+      return;
+    }
+    if (remainingAttempts > 0) {
+      coordinator.send(request);
+      environment
+          .scheduler()
+          .schedule(RETRY_INTERVAL, () -> sendRequest(request, remainingAttempts - 1));
+    } else if (request.operation().equals(STATUS_OPERATION)) {
+      SiteLayout layout = directory.hasLayout() ? directory.getLayout() : null;
+      var report = new StatusReport(environment, layout, registerClient.getLatestEpoch(), null);
+      finishRequest(request.id(), new Response.Admin(report.toValue()));
+    } else {
+      String message =
+          "the coordinator did not answer " + request.operation() + "; it is safe to repeat";
+      finishRequest(request.id(), new Response.Failure(ErrorCode.OUTCOME_UNKNOWN, message));
+    }
+  }
+
+  private void finishRequest(long id, Response response) {
+    Consumer<Response> callback = callbacks.remove(id);
+    if (callback != null) {
+      callback.accept(response);
+    }
+  }
+}

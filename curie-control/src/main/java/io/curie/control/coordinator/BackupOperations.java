@@ -1,0 +1,186 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.AdminArguments;
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.Pin;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Value;
+import io.curie.runtime.ClusterConfig;
+import io.curie.runtime.Environment;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The coordinator's part in backups. A backup is a catch-up whose receiver is a client, and a
+ * restore is one whose source is a client. The client repeats its operation to learn the state and
+ * to keep it alive, so a new coordinator needs nothing but the last epoch.
+ */
+final class BackupOperations {
+  private static final long CLIENT_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
+  private static final long MAX_ID = 1L << 62;
+
+  private final Environment environment;
+  private final ControlState state;
+
+  /** The request that holds or awaits the pin, or 0. */
+  private long pinRequestId;
+
+  private long pinUseNanos;
+
+  /** The restore that waits to be listed. */
+  private @Nullable CatchUp requestedRestore;
+
+  private long restoreUseNanos;
+
+  BackupOperations(Environment environment, ControlState state) {
+    this.environment = environment;
+    this.state = state;
+    pinUseNanos = getNowNanos();
+    restoreUseNanos = pinUseNanos;
+    Epoch epoch = state.findEpoch();
+    Pin pin = epoch == null ? null : PinPlanner.findPin(epoch, Pin.BACKUP_SITE);
+    pinRequestId = pin == null ? 0 : pin.catchUpId() - pin.epoch();
+  }
+
+  static boolean serves(String operation) {
+    return operation.startsWith("backup.");
+  }
+
+  Value execute(String operation, AdminArguments arguments) {
+    return Value.from(
+        switch (operation) {
+          case "backup.pin" -> requestPin(arguments.getLong("request_id", 1, MAX_ID));
+          case "backup.unpin" -> releasePin(arguments.getLong("request_id", 1, MAX_ID));
+          case "backup.restore" -> requestRestore(arguments);
+          default -> throw CurieException.invalidRequest("unknown operation " + operation);
+        });
+  }
+
+  /** Returns the backup's pin that the epoch after {@code current} should list. */
+  @Nullable Pin planPin(Epoch current, boolean mayGrant) {
+    if (!isPinRequested()) {
+      return null;
+    }
+    Pin pin = findGrantedPin();
+    return pin == null && mayGrant
+        ? PinPlanner.grantPin(current, pinRequestId, Pin.BACKUP_SITE)
+        : pin;
+  }
+
+  /** Returns the restore to list while no catch-up is, if a client waits for one. */
+  @Nullable CatchUp planRestore() {
+    return requestedRestore == null
+            || isRestoreAbandoned()
+            || state.getEpoch().vector().covers(requestedRestore.vectorAfter())
+        ? null
+        : requestedRestore;
+  }
+
+  /** Records a committed epoch's catch-up, whose id must never be listed again once it ends. */
+  void recordCatchUp(@Nullable CatchUp listed) {
+    if (listed != null && listed.isRestore()) {
+      requestedRestore = null;
+    }
+  }
+
+  boolean isRestoreAbandoned() {
+    return getNowNanos() - restoreUseNanos > CLIENT_TIMEOUT_NANOS;
+  }
+
+  private Map<String, ?> requestPin(long requestId) {
+    if (!state.getLayout().isOpen()) {
+      throw createConflict("this site has not had its first sync, so a backup would lack records");
+    }
+    if (requestId != pinRequestId && isPinRequested()) {
+      throw createConflict("another backup of this site is running, or failed less than 60 s ago");
+    }
+    pinRequestId = requestId;
+    pinUseNanos = getNowNanos();
+    Pin pin = findGrantedPin();
+    if (pin == null) {
+      return Map.of("state", "waiting");
+    }
+    ClusterConfig cluster = environment.cluster();
+    return Map.of(
+        "state",
+        "pinned",
+        "id",
+        pin.catchUpId(),
+        "vector",
+        AdminArguments.encode(pin.vector()::encode),
+        "is_rolled_back",
+        state.isRolledBack(),
+        "site",
+        cluster.sites().get(environment.address().site()).name(),
+        "cluster",
+        cluster.getFingerprint(),
+        "partition_count",
+        cluster.partitionCount());
+  }
+
+  private Map<String, ?> releasePin(long requestId) {
+    if (requestId == pinRequestId) {
+      pinRequestId = 0;
+    }
+    return Map.of();
+  }
+
+  private Map<String, ?> requestRestore(AdminArguments arguments) {
+    VersionVector vector = arguments.decode("vector", VersionVector::decode);
+    Epoch epoch = state.getEpoch();
+    if (!arguments.getString("cluster").equals(environment.cluster().getFingerprint())) {
+      throw createConflict("the backup is of a cluster with another secret or partition count");
+    }
+    if (state.isRolledBack() || vector.get(epoch.actor()) > epoch.number()) {
+      throw createConflict("this site was rolled back; wipe it before restoring");
+    }
+    if (arguments.contains("base")
+        && !epoch.vector().covers(arguments.decode("base", VersionVector::decode))) {
+      throw createConflict("the site lacks epochs that the rows are relative to");
+    }
+    if (epoch.closedActors().stream()
+        .anyMatch(actor -> vector.get(actor) > epoch.vector().get(actor))) {
+      throw createConflict(
+          "the backup has writes of a retired incarnation that no site had; copy them with restore-table");
+    }
+    CatchUp listed = epoch.catchUp();
+    CatchUp restore = listed != null && listed.isRestore() ? listed : null;
+    if (epoch.vector().covers(vector)) {
+      return Map.of("state", restore != null && restore.isAdmitted() ? "applying" : "done");
+    }
+    if (restore != null) {
+      if (!restore.vectorAfter().equals(vector)) {
+        throw createConflict("another restore is running, or failed less than 60 s ago");
+      }
+      restoreUseNanos = getNowNanos();
+      return Map.of("state", "transferring", "id", restore.id());
+    }
+    if (requestedRestore == null || !requestedRestore.vectorAfter().equals(vector)) {
+      long id = environment.random().nextLong(1, MAX_ID);
+      requestedRestore = new CatchUp(id, Pin.BACKUP_SITE, 0, VersionVector.EMPTY, vector);
+    }
+    restoreUseNanos = getNowNanos();
+    return Map.of("state", "waiting");
+  }
+
+  private boolean isPinRequested() {
+    return pinRequestId != 0 && getNowNanos() - pinUseNanos <= CLIENT_TIMEOUT_NANOS;
+  }
+
+  private @Nullable Pin findGrantedPin() {
+    Pin pin = PinPlanner.findPin(state.getEpoch(), Pin.BACKUP_SITE);
+    return pin != null && PinPlanner.answersRequest(pin, pinRequestId) ? pin : null;
+  }
+
+  private static CurieException createConflict(String message) {
+    return new CurieException(ErrorCode.PRECONDITION_FAILED, message);
+  }
+
+  private long getNowNanos() {
+    return environment.clock().getMonotonicNanos();
+  }
+}

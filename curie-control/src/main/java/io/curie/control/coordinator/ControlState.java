@@ -1,0 +1,156 @@
+package io.curie.control.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.curie.control.api.ControlCodecs;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.SiteLayout;
+import io.curie.control.coordinator.ControlCommand.MarkRolledBack;
+import io.curie.control.coordinator.ControlCommand.SetLayout;
+import io.curie.control.coordinator.ControlCommand.StartEpoch;
+import io.curie.crdt.VersionVector;
+import io.curie.multiraft.GroupHost;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.storage.SequenceLog;
+import io.curie.storage.Store;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control group's replicated state: the layout, the last epoch, and per actor the summaries of
+ * the last admitted epochs, without gaps. All its rows are in {@link StoreTable#STREAMS} under
+ * {@link #KEY_PREFIX}.
+ */
+final class ControlState {
+  static final byte[] KEY_PREFIX = StoreKeys.getPartitionPrefix(GroupHost.CONTROL_GROUP);
+
+  private static final int HISTORY_CHUNK_BYTES = 16 << 10;
+
+  private final Store store;
+  private final Map<Integer, SequenceLog> histories = new TreeMap<>();
+  private @Nullable SiteLayout layout;
+  private @Nullable Epoch epoch;
+  private boolean isRolledBack;
+  private TermHistory terms = TermHistory.EMPTY;
+
+  /** Creates an empty state; {@link #load} reads the stored one. */
+  ControlState(Store store) {
+    this.store = store;
+  }
+
+  void load() {
+    byte[] row = store.get(StoreTable.STREAMS, KEY_PREFIX);
+    if (row != null) {
+      ByteReader reader = ControlCodecs.openVersioned(row);
+      layout = reader.readNullable(SiteLayout::decode);
+      epoch = reader.readNullable(Epoch::decode);
+      isRolledBack = reader.readBoolean();
+      terms = TermHistory.decode(reader);
+    }
+  }
+
+  void save() {
+    ByteWriter writer = ControlCodecs.createVersionedWriter();
+    writer.writeNullable(layout, SiteLayout::encode).writeNullable(epoch, Epoch::encode);
+    terms.encode(writer.writeBoolean(isRolledBack));
+    store.put(StoreTable.STREAMS, KEY_PREFIX, writer.toByteArray());
+    histories.values().forEach(SequenceLog::save);
+  }
+
+  void apply(ControlCommand command) {
+    switch (command) {
+      case StartEpoch start -> startEpoch(start);
+      case SetLayout set -> layout = set.layout();
+      case MarkRolledBack _ -> isRolledBack = true;
+    }
+  }
+
+  @Nullable SiteLayout findLayout() {
+    return layout;
+  }
+
+  @Nullable Epoch findEpoch() {
+    return epoch;
+  }
+
+  SiteLayout getLayout() {
+    return requireNonNull(layout, "no layout is committed");
+  }
+
+  Epoch getEpoch() {
+    return requireNonNull(epoch, "no epoch is committed");
+  }
+
+  boolean isRolledBack() {
+    return isRolledBack;
+  }
+
+  TermHistory getTerms() {
+    return terms;
+  }
+
+  /** Returns, per actor, the last admitted epoch whose summary is not held. */
+  VersionVector getFloors() {
+    VersionVector floors = getEpoch().vector();
+    VersionVector vector = floors;
+    for (int index = 0; index < vector.size(); index++) {
+      SequenceLog history = getHistory(vector.getActor(index));
+      if (!history.isEmpty()) {
+        floors = floors.with(vector.getActor(index), history.getFirstSequence() - 1);
+      }
+    }
+    return floors;
+  }
+
+  /**
+   * Returns up to {@code limit} summaries from {@code firstEpoch} on; none if that one is not held.
+   */
+  HistorySegment readSegment(int actor, long firstEpoch, int limit) {
+    List<byte[]> summaries = new ArrayList<>();
+    if (getEpoch().vector().get(actor) >= firstEpoch) {
+      SequenceLog history = getHistory(actor);
+      long lastEpoch = Math.min(history.getContiguousEnd(firstEpoch - 1), firstEpoch + limit - 1);
+      for (long number = firstEpoch; number <= lastEpoch; number++) {
+        summaries.add(history.get(number));
+      }
+    }
+    return new HistorySegment(actor, firstEpoch, summaries);
+  }
+
+  private void startEpoch(StartEpoch command) {
+    long expectedNumber = epoch == null ? 1 : epoch.number() + 1;
+    if (command.epoch().number() != expectedNumber) {
+      throw new IllegalStateException(
+          "epoch=%d was committed, expected %d"
+              .formatted(command.epoch().number(), expectedNumber));
+    }
+    epoch = command.epoch();
+    terms = Objects.requireNonNullElse(command.terms(), terms);
+    for (HistorySegment segment : command.segments()) {
+      long number = segment.firstEpoch();
+      for (byte[] summary : segment.summaries()) {
+        getHistory(segment.actor()).append(number++, summary);
+      }
+    }
+    VersionVector floors = command.floors();
+    for (int index = 0; index < floors.size(); index++) {
+      getHistory(floors.getActor(index)).truncatePrefix(floors.getCounter(index));
+    }
+  }
+
+  private SequenceLog getHistory(int actor) {
+    return histories.computeIfAbsent(
+        actor,
+        _ -> {
+          byte[] keyPrefix = new ByteWriter().writeRaw(KEY_PREFIX).writeInt(actor).toByteArray();
+          return new SequenceLog(store, keyPrefix, HISTORY_CHUNK_BYTES);
+        });
+  }
+}

@@ -1,0 +1,419 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.ControlMessage;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.SiteLayout;
+import io.curie.control.coordinator.ControlCommand.MarkRolledBack;
+import io.curie.control.coordinator.ControlCommand.StartEpoch;
+import io.curie.control.coordinator.ControlReplica.Services;
+import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
+import io.curie.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
+import io.curie.control.layout.LayoutEditor;
+import io.curie.control.layout.LayoutMessage.LayoutReply;
+import io.curie.multiraft.Group;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The epoch coordinator of one leadership term. It proposes one epoch at a time, publishes it,
+ * announces it to every shard, and keeps the other sites informed.
+ */
+public final class Coordinator {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+  /** Shares its wake-ups with Raft's tick, so an idle coordinator adds none. */
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+
+  /** The next tick rounds this up to 1 s. */
+  private static final long MAX_EPOCH_NANOS = Duration.ofMillis(975).toNanos();
+
+  private static final int TICKS_PER_CATCH_UP_CHECK = 2;
+  private static final int TICKS_PER_REBALANCE = 10;
+
+  private final Services services;
+  private final Environment environment;
+  private final Group<Boolean> group;
+  private final ControlState state;
+  private final LeadershipTerm term = new LeadershipTerm();
+  private final List<SiteLink> links = new ArrayList<>();
+  private final Neighbors neighbors;
+  private final ProgressTable progress;
+  private final LoadHistory loadHistory;
+  private final NodeTracker nodes;
+  private final HistoryExchange exchange;
+  private final CatchUpPlanner catchUpPlanner;
+  private final BackupOperations backups;
+  private final EpochPlanner planner;
+  private final FirstSync firstSync = new FirstSync(links);
+  private final LayoutManager layoutManager;
+  private final Retirements retirements;
+  private final AdminHandler adminHandler;
+  private final PeerUpdateSender peerUpdateSender;
+  private final Runnable peerUpdateTrigger;
+
+  /** Whether this term has committed an epoch, which orders its messages after earlier terms'. */
+  private boolean isEstablished;
+
+  private boolean isEpochInFlight;
+  private boolean isEpochCheckScheduled;
+  private boolean isAnnouncementDue;
+  private long epochStartNanos;
+  private long catchUpStartNanos;
+  private long tickCount;
+
+  Coordinator(Services services, Group<Boolean> group, ControlState state) {
+    this.services = services;
+    this.group = group;
+    this.state = state;
+    environment = services.environment();
+    for (int site = 0; site < environment.cluster().sites().size(); site++) {
+      if (site != environment.address().site()) {
+        links.add(new SiteLink(environment, site));
+      }
+    }
+    neighbors = new Neighbors(environment.clock(), links);
+    var received = new ReceivedHistory();
+    progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
+    loadHistory = new LoadHistory(environment.clock(), environment.cluster().partitionCount());
+    nodes = new NodeTracker(environment, services.directory());
+    exchange = new HistoryExchange(environment, state, received, links);
+    backups = new BackupOperations(environment, state);
+    catchUpPlanner =
+        new CatchUpPlanner(environment, state, progress, exchange, backups, links, neighbors);
+
+    SiteLayout layout =
+        Objects.requireNonNullElse(state.findLayout(), services.directory().getLayout());
+    layoutManager = new LayoutManager(group, state, nodes, services.registerClient(), layout);
+    retirements =
+        new Retirements(environment.cluster(), state, layoutManager, received, progress, links);
+    planner =
+        new EpochPlanner(
+            environment,
+            state,
+            progress,
+            received,
+            exchange,
+            catchUpPlanner,
+            backups,
+            retirements,
+            links,
+            neighbors);
+    adminHandler =
+        new AdminHandler(
+            environment,
+            term,
+            state,
+            layoutManager,
+            nodes,
+            backups,
+            retirements,
+            this::createStatusReport);
+    peerUpdateSender =
+        new PeerUpdateSender(
+            environment, services.directory(), state, links, exchange, catchUpPlanner, retirements);
+    peerUpdateTrigger = environment.scheduler().createTrigger(this::sendPeerUpdates);
+    catchUpStartNanos = getNowNanos();
+  }
+
+  void start() {
+    if (term.hasEnded()) {
+      return;
+    }
+    LOG.info("This node is the epoch coordinator in term {}", group.getTerm());
+
+    layoutManager.commitEdit(
+        editor -> editor.addConfiguredSites(environment.cluster()),
+        term.createListener(this::proposeEpoch));
+    isEpochInFlight = true;
+    environment.scheduler().scheduleAligned(TICK_INTERVAL, this::tick);
+  }
+
+  void close() {
+    term.end();
+  }
+
+  /** Handles a message for the coordinator. Before the term's first epoch it is dropped. */
+  public void receive(Address source, ControlMessage message) {
+    if (!isEstablished) {
+      return;
+    }
+    if (message instanceof ShardReport report) {
+      receiveReport(source, report);
+    } else if (message instanceof PeerUpdate update) {
+      links.stream()
+          .filter(link -> link.getSite() == update.getSite())
+          .forEach(link -> receivePeerUpdate(link, update));
+    } else if (message instanceof AdminRequest request) {
+      adminHandler.receive(source, request);
+    }
+  }
+
+  private void tick() {
+    if (term.hasEnded()) {
+      return;
+    }
+    environment.scheduler().scheduleAligned(TICK_INTERVAL, this::tick);
+    if (!isEstablished) {
+      return;
+    }
+    tickCount++;
+    neighbors.updateLags(state.getEpoch());
+    if ((tickCount % TICKS_PER_CATCH_UP_CHECK == 0 && catchUpPlanner.updateRequest())
+        || peerUpdateSender.isDue()) {
+      peerUpdateTrigger.run();
+    }
+    if (tickCount % TICKS_PER_REBALANCE == 0) {
+      layoutManager.rebalance();
+      if (loadHistory.recordSample(progress.listCurrent())) {
+        layoutManager.balanceLoad(loadHistory.listWindows());
+      }
+      sendLayoutToDownShards();
+    }
+    if (!isEpochCheckScheduled) {
+      checkEpoch();
+    }
+  }
+
+  /**
+   * Starts an epoch or repeats the announcement if that is due, and repeats while there is work.
+   */
+  private void checkEpoch() {
+    isEpochCheckScheduled = false;
+    if (term.hasEnded()) {
+      return;
+    }
+    boolean hasWork =
+        progress.hasWork() || planner.hasLargeAdmission() || planner.isCatchUpStepDue();
+    if (hasWork || isAnnouncementDue) {
+      scheduleEpochCheck();
+    }
+    if (mayStartEpoch() && (hasWork || getNowNanos() - epochStartNanos >= MAX_EPOCH_NANOS)) {
+      proposeEpoch();
+    } else if (isAnnouncementDue && !isEpochInFlight) {
+      announceEpoch(services.registerClient().getLatestEpoch());
+    }
+  }
+
+  private void scheduleEpochCheck() {
+    if (!isEpochCheckScheduled) {
+      isEpochCheckScheduled = true;
+      environment.scheduler().schedule(getEpochInterval(), this::checkEpoch);
+    }
+  }
+
+  /**
+   * A shard with an empty or old disk may know the endpoint of no node that is still in the site.
+   */
+  private void sendLayoutToDownShards() {
+    var update = new LayoutReply(0, state.getLayout());
+    nodes
+        .listDownShards(update.layout())
+        .forEach(shard -> environment.network().send(shard, update));
+  }
+
+  private Duration getEpochInterval() {
+    return EpochPace.of(state.getLayout().nodes().size(), environment.cluster().shardCount())
+        .epochInterval();
+  }
+
+  /**
+   * Allows less than the interval, so that an epoch started between two checks skips at most one.
+   */
+  private boolean mayStartEpoch() {
+    return !isEpochInFlight
+        && getNowNanos() - epochStartNanos >= getEpochInterval().toNanos() * 3 / 4;
+  }
+
+  private void proposeEpoch() {
+    Epoch previous = state.findEpoch();
+    StartEpoch command = planner.planEpoch();
+    isEpochInFlight = true;
+    epochStartNanos = getNowNanos();
+    group.propose(
+        command.toBytes(),
+        term.createListener(
+            () -> {
+              isEstablished = true;
+              recordCatchUpStep(
+                  previous == null ? null : previous.catchUp(), command.epoch().catchUp());
+              peerUpdateTrigger.run();
+              publishEpoch(command.epoch());
+            }));
+  }
+
+  private void publishEpoch(Epoch epoch) {
+    services
+        .registerClient()
+        .publishEpoch(
+            epoch,
+            published -> {
+              if (term.hasEnded()) {
+                return;
+              }
+              if (published == null) {
+                publishEpoch(epoch);
+              } else {
+                isEpochInFlight = false;
+                openSiteIfSynced();
+                announceEpoch(published);
+              }
+            });
+  }
+
+  private void openSiteIfSynced() {
+    Epoch published = services.registerClient().getLatestEpoch();
+    if (!layoutManager.getProposedLayout().isOpen()
+        && published != null
+        && firstSync.checkCompletion(published)) {
+      layoutManager.commitEdit(LayoutEditor::openSite, term.createListener(this::announceOpening));
+    }
+  }
+
+  private void announceOpening() {
+    LOG.info("The site has had its first sync, and serves clients");
+    announceEpoch(services.registerClient().getLatestEpoch());
+  }
+
+  private void announceEpoch(@Nullable Epoch published) {
+    if (published == null) {
+      return;
+    }
+    isAnnouncementDue = false;
+    SiteLayout layout = state.getLayout();
+    var announcement =
+        new Announcement(
+            published,
+            layout.version(),
+            nodes.getLeaderHints(layout),
+            List.copyOf(nodes.listDownNodes(layout)),
+            listSites(link -> link.findLiveUpdate() != null && !state.isRolledBack()),
+            listSites(SiteLink::hasDiverged));
+    nodes.listShards(layout).forEach(shard -> environment.network().send(shard, announcement));
+  }
+
+  private List<Integer> listSites(Predicate<SiteLink> filter) {
+    return links.stream().filter(filter).map(SiteLink::getSite).toList();
+  }
+
+  private void recordCatchUpStep(@Nullable CatchUp before, @Nullable CatchUp after) {
+    backups.recordCatchUp(after);
+    if (before == null && after != null) {
+      catchUpStartNanos = getNowNanos();
+      LOG.info("Catch-up {} from site {} started", after.id(), after.sourceSite());
+    } else if (before != null && after != null && before.isAdmitted() != after.isAdmitted()) {
+      catchUpStartNanos = getNowNanos();
+      LOG.info("Catch-up {} was admitted", after.id());
+    } else if (before != null && after == null) {
+      LOG.info("Catch-up {} was {}", before.id(), before.isAdmitted() ? "applied" : "aborted");
+    }
+  }
+
+  private void receiveReport(Address source, ShardReport report) {
+    SiteLayout layout = state.getLayout();
+    if (report.actor() != layout.actor()) {
+      return;
+    }
+    if (report.layoutVersion() < layout.version()) {
+      environment.network().send(source, new LayoutReply(0, layout));
+    }
+    isAnnouncementDue |= nodes.recordReport(source, report);
+    boolean hasWork = false;
+    for (PartitionProgress partitionProgress : report.progress()) {
+      progress.recordProgress(partitionProgress);
+      hasWork |= partitionProgress.hasWork();
+    }
+    layoutManager.finishMoves(report);
+    if (hasWork || isAnnouncementDue) {
+      scheduleEpochCheck();
+    }
+    // After idleness the first write does not wait for the next check.
+    if (hasWork
+        && mayStartEpoch()
+        && getNowNanos() - epochStartNanos >= 2 * getEpochInterval().toNanos()) {
+      proposeEpoch();
+    }
+  }
+
+  private void receivePeerUpdate(SiteLink link, PeerUpdate update) {
+    if (layoutManager.getProposedLayout().endedActors().isFenced(update.actor())) {
+      return;
+    }
+    if (!state.isRolledBack() && exchange.provesRollback(update)) {
+      // A deposed coordinator also lacks epochs that others have seen, but it cannot commit.
+      group.propose(
+          new MarkRolledBack().toBytes(),
+          term.createListener(
+              () ->
+                  LOG.error(
+                      "Site {} has retired this incarnation, or has seen epochs that it lost in a rollback; merging has stopped",
+                      link.getSite())));
+      return;
+    }
+
+    PeerUpdate previous = link.findLiveUpdate();
+    boolean wasHeard = link.isHeard();
+    boolean hadDiverged = link.hasDiverged();
+    if (!link.recordUpdate(update, !exchange.listDivergedActors(update).isEmpty())) {
+      return;
+    }
+    if ((previous == null && link.findLiveUpdate() != null) || hadDiverged != link.hasDiverged()) {
+      // The announcement starts or stops the shards' streams with the site.
+      isAnnouncementDue = true;
+      scheduleEpochCheck();
+    }
+    if (link.hasDiverged()) {
+      if (!hadDiverged) {
+        LOG.error(
+            "Site {} holds another branch of a rolled-back site; merging with it has stopped",
+            link.getSite());
+        peerUpdateTrigger.run();
+      }
+      return;
+    }
+    retirements.adopt(update.endedActors());
+    if (layoutManager.getProposedLayout().isRetired(link.getSite())) {
+      layoutManager.editLayout(editor -> editor.setRetired(link.getSite(), false));
+    }
+    if (!update.nodes().isEmpty()) {
+      layoutManager.editLayout(editor -> editor.setSiteNodes(link.getSite(), update.nodes()));
+    }
+    openSiteIfSynced();
+    boolean hasLongSegment = exchange.receiveSegments(update);
+    boolean hasConnected = !wasHeard || (previous == null && link.findLiveUpdate() != null);
+    if (hasLongSegment || hasConnected || exchange.hasUnservedRequest(previous, update)) {
+      peerUpdateTrigger.run();
+    }
+  }
+
+  private StatusReport createStatusReport() {
+    var view =
+        new StatusReport.CoordinatorView(
+            nodes,
+            progress.listCurrent(),
+            links,
+            state.isRolledBack(),
+            getNowNanos() - catchUpStartNanos);
+    return new StatusReport(environment, state.getLayout(), state.getEpoch(), view);
+  }
+
+  private void sendPeerUpdates() {
+    if (!term.hasEnded()) {
+      peerUpdateSender.sendUpdates();
+    }
+  }
+
+  private long getNowNanos() {
+    return environment.clock().getMonotonicNanos();
+  }
+}

@@ -1,0 +1,116 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.ControlMessage;
+import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.ScrubStatus;
+import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.SiteLayout;
+import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One shard's connection to its site's coordinator. It coalesces the shard's reports. */
+public final class CoordinatorClient {
+
+  private static final long HEARTBEAT_INTERVAL_NANOS = Duration.ofMillis(400).toNanos();
+
+  private final Environment environment;
+  private final SiteDirectory directory;
+  private final Map<Integer, PartitionProgress> unsentProgress = new TreeMap<>();
+
+  private List<Integer> movedGroups = List.of();
+  private List<Integer> laggingNodeIds = List.of();
+  private boolean isDiskFull;
+  private ScrubStatus scrub = ScrubStatus.EMPTY;
+  private int coordinatorNode = -1;
+  private long reportNanos = -HEARTBEAT_INTERVAL_NANOS;
+  private boolean isReportScheduled;
+
+  public CoordinatorClient(Environment environment, SiteDirectory directory) {
+    this.environment = environment;
+    this.directory = directory;
+  }
+
+  public void setCoordinatorNode(int node) {
+    if (node != coordinatorNode) {
+      coordinatorNode = node;
+      scheduleReport();
+    }
+  }
+
+  /** Sends {@code message} to the last known coordinator; drops it if none is known. */
+  public void send(ControlMessage message) {
+    if (coordinatorNode >= 0) {
+      environment
+          .network()
+          .send(new Address(environment.address().site(), coordinatorNode, 0), message);
+    }
+  }
+
+  public void reportProgress(PartitionProgress progress) {
+    unsentProgress.put(progress.partition(), progress);
+    scheduleReport();
+  }
+
+  /** Sets the scrub's status for the following reports. */
+  public void reportScrub(ScrubStatus status) {
+    scrub = status;
+  }
+
+  /** Sets the state of the groups that this shard leads, and sends a heartbeat if one is due. */
+  public void reportGroups(
+      List<Integer> newMovedGroups, List<Integer> newLaggingNodeIds, boolean hasDiskSpace) {
+    movedGroups = newMovedGroups;
+    laggingNodeIds = newLaggingNodeIds;
+    isDiskFull = !hasDiskSpace;
+    if (!movedGroups.isEmpty()
+        || environment.clock().getMonotonicNanos() - reportNanos >= HEARTBEAT_INTERVAL_NANOS) {
+      scheduleReport();
+    }
+  }
+
+  /** Forgets the completed moves, which a report would attribute to the new layout. */
+  public void onLayoutChanged() {
+    movedGroups = List.of();
+  }
+
+  /** Sends a report soon. The coordinator answers one from an outdated shard with the layout. */
+  public void scheduleReport() {
+    if (isReportScheduled) {
+      return;
+    }
+    isReportScheduled = true;
+    // The first report after a pause is not delayed.
+    int nodeCount = directory.hasLayout() ? directory.getLayout().nodes().size() : 1;
+    Duration interval =
+        EpochPace.of(nodeCount, environment.cluster().shardCount()).reportInterval();
+    long delayNanos = reportNanos + interval.toNanos() - environment.clock().getMonotonicNanos();
+    if (delayNanos > 0) {
+      environment.scheduler().schedule(Duration.ofNanos(delayNanos), this::sendReport);
+    } else {
+      environment.scheduler().defer(this::sendReport);
+    }
+  }
+
+  private void sendReport() {
+    isReportScheduled = false;
+    if (coordinatorNode >= 0 && directory.hasLayout()) {
+      SiteLayout layout = directory.getLayout();
+      reportNanos = environment.clock().getMonotonicNanos();
+      send(
+          new ShardReport(
+              layout.actor(),
+              layout.version(),
+              List.copyOf(unsentProgress.values()),
+              movedGroups,
+              laggingNodeIds,
+              isDiskFull,
+              scrub));
+      unsentProgress.clear();
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.Pin;
+import io.curie.control.coordinator.ControlCommand.StartEpoch;
+import io.curie.crdt.Actor;
+import io.curie.crdt.VersionVector;
+import io.curie.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what the next epoch admits, pins and drops. */
+final class EpochPlanner {
+  private final Environment environment;
+  private final ControlState state;
+  private final ProgressTable progress;
+  private final ReceivedHistory received;
+  private final HistoryExchange exchange;
+  private final CatchUpPlanner catchUpPlanner;
+  private final BackupOperations backups;
+  private final Retirements retirements;
+  private final List<SiteLink> links;
+  private final Neighbors neighbors;
+  private final int termId;
+  private final ReplayPacer pacer;
+
+  EpochPlanner(
+      Environment environment,
+      ControlState state,
+      ProgressTable progress,
+      ReceivedHistory received,
+      HistoryExchange exchange,
+      CatchUpPlanner catchUpPlanner,
+      BackupOperations backups,
+      Retirements retirements,
+      List<SiteLink> links,
+      Neighbors neighbors) {
+    this.environment = environment;
+    this.state = state;
+    this.progress = progress;
+    this.received = received;
+    this.exchange = exchange;
+    this.catchUpPlanner = catchUpPlanner;
+    this.backups = backups;
+    this.retirements = retirements;
+    this.links = links;
+    this.neighbors = neighbors;
+    pacer = new ReplayPacer(environment.clock(), received);
+    termId = environment.random().nextInt(1, Integer.MAX_VALUE);
+  }
+
+  /** Returns whether so many epochs wait that one admission a second would lag for long. */
+  boolean hasLargeAdmission() {
+    return getAdmissibleVector().getSum() - state.getEpoch().vector().getSum()
+        >= HistorySegment.MAX_EPOCH_COUNT / 4;
+  }
+
+  /** Returns whether the next epoch would list other pins or another catch-up than the last. */
+  boolean isCatchUpStepDue() {
+    Epoch current = state.getEpoch();
+    CatchUp catchUp = catchUpPlanner.planCatchUp();
+    return !Objects.equals(catchUp, current.catchUp())
+        || !planPins(current, catchUp).equals(current.pins());
+  }
+
+  /** Returns the command that starts the epoch after the last committed one. */
+  StartEpoch planEpoch() {
+    int actor = state.getLayout().actor();
+    Epoch current = state.findEpoch();
+    if (current == null) {
+      return createCommand(actor, VersionVector.EMPTY.with(actor, 1), List.of(), null, List.of());
+    }
+    received.dropAdmitted(current.vector());
+    long number = current.number() + 1;
+    CatchUp catchUp = catchUpPlanner.planCatchUp();
+    List<Pin> pins = planPins(current, catchUp);
+    if (catchUp != null && catchUp.admittedEpoch() == number) {
+      return createCommand(actor, catchUp.vectorAfter(), pins, catchUp, List.of());
+    }
+    VersionVector closed = getAdmissibleVector();
+    pacer.recordAdmission(current.vector(), closed);
+    return createCommand(
+        actor, closed.with(actor, number), pins, catchUp, listSegments(current.vector(), closed));
+  }
+
+  private VersionVector getAdmissibleVector() {
+    Epoch current = state.getEpoch();
+    VersionVector staged = state.isRolledBack() ? VersionVector.EMPTY : progress.getStagedVector();
+    for (int actor : current.closedActors()) {
+      staged = staged.with(actor, 0);
+    }
+    return received.getClosedVector(
+        current.vector(),
+        pacer.limitAdmission(current.vector(), neighbors.limitReplay(current, staged)),
+        current.actor());
+  }
+
+  /** A partition cannot pin a state that includes a catch-up which it has not applied. */
+  private List<Pin> planPins(Epoch current, @Nullable CatchUp catchUp) {
+    boolean isApplying = catchUp != null && catchUp.isAdmitted();
+    List<Pin> pins =
+        PinPlanner.planPins(current, state.isRolledBack() ? List.of() : links, !isApplying);
+    Pin backupPin = backups.planPin(current, !isApplying);
+    if (backupPin != null) {
+      pins.add(backupPin);
+    }
+    return pins;
+  }
+
+  private List<HistorySegment> listSegments(VersionVector before, VersionVector after) {
+    List<HistorySegment> segments = new ArrayList<>();
+    for (int index = 0; index < after.size(); index++) {
+      int actor = after.getActor(index);
+      List<byte[]> summaries = new ArrayList<>();
+      for (long epoch = before.get(actor) + 1; epoch <= after.getCounter(index); epoch++) {
+        summaries.add(received.getSummary(actor, epoch).toBytes());
+      }
+      if (!summaries.isEmpty()) {
+        segments.add(new HistorySegment(actor, before.get(actor) + 1, summaries));
+      }
+    }
+    return segments;
+  }
+
+  private StartEpoch createCommand(
+      int actor,
+      VersionVector vector,
+      List<Pin> pins,
+      @Nullable CatchUp catchUp,
+      List<HistorySegment> admitted) {
+    long number = vector.get(actor);
+    long wallMillis = Math.max(0, environment.clock().getWallMillis());
+    List<HistorySegment> segments = new ArrayList<>(admitted);
+    segments.add(
+        new HistorySegment(
+            actor, number, List.of(new EpochSummary(vector, wallMillis, termId).toBytes())));
+    TermHistory terms = state.getTerms();
+    for (HistorySegment segment : segments) {
+      terms = terms.append(segment);
+    }
+    VersionVector floors = exchange.planFloors(vector);
+    if (catchUp != null && catchUp.admittedEpoch() == number) {
+      terms = terms.append(catchUp, getSourceTerms(catchUp), actor);
+      // A catch-up brings no summaries, so those before it would precede a gap.
+      for (int index = 0; index < vector.size(); index++) {
+        int origin = vector.getActor(index);
+        if (origin != actor && vector.getCounter(index) > catchUp.vectorBefore().get(origin)) {
+          floors = floors.with(origin, vector.getCounter(index));
+        }
+      }
+    }
+    var epoch =
+        new Epoch(
+            number,
+            actor,
+            vector,
+            pins,
+            catchUp,
+            number == 1 ? List.of() : retirements.planClosedActors(),
+            planAsOfMillis(vector, admitted, wallMillis));
+    return new StartEpoch(epoch, segments, floors, terms.equals(state.getTerms()) ? null : terms);
+  }
+
+  private TermHistory getSourceTerms(CatchUp catchUp) {
+    return links.stream()
+        .map(SiteLink::findLastUpdate)
+        .filter(Objects::nonNull)
+        .map(PeerUpdate::catchUp)
+        .filter(
+            source ->
+                source.grantedPin() != null && source.grantedPin().catchUpId() == catchUp.id())
+        .map(PeerUpdate.CatchUpState::terms)
+        .findFirst()
+        .orElse(TermHistory.EMPTY);
+  }
+
+  /** An epoch holds every write acknowledged before the origin proposed its successor. */
+  private List<Long> planAsOfMillis(
+      VersionVector vector, List<HistorySegment> admitted, long wallMillis) {
+    Epoch current = state.findEpoch();
+    List<Long> asOfMillis = new ArrayList<>(current == null ? List.of() : current.asOfMillis());
+    // While a site is being added, the vector may name it before this node's configuration does.
+    int siteCount =
+        Math.max(
+            environment.cluster().sites().size(),
+            Actor.getSite(vector.getActor(vector.size() - 1)) + 1);
+    while (asOfMillis.size() < siteCount) {
+      asOfMillis.add(0L);
+    }
+    for (HistorySegment segment : admitted) {
+      int actor = segment.actor();
+      long epoch =
+          Math.min(vector.get(actor) + 1, received.getContiguousEnd(actor, vector.get(actor)));
+      int site = Actor.getSite(actor);
+      asOfMillis.set(
+          site, Math.max(asOfMillis.get(site), received.getSummary(actor, epoch).wallMillis()));
+    }
+    asOfMillis.set(environment.address().site(), wallMillis);
+    return List.copyOf(asOfMillis);
+  }
+}

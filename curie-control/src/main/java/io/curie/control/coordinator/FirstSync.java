@@ -1,0 +1,75 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.crdt.Actor;
+import io.curie.crdt.VersionVector;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Decides when a new incarnation may open to clients. Empty disks do not tell a new cluster from a
+ * wiped site, so the evidence must come from the other sites or from a restored backup.
+ */
+final class FirstSync {
+  private final List<SiteLink> links;
+
+  /** Per open site, the first of its vectors that postdates the creation of this incarnation. */
+  private final Map<Integer, VersionVector> targetsBySite = new TreeMap<>();
+
+  FirstSync(List<SiteLink> links) {
+    this.links = links;
+  }
+
+  /** Returns whether the site may serve clients once they read at least {@code published}. */
+  boolean checkCompletion(Epoch published) {
+    CatchUp catchUp = published.catchUp();
+    if ((catchUp != null && catchUp.isRestore() && catchUp.isAdmitted()) || isClusterNew()) {
+      return true;
+    }
+    boolean coversSomeTarget = false;
+    boolean lacksOwnWrites = false;
+    for (SiteLink link : links) {
+      PeerUpdate update = link.findLiveUpdate();
+      if (update == null) {
+        // The site may return as another incarnation, which lacks a part of its target.
+        targetsBySite.remove(link.getSite());
+        continue;
+      }
+      lacksOwnWrites |= !coversFormerIncarnations(published, update.vector());
+      if (update.isOpen() && update.vector().get(published.actor()) > 0) {
+        coversSomeTarget |=
+            published
+                .vector()
+                .covers(targetsBySite.computeIfAbsent(link.getSite(), _ -> update.vector()));
+      } else {
+        targetsBySite.remove(link.getSite());
+      }
+    }
+    return coversSomeTarget && !lacksOwnWrites;
+  }
+
+  /** A site accepts no write before it opens, so if none is open, none holds a record. */
+  private boolean isClusterNew() {
+    for (SiteLink link : links) {
+      PeerUpdate update = link.findLastUpdate();
+      if (update == null || !link.isHeard() || update.isOpen()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean coversFormerIncarnations(Epoch local, VersionVector remote) {
+    for (int index = 0; index < remote.size(); index++) {
+      int actor = remote.getActor(index);
+      if (actor != local.actor()
+          && Actor.getSite(actor) == Actor.getSite(local.actor())
+          && remote.getCounter(index) > local.vector().get(actor)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

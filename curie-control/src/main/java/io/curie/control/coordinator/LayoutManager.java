@@ -1,0 +1,147 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.SiteLayout;
+import io.curie.control.api.SiteLayout.Move;
+import io.curie.control.coordinator.ControlCommand.SetLayout;
+import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
+import io.curie.control.layout.LayoutEditor;
+import io.curie.control.layout.Rebalancer;
+import io.curie.control.register.RegisterClient;
+import io.curie.multiraft.Group;
+import io.curie.multiraft.GroupHost;
+import io.curie.multiraft.ProposalListener;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Commits the coordinator's changes to the layout: node lists, moves and register members. */
+final class LayoutManager {
+  private final Group<Boolean> group;
+  private final ControlState state;
+  private final NodeTracker nodes;
+  private final RegisterClient registerClient;
+
+  /** A term's proposals commit in order or not at all, so each edit builds on the previous one. */
+  private SiteLayout proposedLayout;
+
+  private int confirmedRegisterVersion;
+
+  LayoutManager(
+      Group<Boolean> group,
+      ControlState state,
+      NodeTracker nodes,
+      RegisterClient registerClient,
+      SiteLayout layout) {
+    this.group = group;
+    this.state = state;
+    this.nodes = nodes;
+    this.registerClient = registerClient;
+    proposedLayout = layout;
+  }
+
+  SiteLayout getProposedLayout() {
+    return proposedLayout;
+  }
+
+  /** Proposes the result of {@code edit}, unless it changes nothing. */
+  void editLayout(Consumer<LayoutEditor> edit) {
+    SiteLayout edited = applyEdit(edit);
+    if (edited.version() != proposedLayout.version()) {
+      proposeLayout(edited, null);
+    }
+  }
+
+  /** Proposes the result of {@code edit} even if it changes nothing, to confirm the outcome. */
+  void commitEdit(Consumer<LayoutEditor> edit, ProposalListener<Boolean> listener) {
+    proposeLayout(applyEdit(edit), listener);
+  }
+
+  /** Ends the moves that {@code report} shows complete. */
+  void finishMoves(ShardReport report) {
+    for (int groupId : report.movedGroups()) {
+      Move move = proposedLayout.findMove(groupId);
+      if (move != null
+          && move.version() <= report.layoutVersion()
+          && (groupId != GroupHost.CONTROL_GROUP || isRegisterSettled())) {
+        editLayout(editor -> editor.finishMove(groupId));
+      }
+    }
+  }
+
+  /** Starts the next moves. */
+  void rebalance() {
+    editLayout(editor -> createRebalancer(editor).planMoves(mayBalance()));
+    advanceRegister(nodes.listUnconfirmedNodes(proposedLayout));
+  }
+
+  /** Relieves the nodes that {@code rateWindows} show to be overloaded. */
+  void balanceLoad(List<double[]> rateWindows) {
+    if (mayBalance()) {
+      editLayout(editor -> createRebalancer(editor).balanceLoad(rateWindows));
+    }
+  }
+
+  /** Pinned states exist only on the present replicas, so pins pause balancing. */
+  private boolean mayBalance() {
+    return state.getEpoch().pins().isEmpty();
+  }
+
+  private Rebalancer createRebalancer(LayoutEditor editor) {
+    return new Rebalancer(
+        editor, nodes.listUnconfirmedNodes(proposedLayout), nodes.listDeadNodes(proposedLayout));
+  }
+
+  /**
+   * Changes one register member. A majority of the previous configuration must have answered under
+   * it first, so that a client with an older one always meets a member that corrects it.
+   */
+  private void advanceRegister(Set<Integer> downNodeIds) {
+    int version = state.getLayout().register().version();
+    if (confirmedRegisterVersion < version) {
+      registerClient.readCurrentEpoch(
+          epoch -> {
+            if (epoch != null) {
+              confirmedRegisterVersion = Math.max(confirmedRegisterVersion, version);
+            }
+          });
+    }
+    List<Integer> targets = proposedLayout.controlMembers();
+    if (confirmedRegisterVersion < proposedLayout.register().version()
+        || !group.getMembership().voters().containsAll(targets)) {
+      return;
+    }
+    Set<Integer> members = new TreeSet<>(proposedLayout.register().members());
+    List<Integer> joining = targets.stream().filter(id -> !members.contains(id)).toList();
+    List<Integer> leaving = members.stream().filter(id -> !targets.contains(id)).toList();
+    List<Integer> leavingDown = leaving.stream().filter(downNodeIds::contains).toList();
+    if (!leavingDown.isEmpty() && members.size() > 2) {
+      members.remove(leavingDown.getFirst());
+    } else if (!joining.isEmpty()) {
+      members.add(joining.getFirst());
+    } else if (!leaving.isEmpty()) {
+      members.remove(leaving.getFirst());
+    } else {
+      return;
+    }
+    editLayout(editor -> editor.setRegisterMembers(members));
+  }
+
+  private boolean isRegisterSettled() {
+    return confirmedRegisterVersion == proposedLayout.register().version()
+        && Set.copyOf(proposedLayout.register().members())
+            .equals(Set.copyOf(proposedLayout.controlMembers()));
+  }
+
+  private SiteLayout applyEdit(Consumer<LayoutEditor> edit) {
+    var editor = new LayoutEditor(proposedLayout);
+    edit.accept(editor);
+    return editor.build();
+  }
+
+  private void proposeLayout(SiteLayout layout, @Nullable ProposalListener<Boolean> listener) {
+    proposedLayout = layout;
+    group.propose(new SetLayout(layout).toBytes(), listener);
+  }
+}

@@ -1,0 +1,141 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.crdt.Actor;
+import io.curie.crdt.VersionVector;
+import io.curie.runtime.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sites that admit this site's epochs promptly, as those on its side of a split do. A local
+ * write depends on all that this site has admitted, so it is invisible to a neighbor that has
+ * admitted less. Hence a site that heals must not run ahead of its neighbors.
+ */
+final class Neighbors {
+  /** A site becomes a neighbor below this lag. A neighbor above it pauses the local replay. */
+  private static final long PROMPT_LAG_NANOS = Duration.ofMillis(2500).toNanos();
+
+  /** Beyond this lag a site ceases to be a neighbor, so a stalled one delays nobody for longer. */
+  private static final long MAX_LAG_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** An actor with more epochs than this left to admit is being replayed; 5 to 25 s of writes. */
+  private static final int REPLAY_EPOCH_COUNT = 250;
+
+  /** Time for all sites to find out, after a link has returned, whether they need a catch-up. */
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(4);
+
+  /** Measures how long one site takes to admit a local epoch, for one epoch at a time. */
+  private final class LagMeter {
+    final SiteLink link;
+    long awaitedEpoch;
+    long awaitedSinceNanos;
+    long lastLagNanos = MAX_LAG_NANOS;
+    boolean isNeighbor;
+
+    LagMeter(SiteLink link) {
+      this.link = link;
+    }
+
+    void update(Epoch epoch) {
+      PeerUpdate update = link.findLiveUpdate();
+      boolean isAdmitted = update != null && update.vector().get(epoch.actor()) >= awaitedEpoch;
+      if (isAdmitted || awaitedEpoch == 0) {
+        lastLagNanos = awaitedEpoch == 0 ? MAX_LAG_NANOS : getWaitNanos();
+        awaitedEpoch = epoch.number();
+        awaitedSinceNanos = clock.getMonotonicNanos();
+      }
+      isNeighbor = getLagNanos() < (isNeighbor ? MAX_LAG_NANOS : PROMPT_LAG_NANOS);
+    }
+
+    long getLagNanos() {
+      return Math.max(lastLagNanos, getWaitNanos());
+    }
+
+    long getWaitNanos() {
+      return clock.getMonotonicNanos() - awaitedSinceNanos;
+    }
+
+    @Nullable PeerUpdate findNeighborUpdate() {
+      return isNeighbor ? link.findLiveUpdate() : null;
+    }
+  }
+
+  private final Clock clock;
+  private final List<LagMeter> meters;
+
+  Neighbors(Clock clock, List<SiteLink> links) {
+    this.clock = clock;
+    meters = links.stream().map(LagMeter::new).toList();
+  }
+
+  /** Samples the lags. To be called several times a second with the last committed epoch. */
+  void updateLags(Epoch epoch) {
+    meters.forEach(meter -> meter.update(epoch));
+  }
+
+  /** Returns whether a neighbor has yet to stage a catch-up of its own. */
+  boolean isAnyTransferring() {
+    return meters.stream()
+        .map(LagMeter::findNeighborUpdate)
+        .filter(Objects::nonNull)
+        .anyMatch(update -> update.catchUp().isTransferring());
+  }
+
+  /**
+   * Lowers {@code staged}, for the actors that are being replayed, to what a neighbor has admitted
+   * if that neighbor lags. The streams of all other actors are not delayed.
+   *
+   * <p>The same holds before a catch-up, for any site that is not being replayed itself. Messages
+   * that were queued at the cut may bring this site a few more epochs than that site can get, whose
+   * streams now continue only beyond the gap.
+   */
+  VersionVector limitReplay(Epoch epoch, VersionVector staged) {
+    VersionVector admitted = epoch.vector();
+    CatchUp catchUp = epoch.catchUp();
+    boolean precedesCatchUp =
+        (catchUp != null && !catchUp.isAdmitted()) || isAnyTransferring() || isAnyLinkSettling();
+    VersionVector limit = staged;
+    for (LagMeter meter : meters) {
+      PeerUpdate peer = meter.link.findLiveUpdate();
+      if (peer != null
+          && (precedesCatchUp
+              ? meter.isNeighbor || !isReplayed(peer.actor(), admitted)
+              : meter.isNeighbor && meter.getLagNanos() >= PROMPT_LAG_NANOS)) {
+        for (int index = 0; index < staged.size(); index++) {
+          int actor = staged.getActor(index);
+          if (isReplayed(actor, admitted)) {
+            limit = limit.with(actor, Math.min(limit.get(actor), peer.vector().get(actor)));
+          }
+        }
+      }
+    }
+    return limit;
+  }
+
+  private boolean isAnyLinkSettling() {
+    return meters.stream().anyMatch(meter -> isSettling(meter.link));
+  }
+
+  private static boolean isSettling(SiteLink link) {
+    return link.hasReturnedWithin(SETTLING_TIME);
+  }
+
+  private boolean isReplayed(int actor, VersionVector admitted) {
+    long newestEpoch = 0;
+    for (LagMeter meter : meters) {
+      if (meter.link.getSite() == Actor.getSite(actor) && isSettling(meter.link)) {
+        // The first updates may have been queued since the cut, and so hide the lag.
+        return true;
+      }
+      PeerUpdate update = meter.link.findLiveUpdate();
+      if (update != null) {
+        newestEpoch = Math.max(newestEpoch, update.vector().get(actor));
+      }
+    }
+    return newestEpoch - admitted.get(actor) > REPLAY_EPOCH_COUNT;
+  }
+}

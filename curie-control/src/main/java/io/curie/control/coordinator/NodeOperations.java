@@ -1,0 +1,153 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.AdminArguments;
+import io.curie.control.api.SiteLayout;
+import io.curie.control.layout.LayoutEditor;
+import io.curie.control.layout.Placement;
+import io.curie.multiraft.GroupHost;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Value;
+import io.curie.runtime.ClusterConfig.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Validates the {@code node.*} operations against one layout, and turns them into edits. */
+final class NodeOperations {
+  private static final int MAX_NODE_ID = 0xFFFF;
+  private static final Pattern ENDPOINT = Pattern.compile("\\S+:[0-9]{1,5}");
+
+  private final SiteLayout layout;
+  private final AdminArguments arguments;
+
+  NodeOperations(SiteLayout layout, Value arguments) {
+
+    this.layout = layout;
+    this.arguments = new AdminArguments(arguments);
+  }
+
+  /**
+   * Returns the edit that carries out {@code operation}.
+   *
+   * @throws CurieException if the operation is unknown, or its arguments do not fit the layout
+   */
+  Consumer<LayoutEditor> planEdit(String operation) {
+    return switch (operation) {
+      case "node.add" -> planAddition();
+      case "node.drain" -> planDrain(getExistingId("id"), -1);
+      case "node.replace" ->
+          planAddition().andThen(planDrain(getExistingId("old_id"), getId("id")));
+      case "node.remove" -> planRemoval();
+      default -> throw CurieException.invalidRequest("unknown operation " + operation);
+    };
+  }
+
+  /** Returns whether every group of the node keeps a healthy majority without it. */
+  Value checkStop(Set<Integer> unhealthyNodeIds) {
+    int nodeId = getExistingId("id");
+    Set<Integer> blockingNodeIds = new TreeSet<>();
+    int movingCount = 0;
+    for (int group : listGroups(layout, nodeId)) {
+      List<Integer> others = new ArrayList<>(layout.getReplicas(group));
+      int majoritySize = others.size() / 2 + 1;
+      others.remove(Integer.valueOf(nodeId));
+      List<Integer> unhealthy = others.stream().filter(unhealthyNodeIds::contains).toList();
+      if (others.size() - unhealthy.size() < majoritySize) {
+        blockingNodeIds.addAll(unhealthy);
+      }
+      movingCount += layout.findMove(group) == null ? 0 : 1;
+    }
+    return Value.from(
+        Map.of(
+            "ok", blockingNodeIds.isEmpty() && movingCount == 0,
+            "blocking_nodes", blockingNodeIds,
+            "moving_replica_count", movingCount));
+  }
+
+  /** Returns the groups, the control group included, of which {@code nodeId} has a replica. */
+  static List<Integer> listGroups(SiteLayout layout, int nodeId) {
+    return IntStream.concat(
+            IntStream.range(0, layout.replicas().size()), IntStream.of(GroupHost.CONTROL_GROUP))
+        .filter(group -> layout.hasReplica(group, nodeId))
+        .boxed()
+        .toList();
+  }
+
+  private Consumer<LayoutEditor> planAddition() {
+    var node =
+        new Node(
+            getId("id"),
+            arguments.getString("zone"),
+            getEndpoint("peer_endpoint"),
+            getEndpoint("client_endpoint"));
+    for (Node existing : layout.nodes()) {
+      boolean collides =
+          existing.id() == node.id() || existing.peerEndpoint().equals(node.peerEndpoint());
+      if (collides && !existing.equals(node)) {
+        throw new CurieException(
+            ErrorCode.PRECONDITION_FAILED,
+            "node " + existing.id() + " has the same id or peer_endpoint");
+      }
+    }
+    return editor -> editor.putNode(node);
+  }
+
+  private Consumer<LayoutEditor> planDrain(int nodeId, int addedNodeId) {
+    Set<Integer> remaining = new TreeSet<>();
+    layout.nodes().forEach(node -> remaining.add(node.id()));
+    remaining.removeAll(layout.drainedNodeIds());
+    if (addedNodeId >= 0) {
+      remaining.add(addedNodeId);
+    }
+    remaining.remove(nodeId);
+    if (remaining.size() < Placement.REPLICA_COUNT) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "draining node %d would leave %d nodes, fewer than %d; add a node first"
+              .formatted(nodeId, remaining.size(), Placement.REPLICA_COUNT));
+    }
+    return editor -> editor.drainNode(nodeId);
+  }
+
+  private Consumer<LayoutEditor> planRemoval() {
+    int nodeId = getId("id");
+    int replicaCount = listGroups(layout, nodeId).size();
+    if (replicaCount > 0) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "node %d still has %d replicas; drain it and wait until it has none"
+              .formatted(nodeId, replicaCount));
+    }
+    return editor -> editor.removeNode(nodeId);
+  }
+
+  private int getExistingId(String name) {
+    int nodeId = getId(name);
+    if (layout.findNode(nodeId) == null) {
+      throw new CurieException(ErrorCode.NOT_FOUND, "the site has no node " + nodeId);
+    }
+    return nodeId;
+  }
+
+  private int getId(String name) {
+    return (int) arguments.getLong(name, 0, MAX_NODE_ID);
+  }
+
+  private String getEndpoint(String name) {
+    String endpoint = arguments.getString(name);
+    int port =
+        ENDPOINT.matcher(endpoint).matches()
+            ? Integer.parseInt(endpoint.substring(endpoint.lastIndexOf(':') + 1))
+            : 0;
+    if (port < 1 || port > 0xFFFF) {
+      throw CurieException.invalidRequest(name + " must have the form host:port");
+    }
+    return endpoint;
+  }
+}

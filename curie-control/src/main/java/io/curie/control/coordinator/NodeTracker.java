@@ -1,0 +1,155 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.ScrubStatus;
+import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.SiteLayout;
+import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
+import io.curie.runtime.Address;
+import io.curie.runtime.ClusterConfig.Node;
+import io.curie.runtime.Environment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Which nodes of the local site respond, and which one leads each partition. */
+final class NodeTracker {
+  /** A shard reports at least twice in this time. */
+  static final Duration HEALTH_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final Duration DOWN_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Long enough for a reboot, which is far cheaper than rebuilding the node's replicas. */
+  private static final Duration DEAD_TIMEOUT = Duration.ofMinutes(5);
+
+  private final Environment environment;
+  private final Map<Address, Long> lastReportNanos = new HashMap<>();
+  private final Map<Address, ShardReport> lastReports = new HashMap<>();
+  private final int[] leaderNodes;
+
+  NodeTracker(Environment environment, SiteDirectory directory) {
+    this.environment = environment;
+    leaderNodes = new int[directory.getLayout().replicas().size()];
+    for (int partition = 0; partition < leaderNodes.length; partition++) {
+      leaderNodes[partition] = directory.getLeaderNode(partition);
+    }
+  }
+
+  /** Records {@code report}; returns whether it shows a new leader. */
+  boolean recordReport(Address source, ShardReport report) {
+    lastReportNanos.put(source, environment.clock().getMonotonicNanos());
+    lastReports.put(source, report);
+    boolean hasNewLeader = false;
+    for (PartitionProgress progress : report.progress()) {
+      hasNewLeader |= leaderNodes[progress.partition()] != source.node();
+      leaderNodes[progress.partition()] = source.node();
+    }
+    return hasNewLeader;
+  }
+
+  ScrubStatus getScrubStatus(SiteLayout layout) {
+    return listShards(layout).stream()
+        .map(lastReports::get)
+        .filter(Objects::nonNull)
+        .map(ShardReport::scrub)
+        .reduce(ScrubStatus.EMPTY, ScrubStatus::add);
+  }
+
+  int getLeaderNode(int partition) {
+    return leaderNodes[partition];
+  }
+
+  /** Returns the leader of each partition that its preferred replica does not lead. */
+  Map<Integer, Integer> getLeaderHints(SiteLayout layout) {
+    Map<Integer, Integer> hints = new TreeMap<>();
+    for (int partition = 0; partition < leaderNodes.length; partition++) {
+      if (leaderNodes[partition] != layout.getReplicas(partition).getFirst()) {
+        hints.put(partition, leaderNodes[partition]);
+      }
+    }
+    return Collections.unmodifiableMap(hints);
+  }
+
+  /** Returns the nodes whose last report says that they accept no writes for lack of space. */
+  Set<Integer> listFullNodes(SiteLayout layout) {
+    Set<Integer> nodeIds = new TreeSet<>();
+    for (Address shard : listShards(layout)) {
+      ShardReport report = lastReports.get(shard);
+      if (report != null && report.isDiskFull()) {
+        nodeIds.add(shard.node());
+      }
+    }
+    return nodeIds;
+  }
+
+  Set<Integer> listDownNodes(SiteLayout layout) {
+    return listSilentNodes(layout, DOWN_TIMEOUT);
+  }
+
+  Set<Integer> listDeadNodes(SiteLayout layout) {
+    return listSilentNodes(layout, DEAD_TIMEOUT);
+  }
+
+  /** Returns the shards that do not respond. */
+  List<Address> listDownShards(SiteLayout layout) {
+    return listSilentShards(layout, DOWN_TIMEOUT);
+  }
+
+  /** Returns the nodes that are down, or have not reported in this term. */
+  Set<Integer> listUnconfirmedNodes(SiteLayout layout) {
+    Set<Integer> nodeIds = listDownNodes(layout);
+    listShards(layout).stream()
+        .filter(shard -> !lastReports.containsKey(shard))
+        .forEach(shard -> nodeIds.add(shard.node()));
+    return nodeIds;
+  }
+
+  /**
+   * Returns the nodes that have not reported within {@link #HEALTH_TIMEOUT}, or lag in some group.
+   */
+  Set<Integer> listUnhealthyNodes(SiteLayout layout) {
+    Set<Integer> nodeIds = listUnconfirmedNodes(layout);
+    List<Address> silentShards = listSilentShards(layout, HEALTH_TIMEOUT);
+    silentShards.forEach(shard -> nodeIds.add(shard.node()));
+    for (Address shard : listShards(layout)) {
+      ShardReport report = lastReports.get(shard);
+      if (report != null && !silentShards.contains(shard)) {
+        nodeIds.addAll(report.laggingNodeIds());
+      }
+    }
+    return nodeIds;
+  }
+
+  List<Address> listShards(SiteLayout layout) {
+    List<Address> shards = new ArrayList<>();
+    for (Node node : layout.nodes()) {
+      for (int shard = 0; shard < environment.cluster().shardCount(); shard++) {
+        shards.add(new Address(environment.address().site(), node.id(), shard));
+      }
+    }
+    return shards;
+  }
+
+  private Set<Integer> listSilentNodes(SiteLayout layout, Duration timeout) {
+    Set<Integer> nodeIds = new TreeSet<>();
+    listSilentShards(layout, timeout).forEach(shard -> nodeIds.add(shard.node()));
+    return nodeIds;
+  }
+
+  /** A shard's silence counts from the first time that this coordinator looked for it. */
+  private List<Address> listSilentShards(SiteLayout layout, Duration timeout) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    List<Address> shards = listShards(layout);
+    shards.removeIf(
+        shard ->
+            nowNanos - lastReportNanos.computeIfAbsent(shard, _ -> nowNanos) <= timeout.toNanos());
+    return shards;
+  }
+}

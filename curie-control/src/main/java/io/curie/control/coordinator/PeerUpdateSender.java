@@ -1,0 +1,88 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.Epoch;
+import io.curie.control.api.Pin;
+import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.SiteLayout;
+import io.curie.crdt.VersionVector;
+import io.curie.runtime.ClusterConfig.Node;
+import io.curie.runtime.Environment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** Tells the coordinators of the other sites the state of this one, in {@link PeerUpdate}s. */
+final class PeerUpdateSender {
+  /** The coordinator's next tick rounds this up to 250 ms. */
+  private static final long INTERVAL_NANOS = Duration.ofMillis(225).toNanos();
+
+  private final Environment environment;
+  private final SiteDirectory directory;
+  private final ControlState state;
+  private final List<SiteLink> links;
+  private final HistoryExchange exchange;
+  private final CatchUpPlanner catchUpPlanner;
+  private final Retirements retirements;
+  private long sentNanos;
+  private long updateCount;
+
+  PeerUpdateSender(
+      Environment environment,
+      SiteDirectory directory,
+      ControlState state,
+      List<SiteLink> links,
+      HistoryExchange exchange,
+      CatchUpPlanner catchUpPlanner,
+      Retirements retirements) {
+    this.environment = environment;
+    this.directory = directory;
+    this.state = state;
+    this.links = links;
+    this.exchange = exchange;
+    this.catchUpPlanner = catchUpPlanner;
+    this.retirements = retirements;
+  }
+
+  /** Returns whether the periodic update is due. */
+  boolean isDue() {
+    return environment.clock().getMonotonicNanos() - sentNanos >= INTERVAL_NANOS;
+  }
+
+  /** Sends one update to each site. Requires a committed epoch. */
+  void sendUpdates() {
+    sentNanos = environment.clock().getMonotonicNanos();
+    Epoch epoch = state.getEpoch();
+    SiteLayout layout = state.getLayout();
+    Map<Integer, VersionVector> requests = exchange.planRequests();
+    boolean isTransferring = catchUpPlanner.isTransferring();
+    List<Node> configuredNodes =
+        environment.cluster().sites().get(environment.address().site()).nodes();
+    for (SiteLink link : links) {
+      int site = link.getSite();
+      PeerUpdate last = link.isHeard() ? link.findLastUpdate() : null;
+      int knownNodesHash = last == null ? configuredNodes.hashCode() : last.knownNodesHash();
+      Pin pin = PinPlanner.findPin(epoch, site);
+      var update =
+          new PeerUpdate(
+              epoch.actor(),
+              environment.address().node(),
+              ++updateCount,
+              link.isHeard(),
+              state.isRolledBack(),
+              link.seesDivergence(),
+              layout.isOpen(),
+              epoch.vector(),
+              exchange.createHistory(link, requests.getOrDefault(site, VersionVector.EMPTY)),
+              new PeerUpdate.CatchUpState(
+                  catchUpPlanner.getPinRequestId(site),
+                  catchUpPlanner.getHeldPinId(site),
+                  isTransferring,
+                  pin,
+                  pin == null ? TermHistory.EMPTY : state.getTerms()),
+              retirements.getAnnounced(),
+              layout.siteNodes().get(site).hashCode(),
+              knownNodesHash == layout.nodes().hashCode() ? List.of() : layout.nodes());
+      link.send(update, directory.getNodeIds(site));
+    }
+  }
+}

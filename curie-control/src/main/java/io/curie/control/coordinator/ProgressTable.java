@@ -1,0 +1,79 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.PartitionProgress;
+import io.curie.crdt.VersionVector;
+import io.curie.runtime.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The last report of each partition's leader. */
+final class ProgressTable {
+  private static final long REPORT_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Clock clock;
+  private final @Nullable PartitionProgress[] reports;
+  private final long[] reportNanos;
+
+  /** The maximum over all reports, since staged data is durable and never discarded. */
+  private final VersionVector[] stagedEpochs;
+
+  ProgressTable(Clock clock, int partitionCount) {
+    this.clock = clock;
+    reports = new PartitionProgress[partitionCount];
+    reportNanos = new long[partitionCount];
+    stagedEpochs = new VersionVector[partitionCount];
+    Arrays.fill(stagedEpochs, VersionVector.EMPTY);
+  }
+
+  void recordProgress(PartitionProgress progress) {
+    int partition = progress.partition();
+    reports[partition] = progress;
+    reportNanos[partition] = clock.getMonotonicNanos();
+    stagedEpochs[partition] = stagedEpochs[partition].max(progress.stagedEpochs());
+  }
+
+  /** Returns, per actor, the last epoch that every partition has staged. */
+  VersionVector getStagedVector() {
+    VersionVector minimum = stagedEpochs[0];
+    for (VersionVector staged : stagedEpochs) {
+      minimum = minimum.min(staged);
+    }
+    return minimum;
+  }
+
+  /** Returns, per actor, the last epoch that some partition has staged. */
+  VersionVector getPartlyStagedVector() {
+    return Arrays.stream(stagedEpochs).reduce(VersionVector.EMPTY, VersionVector::max);
+  }
+
+  /** Returns whether every partition has reported, and each last report matches. */
+  boolean allMatch(Predicate<PartitionProgress> predicate) {
+    for (PartitionProgress report : reports) {
+      if (report == null || !predicate.test(report)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the last report of each partition whose leader is still reporting. */
+  List<PartitionProgress> listCurrent() {
+    long oldestNanos = clock.getMonotonicNanos() - REPORT_TIMEOUT_NANOS;
+    List<PartitionProgress> current = new ArrayList<>(reports.length);
+    for (int partition = 0; partition < reports.length; partition++) {
+      PartitionProgress report = reports[partition];
+      if (report != null && reportNanos[partition] > oldestNanos) {
+        current.add(report);
+      }
+    }
+    return current;
+  }
+
+  boolean hasWork() {
+    return listCurrent().stream().anyMatch(PartitionProgress::hasWork);
+  }
+}

@@ -1,0 +1,197 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.AdminArguments;
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.EndedActors;
+import io.curie.control.layout.LayoutEditor;
+import io.curie.crdt.Actor;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Value;
+import io.curie.runtime.ClusterConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Ends dead incarnations. A fenced actor's epochs are admitted only from sites that have admitted
+ * them. So once every site that is not retired has fenced it, and none has more of it than this
+ * one, its last epoch is final. A retired actor is then listed as closed in the epochs, which lets
+ * the partitions drop its staged deltas and prune its floors.
+ */
+final class Retirements {
+  private final ClusterConfig cluster;
+  private final ControlState state;
+  private final LayoutManager layoutManager;
+  private final ReceivedHistory received;
+  private final ProgressTable progress;
+  private final List<SiteLink> links;
+
+  Retirements(
+      ClusterConfig cluster,
+      ControlState state,
+      LayoutManager layoutManager,
+      ReceivedHistory received,
+      ProgressTable progress,
+      List<SiteLink> links) {
+    this.cluster = cluster;
+    this.state = state;
+    this.layoutManager = layoutManager;
+    this.received = received;
+    this.progress = progress;
+    this.links = links;
+  }
+
+  /** Returns what to tell other sites. An unadmitted catch-up could still raise a fenced actor. */
+  EndedActors getAnnounced() {
+    return isTransferring() ? EndedActors.EMPTY : state.getLayout().endedActors();
+  }
+
+  /** Adopts {@code ended}, and forgets what its newly fenced actors have sent. */
+  void adopt(EndedActors ended) {
+    EndedActors known = layoutManager.getProposedLayout().endedActors();
+    if (known.merge(ended).equals(known)) {
+      return;
+    }
+    for (int actor : ended.fenced()) {
+      if (!known.isFenced(actor)) {
+        received.dropActor(actor);
+        links.forEach(link -> link.forgetActor(actor));
+      }
+    }
+    layoutManager.editLayout(editor -> editor.addEndedActors(ended));
+  }
+
+  /** Returns the closed actors that the next epoch should list. */
+  List<Integer> planClosedActors() {
+    List<Integer> closed = state.getEpoch().closedActors();
+    List<Integer> retired = state.getLayout().endedActors().retired();
+    return closed.equals(retired)
+            || state.isRolledBack()
+            || !listPendingSites(retired, VersionVector.EMPTY).isEmpty()
+        ? closed
+        : retired;
+  }
+
+  /**
+   * Serves {@code site.describe}: a site's incarnations that are not retired, and the running one.
+   */
+  Value describeSite(AdminArguments arguments) {
+    int site = getSiteIndex(arguments);
+    Set<Integer> actors = new TreeSet<>(state.getLayout().endedActors().fenced());
+    for (VersionVector vector :
+        List.of(state.getEpoch().vector(), progress.getPartlyStagedVector())) {
+      IntStream.range(0, vector.size()).map(vector::getActor).forEach(actors::add);
+    }
+    links.stream()
+        .map(SiteLink::findLastUpdate)
+        .filter(Objects::nonNull)
+        .forEach(update -> actors.add(update.actor()));
+    actors.removeIf(actor -> Actor.getSite(actor) != site);
+    actors.removeAll(state.getLayout().endedActors().retired());
+    return Value.from(
+        Map.of(
+            "actors", actors, "running_actors", actors.stream().filter(this::isRunning).toList()));
+  }
+
+  /**
+   * Serves {@code site.fence}: the sites that must report before each fenced actor's last epoch is
+   * final.
+   */
+  Value fence(AdminArguments arguments) {
+    if (!arguments.getString("cluster").equals(cluster.getFingerprint())) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "the salvage is of a cluster with another secret or partition count");
+    }
+    List<Integer> actors = List.of((int) arguments.getLong("actor", 0, Integer.MAX_VALUE));
+    VersionVector causes = arguments.decode("vector", VersionVector::decode);
+    checkStopped(actors);
+    adopt(new EndedActors(actors, List.of()));
+    List<Integer> fenced = layoutManager.getProposedLayout().endedActors().fenced();
+    return Value.from(
+        Map.of(
+            "fenced_actors",
+            fenced,
+            "pending_sites",
+            listPendingSites(fenced, causes).stream()
+                .map(site -> cluster.sites().get(site).name())
+                .toList()));
+  }
+
+  /** Serves {@code site.retire}, and returns the edit that also releases a site that is named. */
+  Consumer<LayoutEditor> retire(AdminArguments arguments) {
+    List<Integer> actors = arguments.getIds("actors");
+    int site = arguments.contains("name") ? getSiteIndex(arguments) : -1;
+    if (site >= 0 && links.stream().noneMatch(link -> link.getSite() == site && !link.isHeard())) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "site " + arguments.getString("name") + " is running; stop it first");
+    }
+    checkStopped(actors);
+    adopt(new EndedActors(actors, actors));
+    return site < 0 ? _ -> {} : editor -> editor.setRetired(site, true);
+  }
+
+  /**
+   * Returns the sites, this one included, that may yet admit more of {@code actors} than this one
+   * has, or that have more of {@code causes}.
+   */
+  private List<Integer> listPendingSites(List<Integer> actors, VersionVector causes) {
+    VersionVector vector = state.getEpoch().vector();
+    List<Integer> sites = new ArrayList<>();
+    if (!getAnnounced().fenced().containsAll(actors)) {
+      sites.add(Actor.getSite(state.getEpoch().actor()));
+    }
+    for (SiteLink link : links) {
+      PeerUpdate update = link.findLiveUpdate();
+      boolean agrees =
+          update != null
+              && update.endedActors().fenced().containsAll(actors)
+              && !update.endedActors().isFencedAhead(update.vector(), vector)
+              && vector.covers(causes.min(update.vector()));
+      if (!agrees && !state.getLayout().isRetired(link.getSite())) {
+        sites.add(link.getSite());
+      }
+    }
+    return sites;
+  }
+
+  private void checkStopped(List<Integer> actors) {
+    for (int actor : actors) {
+      if (isRunning(actor)) {
+        throw new CurieException(
+            ErrorCode.PRECONDITION_FAILED,
+            "incarnation %x is running; stop it first".formatted(actor));
+      }
+    }
+  }
+
+  private boolean isRunning(int actor) {
+    return actor == state.getEpoch().actor()
+        || links.stream()
+            .filter(SiteLink::isHeard)
+            .map(SiteLink::findLastUpdate)
+            .anyMatch(update -> update != null && update.actor() == actor);
+  }
+
+  private boolean isTransferring() {
+    CatchUp catchUp = state.getEpoch().catchUp();
+    return catchUp != null && !catchUp.isAdmitted();
+  }
+
+  private int getSiteIndex(AdminArguments arguments) {
+    String name = arguments.getString("name");
+    int site = cluster.sites().stream().map(ClusterConfig.Site::name).toList().indexOf(name);
+    if (site < 0) {
+      throw CurieException.invalidRequest("the cluster has no site " + name);
+    }
+    return site;
+  }
+}

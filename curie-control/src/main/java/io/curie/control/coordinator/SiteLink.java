@@ -1,0 +1,135 @@
+package io.curie.control.coordinator;
+
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator's view of one other site: its last update, and how to reach its coordinator. */
+final class SiteLink {
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** After this silence, updates also go to other nodes, in case the coordinator has moved. */
+  private static final long PROBE_DELAY_NANOS = Duration.ofMillis(600).toNanos();
+
+  /** No shorter interruption makes a site drop its backlog. */
+  private static final Duration CUT_DURATION = Duration.ofSeconds(3);
+
+  private final Environment environment;
+  private final int site;
+  private @Nullable PeerUpdate lastUpdate;
+  private boolean seesDivergence;
+  private long lastUpdateNanos;
+  private long lastConnectedNanos;
+  private long reconnectionNanos;
+  private boolean followsCut;
+  private int probeIndex;
+
+  SiteLink(Environment environment, int site) {
+    this.environment = environment;
+    this.site = site;
+    lastUpdateNanos = getNowNanos();
+    lastConnectedNanos = lastUpdateNanos;
+    probeIndex = environment.random().nextInt(1 << 16);
+  }
+
+  int getSite() {
+    return site;
+  }
+
+  /**
+   * Records {@code update} and returns true, unless a later one has arrived recently.
+   *
+   * @param hasOtherTerms whether it has another term id than this site for some epoch
+   */
+  boolean recordUpdate(PeerUpdate update, boolean hasOtherTerms) {
+    if (lastUpdate != null && isHeard() && update.precedes(lastUpdate)) {
+      return false;
+    }
+    boolean wasCutOff = isDisconnectedFor(CUT_DURATION);
+    boolean wasHeard = isHeard();
+    boolean wasLive = findLiveUpdate() != null;
+    lastUpdate = update;
+    seesDivergence = hasOtherTerms;
+    lastUpdateNanos = getNowNanos();
+    if (findLiveUpdate() != null) {
+      lastConnectedNanos = lastUpdateNanos;
+    }
+    if (!wasHeard || (!wasLive && findLiveUpdate() != null)) {
+      reconnectionNanos = lastUpdateNanos;
+      followsCut = wasCutOff;
+    }
+    return true;
+  }
+
+  void forgetActor(int actor) {
+    if (lastUpdate != null && lastUpdate.actor() == actor) {
+      lastUpdate = null;
+    }
+  }
+
+  /** Returns the last update of this coordinator term, however old. */
+  @Nullable PeerUpdate findLastUpdate() {
+    return lastUpdate;
+  }
+
+  /** Returns the last update if the link works in both directions and the site can be merged. */
+  @Nullable PeerUpdate findLiveUpdate() {
+    PeerUpdate update = lastUpdate;
+    return update != null
+            && isHeard()
+            && update.hearsRecipient()
+            && !update.isRolledBack()
+            && !hasDiverged()
+        ? update
+        : null;
+  }
+
+  /** Only the site that has more of an actor can compare its terms, so it tells the other. */
+  boolean seesDivergence() {
+    return isHeard() && seesDivergence;
+  }
+
+  boolean hasDiverged() {
+    return lastUpdate != null && isHeard() && (seesDivergence || lastUpdate.seesDivergence());
+  }
+
+  boolean isHeard() {
+    return lastUpdate != null && getNowNanos() - lastUpdateNanos < TIMEOUT_NANOS;
+  }
+
+  /** Returns whether a cut ended, in one direction or in both, within {@code duration}. */
+  boolean hasReturnedWithin(Duration duration) {
+    return followsCut && isHeard() && getNowNanos() - reconnectionNanos < duration.toNanos();
+  }
+
+  boolean isConnectedFor(Duration duration) {
+    return findLiveUpdate() != null && getNowNanos() - reconnectionNanos >= duration.toNanos();
+  }
+
+  boolean isDisconnectedFor(Duration duration) {
+    return getNowNanos() - lastConnectedNanos >= duration.toNanos();
+  }
+
+  /**
+   * Sends {@code update} to the site's coordinator and, if that may be lost, to one of {@code
+   * nodeIds}.
+   */
+  void send(PeerUpdate update, List<Integer> nodeIds) {
+    int coordinatorNode = lastUpdate != null && isHeard() ? lastUpdate.coordinatorNode() : -1;
+    if (coordinatorNode >= 0) {
+      environment.network().send(new Address(site, coordinatorNode, 0), update);
+    }
+    if (findLiveUpdate() == null || getNowNanos() - lastUpdateNanos > PROBE_DELAY_NANOS) {
+      int probedNode = nodeIds.get(Math.floorMod(probeIndex++, nodeIds.size()));
+      if (probedNode != coordinatorNode) {
+        environment.network().send(new Address(site, probedNode, 0), update);
+      }
+    }
+  }
+
+  private long getNowNanos() {
+    return environment.clock().getMonotonicNanos();
+  }
+}

@@ -1,0 +1,226 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.ScrubStatus;
+import io.curie.control.api.SiteLayout;
+import io.curie.protocol.Value;
+import io.curie.runtime.ClusterConfig.Node;
+import io.curie.runtime.Environment;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a site's status document. What only the coordinator knows is null or {@code "unknown"} in
+ * the document of a shard that cannot reach it.
+ */
+final class StatusReport {
+  /**
+   * The coordinator's knowledge.
+   *
+   * @param catchUpNanos how long this coordinator has seen the catch-up in its current state
+   */
+  record CoordinatorView(
+      NodeTracker nodes,
+      List<PartitionProgress> progress,
+      List<SiteLink> links,
+      boolean isRolledBack,
+      long catchUpNanos) {}
+
+  private final Environment environment;
+  private final @Nullable SiteLayout layout;
+  private final @Nullable Epoch epoch;
+  private final @Nullable CoordinatorView view;
+
+  StatusReport(
+      Environment environment,
+      @Nullable SiteLayout layout,
+      @Nullable Epoch epoch,
+      @Nullable CoordinatorView view) {
+    this.environment = environment;
+    this.layout = layout;
+    this.epoch = epoch;
+    this.view = view;
+  }
+
+  Value toValue() {
+    Map<String, @Nullable Object> status = new LinkedHashMap<>();
+    status.put("site", getSiteName(environment.address().site()));
+    status.put("state", getSiteState());
+    status.put("awaiting_first_sync", layout == null ? null : !layout.isOpen());
+    status.put("incarnation", layout == null ? null : Integer.toHexString(layout.actor()));
+    status.put("epoch", epoch == null ? null : epoch.number());
+    status.put("coordinator", view == null ? null : environment.address().node());
+    status.put("nodes", describeNodes());
+    status.put("partitions", describePartitions());
+    status.put(
+        "scrub",
+        view == null || layout == null ? null : describeScrub(view.nodes().getScrubStatus(layout)));
+    status.put(
+        "peers",
+        IntStream.range(0, environment.cluster().sites().size())
+            .filter(site -> site != environment.address().site())
+            .mapToObj(this::describePeer)
+            .toList());
+    return Value.from(status);
+  }
+
+  private String getSiteState() {
+    if (view == null) {
+      return layout == null ? "waiting_for_nodes" : "no_coordinator";
+    }
+    if (view.isRolledBack()) {
+      return "rolled_back";
+    }
+    boolean isHealthy =
+        layout != null
+            && view.progress().size() == environment.cluster().partitionCount()
+            && layout.drainedNodeIds().containsAll(view.nodes().listDownNodes(layout))
+            && layout.drainedNodeIds().containsAll(view.nodes().listFullNodes(layout));
+    return isHealthy ? "healthy" : "degraded";
+  }
+
+  private List<Map<String, @Nullable Object>> describeNodes() {
+    List<Node> nodes =
+        layout == null
+            ? environment.cluster().sites().get(environment.address().site()).nodes()
+            : layout.nodes();
+    Set<Integer> downNodeIds =
+        view == null || layout == null ? Set.of() : view.nodes().listDownNodes(layout);
+    Set<Integer> fullNodeIds =
+        view == null || layout == null ? Set.of() : view.nodes().listFullNodes(layout);
+    List<Map<String, @Nullable Object>> descriptions = new ArrayList<>();
+    for (Node node : nodes) {
+      Map<String, @Nullable Object> description = new LinkedHashMap<>();
+      boolean isKnown = view != null || node.id() == environment.address().node();
+      description.put("id", node.id());
+      description.put("zone", node.zone());
+      description.put("endpoint", node.clientEndpoint());
+      description.put("peer_endpoint", node.peerEndpoint());
+      description.put(
+          "state", !isKnown ? "unknown" : downNodeIds.contains(node.id()) ? "down" : "up");
+      description.put("disk_full", fullNodeIds.contains(node.id()));
+      description.put("drained", layout != null && layout.drainedNodeIds().contains(node.id()));
+      description.put(
+          "control_member", layout != null && layout.controlMembers().contains(node.id()));
+      description.put(
+          "replica_count",
+          layout == null ? 0 : NodeOperations.listGroups(layout, node.id()).size());
+      description.put("leader_count", view == null ? null : countLeaders(view, node.id()));
+      descriptions.add(description);
+    }
+    return descriptions;
+  }
+
+  private static long countLeaders(CoordinatorView view, int nodeId) {
+    return view.progress().stream()
+        .filter(report -> view.nodes().getLeaderNode(report.partition()) == nodeId)
+        .count();
+  }
+
+  private Map<String, @Nullable Object> describePartitions() {
+    Map<String, @Nullable Object> description = new LinkedHashMap<>();
+    description.put("count", environment.cluster().partitionCount());
+    description.put("available_count", view == null ? null : view.progress().size());
+    description.put("moving_count", layout == null ? 0 : layout.moves().size());
+    description.put(
+        "backlog_bytes",
+        view == null
+            ? null
+            : view.progress().stream().mapToLong(PartitionProgress::backlogBytes).sum());
+    return description;
+  }
+
+  private static Map<String, Integer> describeScrub(ScrubStatus scrub) {
+    return Map.of(
+        "pending_count", scrub.pendingCount(),
+        "replica_mismatch_count", scrub.replicaMismatchCount(),
+        "index_mismatch_count", scrub.indexMismatchCount());
+  }
+
+  private Map<String, @Nullable Object> describePeer(int site) {
+    SiteLink link =
+        view == null
+            ? null
+            : view.links().stream()
+                .filter(other -> other.getSite() == site)
+                .findFirst()
+                .orElse(null);
+    PeerUpdate update = link == null ? null : link.findLastUpdate();
+    long asOfMillis =
+        epoch == null || site >= epoch.asOfMillis().size() ? 0 : epoch.asOfMillis().get(site);
+    Map<String, @Nullable Object> description = new LinkedHashMap<>();
+    description.put("site", getSiteName(site));
+    description.put(
+        "link",
+        layout != null && layout.isRetired(site)
+            ? "retired"
+            : link == null ? "unknown" : getLinkState(link));
+    description.put(
+        "lag_ms",
+        asOfMillis == 0 ? null : Math.max(0, environment.clock().getWallMillis() - asOfMillis));
+    description.put(
+        "backlog_epochs",
+        update == null || epoch == null
+            ? null
+            : Math.max(0, epoch.number() - update.vector().get(epoch.actor())));
+    description.put("sending_catch_up", epoch != null && PinPlanner.findPin(epoch, site) != null);
+    CatchUp catchUp = epoch == null ? null : epoch.catchUp();
+    description.put(
+        "catch_up",
+        catchUp == null || catchUp.sourceSite() != site ? null : describeCatchUp(catchUp));
+    return description;
+  }
+
+  private static String getLinkState(SiteLink link) {
+    PeerUpdate update = link.findLastUpdate();
+    if (update == null || !link.isHeard()) {
+      return "down";
+    }
+    if (update.isRolledBack()) {
+      return "rolled_back";
+    }
+    if (link.hasDiverged()) {
+      return "diverged";
+    }
+    return update.hearsRecipient() ? "up" : "one_way";
+  }
+
+  private Map<String, @Nullable Object> describeCatchUp(CatchUp catchUp) {
+    Map<String, @Nullable Object> description = new LinkedHashMap<>();
+    description.put("state", catchUp.isAdmitted() ? "applying" : "transferring");
+    if (view != null) {
+      double fraction =
+          view.progress().stream().mapToDouble(report -> getFraction(catchUp, report)).sum()
+              / environment.cluster().partitionCount();
+      description.put(
+          "bytes", view.progress().stream().mapToLong(PartitionProgress::catchUpBytes).sum());
+      description.put("percent", (int) (100 * fraction));
+      description.put(
+          "remaining_s",
+          fraction == 0
+              ? null
+              : (long) Math.ceil(view.catchUpNanos() / 1e9 * (1 - fraction) / fraction));
+    }
+    return description;
+  }
+
+  /** Returns the part of {@code catchUp}'s current state that one partition has completed. */
+  private static double getFraction(CatchUp catchUp, PartitionProgress report) {
+    if (report.appliedCatchUpId() == catchUp.id()) {
+      return 1;
+    }
+    boolean awaitsAdmission = report.stagedCatchUpId() == catchUp.id();
+    return catchUp.isAdmitted() && awaitsAdmission ? 0 : report.catchUpFraction();
+  }
+
+  private String getSiteName(int site) {
+    return environment.cluster().sites().get(site).name();
+  }
+}

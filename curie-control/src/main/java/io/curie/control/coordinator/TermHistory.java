@@ -1,0 +1,132 @@
+package io.curie.control.coordinator;
+
+import io.curie.control.api.CatchUp;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * For each actor, the last coordinator terms that made its admitted epochs. Two sites with
+ * different term ids for one epoch hold different branches of a site that was rolled back. Unlike
+ * the summaries, it outlasts any split, and a catch-up brings it.
+ */
+public record TermHistory(SortedMap<Integer, List<Term>> termsByActor) {
+  static final TermHistory EMPTY = new TermHistory(new TreeMap<>());
+
+  private static final int UNKNOWN = 0;
+  private static final int MAX_TERM_COUNT = 64;
+
+  /** The epochs from {@code firstEpoch} to the next term's. */
+  public record Term(long firstEpoch, int id) {}
+
+  /** Returns the term id of each epoch of {@code vector} for which it is known. */
+  VersionVector getTermIds(VersionVector vector) {
+    VersionVector termIds = VersionVector.EMPTY;
+    for (int actor : termsByActor.keySet()) {
+      termIds = termIds.with(actor, getTermId(actor, vector.get(actor)));
+    }
+    return termIds;
+  }
+
+  /** Returns the actors whose epoch in {@code vector} is {@code admitted} with another term id. */
+  List<Integer> listMismatches(
+      VersionVector admitted, VersionVector vector, VersionVector termIds) {
+    return termsByActor.keySet().stream()
+        .filter(
+            actor -> {
+              int termId =
+                  vector.get(actor) > admitted.get(actor)
+                      ? UNKNOWN
+                      : getTermId(actor, vector.get(actor));
+              return termId != UNKNOWN
+                  && termIds.get(actor) != UNKNOWN
+                  && termIds.get(actor) != termId;
+            })
+        .toList();
+  }
+
+  /** Returns this history with the terms of the newly admitted {@code segment}. */
+  TermHistory append(HistorySegment segment) {
+    TermHistory result = this;
+    long epoch = segment.firstEpoch();
+    for (byte[] summary : segment.summaries()) {
+      result =
+          result.append(
+              segment.actor(), new Term(epoch++, EpochSummary.fromBytes(summary).termId()));
+    }
+    return result;
+  }
+
+  /**
+   * Returns this history with what {@code source} knows of the epochs that {@code catchUp} admits.
+   */
+  TermHistory append(CatchUp catchUp, TermHistory source, int localActor) {
+    TermHistory result = this;
+    VersionVector after = catchUp.vectorAfter();
+    for (int index = 0; index < after.size(); index++) {
+      int actor = after.getActor(index);
+      long firstEpoch = catchUp.vectorBefore().get(actor) + 1;
+      if (actor != localActor && firstEpoch <= after.get(actor)) {
+        result = result.append(actor, new Term(firstEpoch, source.getTermId(actor, firstEpoch)));
+        for (Term term : source.getTerms(actor)) {
+          if (term.firstEpoch() > firstEpoch && term.firstEpoch() <= after.get(actor)) {
+            result = result.append(actor, term);
+          }
+        }
+      }
+    }
+    return result;
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeVarInt(termsByActor.size());
+    termsByActor.forEach(
+        (actor, terms) ->
+            writer
+                .writeInt(actor)
+                .writeList(
+                    terms,
+                    (term, output) -> output.writeVarLong(term.firstEpoch()).writeInt(term.id())));
+  }
+
+  static TermHistory decode(ByteReader reader) {
+    SortedMap<Integer, List<Term>> termsByActor = new TreeMap<>();
+    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+      termsByActor.put(
+          reader.readInt(),
+          reader.readList(input -> new Term(input.readVarLong(), input.readInt())));
+    }
+    return new TermHistory(termsByActor);
+  }
+
+  private TermHistory append(int actor, Term term) {
+    if (getTermId(actor, term.firstEpoch()) == term.id()) {
+      return this;
+    }
+    List<Term> terms = new ArrayList<>(getTerms(actor));
+    terms.add(term);
+    if (terms.size() > MAX_TERM_COUNT) {
+      terms.removeFirst();
+    }
+    SortedMap<Integer, List<Term>> updated = new TreeMap<>(termsByActor);
+    updated.put(actor, List.copyOf(terms));
+    return new TermHistory(updated);
+  }
+
+  private int getTermId(int actor, long epoch) {
+    for (Term term : getTerms(actor).reversed()) {
+      if (term.firstEpoch() <= epoch) {
+        return term.id();
+      }
+    }
+    return UNKNOWN;
+  }
+
+  private List<Term> getTerms(int actor) {
+    return termsByActor.getOrDefault(actor, List.of());
+  }
+}

@@ -1,0 +1,114 @@
+package io.curie.control.layout;
+
+import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.SiteLayout;
+import io.curie.crdt.Actor;
+import io.curie.multiraft.Group;
+import io.curie.runtime.ClusterConfig.Node;
+import io.curie.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's view of the layout, of the partition leaders, and of every site's nodes. */
+public final class LocalDirectory implements SiteDirectory {
+  private final Environment environment;
+  private final IntFunction<@Nullable Group<?>> localGroups;
+  private final List<List<Node>> siteNodes = new ArrayList<>();
+  private final List<List<Integer>> siteNodeIds = new ArrayList<>();
+
+  private List<Integer> connectedSites = List.of();
+  private List<Integer> divergedSites = List.of();
+  private @Nullable SiteLayout layout;
+  private Map<Integer, Integer> leaderHints = Map.of();
+  private List<Integer> downNodeIds = List.of();
+
+  /** {@code localGroups} returns this shard's replica of a partition, if it has one. */
+  public LocalDirectory(Environment environment, IntFunction<@Nullable Group<?>> localGroups) {
+    this.environment = environment;
+    this.localGroups = localGroups;
+    for (var site : environment.cluster().sites()) {
+      siteNodes.add(site.nodes());
+      siteNodeIds.add(getIds(site.nodes()));
+    }
+  }
+
+  @Override
+  public boolean hasLayout() {
+    return layout != null;
+  }
+
+  @Override
+  public SiteLayout getLayout() {
+    if (layout == null) {
+      throw new IllegalStateException("the site's layout is not known yet");
+    }
+    return layout;
+  }
+
+  @Override
+  public int getLeaderNode(int partition) {
+    Group<?> group = localGroups.apply(partition);
+    int leaderNode = group == null ? -1 : group.getLeaderNode();
+    return leaderNode >= 0 ? leaderNode : getHintedLeaderNode(partition);
+  }
+
+  /** Returns the likeliest leader of {@code partition} according to the last announcement. */
+  private int getHintedLeaderNode(int partition) {
+    List<Integer> replicas = getLayout().getReplicas(partition);
+    Integer hint = leaderHints.isEmpty() ? null : leaderHints.get(partition);
+    if (hint != null && !downNodeIds.contains(hint) && getLayout().hasReplica(partition, hint)) {
+      return hint;
+    }
+    for (int index = 0; index < replicas.size(); index++) {
+      if (!downNodeIds.contains(replicas.get(index))) {
+        return replicas.get(index);
+      }
+    }
+    return replicas.getFirst();
+  }
+
+  @Override
+  public boolean mayStreamWith(int actor, boolean isFlowing) {
+    int site = Actor.getSite(actor);
+    return (isFlowing ? !divergedSites.contains(site) : connectedSites.contains(site))
+        && !getLayout().endedActors().isFenced(actor);
+  }
+
+  public void setSiteLinks(List<Integer> newConnectedSites, List<Integer> newDivergedSites) {
+    connectedSites = newConnectedSites;
+    divergedSites = newDivergedSites;
+  }
+
+  @Override
+  public List<Integer> getNodeIds(int site) {
+    return siteNodeIds.get(site);
+  }
+
+  /** Replaces the layout, and tells the network the endpoints that it has not seen. */
+  public void setLayout(SiteLayout newLayout) {
+    layout = newLayout;
+    for (int site = 0; site < Math.min(siteNodes.size(), newLayout.siteNodes().size()); site++) {
+      List<Node> nodes = newLayout.siteNodes().get(site);
+      for (Node node : nodes) {
+        if (!siteNodes.get(site).contains(node)) {
+          environment.network().setEndpoint(site, node.id(), node.peerEndpoint());
+        }
+      }
+      siteNodes.set(site, nodes);
+      siteNodeIds.set(site, getIds(nodes));
+    }
+  }
+
+  /** Sets the leaders that are not the preferred ones, and the nodes that do not respond. */
+  public void setHints(Map<Integer, Integer> newLeaderHints, List<Integer> newDownNodeIds) {
+    leaderHints = newLeaderHints;
+    downNodeIds = newDownNodeIds;
+  }
+
+  private static List<Integer> getIds(List<Node> nodes) {
+    return nodes.stream().map(Node::id).toList();
+  }
+}

@@ -1,0 +1,203 @@
+package io.curie.control.layout;
+
+import io.curie.control.api.ControlCodecs;
+import io.curie.control.api.SiteLayout;
+import io.curie.control.api.SiteLayout.Move;
+import io.curie.multiraft.Group;
+import io.curie.multiraft.GroupHost;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.raft.Membership;
+import io.curie.runtime.Environment;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one shard's replicas, and the membership of the groups that it leads, match the layout. A
+ * layout is persisted before it takes effect, so a restart never acts on an older one than that
+ * which created a replica.
+ */
+public final class ReplicaReconciler {
+  private static final byte[] LAYOUT_KEY = {'c', 'l'};
+
+  private final Environment environment;
+  private final Store store;
+  private final GroupHost host;
+  private final int localNode;
+  private final List<Integer> groupIds = new ArrayList<>();
+
+  private @Nullable SiteLayout storedLayout;
+  private @Nullable SiteLayout durableLayout;
+
+  /** Whether this shard founded the site and may not have created its first replicas yet. */
+  private boolean isFounding;
+
+  public ReplicaReconciler(Environment environment, Store store, GroupHost host) {
+    this.environment = environment;
+    this.store = store;
+    this.host = host;
+    localNode = environment.address().node();
+    int shard = environment.address().shard();
+    IntStream.range(0, environment.cluster().partitionCount())
+        .filter(partition -> environment.cluster().getShardIndex(partition) == shard)
+        .forEach(groupIds::add);
+    if (shard == 0) {
+      groupIds.add(GroupHost.CONTROL_GROUP);
+    }
+  }
+
+  /** Returns the layout that {@code store} holds, if any. */
+  public static @Nullable SiteLayout readLayout(Store store) {
+    byte[] row = store.get(StoreTable.METADATA, LAYOUT_KEY);
+    return row == null ? null : SiteLayout.decode(ControlCodecs.openVersioned(row));
+  }
+
+  /** Resumes from the stored layout, if there is one. */
+  public void start() {
+    byte[] row = store.get(StoreTable.METADATA, LAYOUT_KEY);
+    if (row != null) {
+      ByteReader reader = ControlCodecs.openVersioned(row);
+      SiteLayout layout = SiteLayout.decode(reader);
+      storedLayout = layout;
+      isFounding = reader.readBoolean();
+      reconcileReplicas(layout);
+    }
+  }
+
+  /** Persists {@code layout}, applies it, and then runs {@code onApplied}. */
+  public void setLayout(SiteLayout layout, boolean isFounder, Runnable onApplied) {
+    isFounding |= isFounder;
+    boolean isMinor =
+        durableLayout != null
+            && storedLayout != null
+            && hasSameReplicas(layout, durableLayout)
+            && hasSameReplicas(layout, storedLayout)
+            && layout.isOpen() == durableLayout.isOpen();
+    writeLayout(layout);
+    if (isMinor) {
+      // Each move changes the layout twice, which would make every shard of the site flush its
+      // store.
+      onApplied.run();
+      return;
+    }
+    host.requestCheckpoint(
+        () -> {
+          reconcileReplicas(layout);
+          onApplied.run();
+        });
+  }
+
+  /** Takes the next step of each move whose group this shard leads; returns the completed ones. */
+  public List<Integer> advanceMoves() {
+    SiteLayout layout = storedLayout;
+    if (layout == null) {
+      return List.of();
+    }
+    List<Integer> completedGroups = new ArrayList<>();
+    for (Move move : layout.moves()) {
+      Group<?> group = host.getGroup(move.group());
+      if (group != null && group.isLeader() && advanceMove(group, layout)) {
+        completedGroups.add(move.group());
+      }
+    }
+    return completedGroups;
+  }
+
+  /** Returns the members of groups led here that do not keep up. */
+  public List<Integer> listLaggingNodes() {
+    List<Integer> nodeIds = new ArrayList<>();
+    for (Group<?> group : host.getGroups()) {
+      if (group.isLeader()) {
+        for (int nodeId : group.getMembership().voters()) {
+          if (nodeId != localNode && !group.isCaughtUp(nodeId) && !nodeIds.contains(nodeId)) {
+            nodeIds.add(nodeId);
+          }
+        }
+      }
+    }
+    return nodeIds;
+  }
+
+  /** Returns whether the replicas that the layout asks for have been created. */
+  public boolean hasReconciled() {
+    return durableLayout != null;
+  }
+
+  private boolean hasSameReplicas(SiteLayout left, SiteLayout right) {
+    return groupIds.stream()
+        .allMatch(group -> left.hasReplica(group, localNode) == right.hasReplica(group, localNode));
+  }
+
+  /** Adds before it removes, so that a move never lowers the number of copies. */
+  private boolean advanceMove(Group<?> group, SiteLayout layout) {
+    List<Integer> targets = layout.getReplicas(group.getId());
+    Membership membership = group.getMembership();
+    if (!membership.equals(group.getLatestMembership())) {
+      return false;
+    }
+    for (int nodeId : membership.learners()) {
+      if (!targets.contains(nodeId)) {
+        group.removeMember(nodeId);
+        return false;
+      }
+    }
+    if (!membership.voters().containsAll(targets)) {
+      for (int nodeId : targets) {
+        if (!membership.isMember(nodeId)) {
+          group.addLearner(nodeId);
+        } else if (!membership.isVoter(nodeId)) {
+          group.promoteLearner(nodeId);
+        }
+      }
+      return false;
+    }
+    for (int nodeId : membership.voters()) {
+      // A register member learns each configuration from the control group's log.
+      boolean isRegisterMember =
+          group.getId() == GroupHost.CONTROL_GROUP && layout.register().members().contains(nodeId);
+      if (!targets.contains(nodeId) && !isRegisterMember) {
+        if (nodeId == localNode) {
+          LeaderBalancer.transferToAny(group, targets);
+        } else {
+          group.removeMember(nodeId);
+        }
+        return false;
+      }
+    }
+    return targets.containsAll(membership.voters());
+  }
+
+  private void reconcileReplicas(SiteLayout layout) {
+    durableLayout = layout;
+    host.setSiteId(layout.actor());
+    SiteLayout founding =
+        isFounding ? Placement.createLayout(environment.cluster(), layout.actor()) : null;
+    for (int groupId : groupIds) {
+      if (!layout.hasReplica(groupId, localNode)) {
+        if (host.getGroup(groupId) != null) {
+          host.destroyReplica(groupId);
+        }
+      } else if (founding != null && founding.hasReplica(groupId, localNode)) {
+        host.createInitialReplica(groupId, founding.getReplicas(groupId));
+      } else {
+        host.createEmptyReplica(groupId);
+      }
+    }
+    if (isFounding && storedLayout != null) {
+      isFounding = false;
+      writeLayout(storedLayout);
+      host.requestCheckpoint(() -> {});
+    }
+  }
+
+  private void writeLayout(SiteLayout layout) {
+    storedLayout = layout;
+    ByteWriter writer = ControlCodecs.createVersionedWriter();
+    layout.encode(writer);
+    store.put(StoreTable.METADATA, LAYOUT_KEY, writer.writeBoolean(isFounding).toByteArray());
+  }
+}

@@ -1,0 +1,262 @@
+package io.curie.control.layout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.control.TestNetwork;
+import io.curie.control.api.SiteLayout;
+import io.curie.control.api.SiteLayout.Move;
+import io.curie.runtime.ClusterConfig.Node;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class PlacementTest {
+  private int moveCount;
+
+  @ParameterizedTest(name = "nodes={0} zones={1} partitions={2}")
+  @CsvSource(
+      textBlock =
+          """
+          # nodes, zones, partitions, largest replica count difference, most peers
+          3, 3, 12, 0, 2
+          3, 1, 4, 0, 2
+          4, 1, 16, 0, 3
+          5, 5, 32, 1, 4
+          6, 3, 64, 1, 2
+          7, 2, 64, 1, 6
+          39, 3, 1024, 1, 2
+          40, 4, 1024, 1, 4
+          40, 3, 1024, 6, 6
+          100, 5, 1024, 1, 4
+          100, 1, 16, 1, 2
+          """)
+  void balancesReplicasOverFewPeers(
+      int nodeCount, int zoneCount, int partitionCount, int maxDifference, int maxPeerCount) {
+    SiteLayout layout = createLayout(nodeCount, zoneCount, partitionCount);
+    checkZones(layout);
+    assertThat(getDifference(layout, List::contains)).isLessThanOrEqualTo(maxDifference);
+    assertThat(getDifference(layout, (replicas, id) -> replicas.getFirst().equals(id)))
+        .isLessThanOrEqualTo(1);
+    for (Node node : layout.nodes()) {
+      long peerCount =
+          layout.replicas().stream()
+                  .filter(replicas -> replicas.contains(node.id()))
+                  .flatMap(List::stream)
+                  .distinct()
+                  .count()
+              - 1;
+      assertThat(peerCount).isLessThanOrEqualTo(maxPeerCount);
+    }
+    assertThat(layout.controlMembers()).doesNotHaveDuplicates().hasSize(nodeCount < 5 ? 3 : 5);
+    rebalance(layout, _ -> {}, Set.of());
+    assertThat(moveCount).isZero();
+  }
+
+  @Test
+  void movesOnlyTheShareOfANewNode() {
+    SiteLayout layout =
+        rebalance(
+            createLayout(7, 1, 64),
+            editor -> editor.putNode(TestNetwork.createNode(7, 1)),
+            Set.of());
+    assertThat(getDifference(layout, List::contains)).isZero();
+    assertThat(moveCount).isEqualTo(64 * 3 / 8);
+  }
+
+  @Test
+  void replacesADeadNodeOnlyIfAnotherCanTakeItsReplicas() {
+    SiteLayout small = createLayout(3, 3, 8);
+    assertThat(rebalance(small, _ -> {}, Set.of(1))).isEqualTo(small);
+    SiteLayout large = rebalance(createLayout(6, 3, 8), _ -> {}, Set.of(1));
+    assertThat(large.replicas()).noneMatch(replicas -> replicas.contains(1));
+    assertThat(large.controlMembers()).containsExactlyInAnyOrder(0, 2, 3, 4, 5);
+    checkZones(large);
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 30);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void convergesAfterEachNodeChange(int seed) {
+    var random = new SplittableRandom(seed);
+    int zoneCount = random.nextInt(1, 5);
+    SiteLayout layout = createLayout(random.nextInt(3, 12), zoneCount, random.nextInt(1, 64));
+    for (int change = 0; change < 8; change++) {
+      List<Node> active = new LayoutEditor(layout).getActiveNodes();
+      Node added = TestNetwork.createNode(layout.nodes().size(), zoneCount);
+      int drainedId = active.get(random.nextInt(active.size())).id();
+      boolean isDrain = active.size() > 3 && random.nextBoolean();
+      layout =
+          rebalance(
+              layout,
+              isDrain ? editor -> editor.drainNode(drainedId) : editor -> editor.putNode(added),
+              Set.of());
+      checkZones(layout);
+      for (int id : layout.drainedNodeIds()) {
+        assertThat(layout.replicas()).noneMatch(replicas -> replicas.contains(id));
+        assertThat(layout.controlMembers()).doesNotContain(id);
+      }
+      if (zoneCount == 1) {
+        assertThat(getDifference(layout, List::contains)).isLessThanOrEqualTo(1);
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void loadBalancingKeepsCountsAndSettlesDespiteNoise(int seed) {
+    var random = new SplittableRandom(seed);
+    int nodeCount = random.nextInt(3, 41);
+    SiteLayout initial = createLayout(nodeCount, random.nextInt(1, 5), 8 * nodeCount);
+    double[] rates = createZipfRates(initial.replicas().size(), random);
+    SiteLayout layout = initial;
+    Set<List<List<Integer>>> placements = new HashSet<>(Set.of(initial.replicas()));
+    for (int round = 0; round < 60; round++) {
+      List<double[]> windows = Stream.generate(() -> addNoise(rates, random)).limit(3).toList();
+      SiteLayout next = balanceLoad(layout, windows);
+      if (!next.replicas().equals(layout.replicas())) {
+        assertThat(placements.add(next.replicas())).as("is a new placement").isTrue();
+        assertThat(getPeakRate(next, rates)).isLessThanOrEqualTo(getPeakRate(layout, rates));
+      }
+      layout = next;
+    }
+    assertThat(placements).hasSizeLessThanOrEqualTo(12);
+    checkZones(layout);
+    assertThat(layout.replicas().stream().flatMap(List::stream).sorted())
+        .containsExactlyElementsOf(
+            initial.replicas().stream().flatMap(List::stream).sorted().toList());
+    assertThat(layout.replicas().stream().map(List::getFirst).sorted())
+        .containsExactlyElementsOf(
+            initial.replicas().stream().map(List::getFirst).sorted().toList());
+  }
+
+  @Test
+  void exchangesReplicasOnlyIfNoExchangeOfLeadersHelps() {
+    SiteLayout layout = createLayout(6, 3, 48);
+    double[] rates = new double[48];
+    for (int partition = 0; partition < rates.length; partition++) {
+      rates[partition] = layout.getReplicas(partition).getFirst() == 0 ? 1000 : 1;
+    }
+    layout = balanceLoad(layout, List.of(rates));
+    assertThat(moveCount).isZero();
+    for (int round = 0; round < 10; round++) {
+      layout = balanceLoad(layout, List.of(rates));
+    }
+    assertThat(moveCount).isPositive();
+    assertThat(getPeakRate(layout, rates)).isEqualTo(2 * 1000 + 6);
+  }
+
+  @Test
+  void ignoresBurstsLightLoadAndASingleHotPartition() {
+    SiteLayout layout = createLayout(3, 3, 12);
+    double[] uniform = IntStream.range(0, 12).mapToDouble(_ -> 1000).toArray();
+    double[] skewed =
+        layout.replicas().stream().mapToDouble(ids -> ids.getFirst() == 0 ? 1000 : 0).toArray();
+    double[] light = Arrays.stream(skewed).map(rate -> rate / 100).toArray();
+    double[] single = uniform.clone();
+    single[0] = 100_000;
+    assertThat(balanceLoad(layout, List.of(skewed, skewed, skewed))).isNotEqualTo(layout);
+    assertThat(balanceLoad(layout, List.of(uniform, skewed, skewed))).isEqualTo(layout);
+    assertThat(balanceLoad(layout, List.of(light, light, light))).isEqualTo(layout);
+    assertThat(balanceLoad(layout, List.of(single, single, single))).isEqualTo(layout);
+  }
+
+  /** Runs one round of load balancing, and checks that the count-based balance accepts it. */
+  private SiteLayout balanceLoad(SiteLayout layout, List<double[]> windows) {
+    var editor = new LayoutEditor(layout);
+    new Rebalancer(editor, Set.of(), Set.of()).balanceLoad(windows);
+    List<Move> moves = editor.build().moves();
+    moveCount += moves.size();
+    moves.forEach(move -> editor.finishMove(move.group()));
+    SiteLayout balanced = editor.build();
+    assertThat(rebalance(balanced, _ -> {}, Set.of()).replicas()).isEqualTo(balanced.replicas());
+    return balanced;
+  }
+
+  private static double[] createZipfRates(int partitionCount, SplittableRandom random) {
+    List<Integer> ranks =
+        new ArrayList<>(IntStream.rangeClosed(1, partitionCount).boxed().toList());
+    Collections.shuffle(ranks, random);
+    return ranks.stream().mapToDouble(rank -> 10_000 / Math.pow(rank, 0.6)).toArray();
+  }
+
+  private static double[] addNoise(double[] rates, SplittableRandom random) {
+    return Arrays.stream(rates).map(rate -> rate * random.nextDouble(0.9, 1.1)).toArray();
+  }
+
+  /** Returns the request rate of the busiest preferred leader. */
+  private static double getPeakRate(SiteLayout layout, double[] rates) {
+    double[] nodeRates = new double[layout.nodes().size()];
+    for (int partition = 0; partition < rates.length; partition++) {
+      nodeRates[layout.getReplicas(partition).getFirst()] += rates[partition];
+    }
+    return Arrays.stream(nodeRates).max().orElseThrow();
+  }
+
+  private static SiteLayout createLayout(int nodeCount, int zoneCount, int partitionCount) {
+    return Placement.createLayout(
+        TestNetwork.createCluster(nodeCount, zoneCount, partitionCount, 4), 1);
+  }
+
+  /** Applies {@code edit}, then plans and completes rounds of moves until none is left. */
+  private SiteLayout rebalance(
+      SiteLayout layout, Consumer<LayoutEditor> edit, Set<Integer> deadNodeIds) {
+    var editor = new LayoutEditor(layout);
+    edit.accept(editor);
+    for (int round = 0; round < 200; round++) {
+      SiteLayout before = editor.build();
+      new Rebalancer(editor, deadNodeIds, deadNodeIds).planMoves(true);
+      SiteLayout after = editor.build();
+      if (after.equals(before)) {
+        return after;
+      }
+      assertThat(
+              after.moves().stream().collect(Collectors.groupingBy(Move::joiningNodeId)).values())
+          .allMatch(moves -> moves.size() <= 2);
+      moveCount += after.moves().size();
+      after.moves().forEach(move -> editor.finishMove(move.group()));
+    }
+    throw new AssertionError("rebalancing did not end in 200 rounds");
+  }
+
+  private static void checkZones(SiteLayout layout) {
+    long zoneCount =
+        new LayoutEditor(layout).getActiveNodes().stream().map(Node::zone).distinct().count();
+    for (List<Integer> replicas : layout.replicas()) {
+      assertThat(replicas).hasSize(3).doesNotHaveDuplicates();
+      assertThat(replicas.stream().map(id -> layout.findNode(id).zone()).distinct())
+          .hasSize((int) Math.min(3, zoneCount));
+    }
+  }
+
+  /** Returns the largest difference between two active nodes' counts of matching partitions. */
+  private static int getDifference(SiteLayout layout, BiPredicate<List<Integer>, Integer> matches) {
+    IntSummaryStatistics counts =
+        new LayoutEditor(layout)
+            .getActiveNodes().stream()
+                .mapToInt(
+                    node ->
+                        (int)
+                            layout.replicas().stream()
+                                .filter(replicas -> matches.test(replicas, node.id()))
+                                .count())
+                .summaryStatistics();
+    return counts.getMax() - counts.getMin();
+  }
+}

@@ -1,0 +1,35 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.curie</groupId>
+    <artifactId>curie-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>curie-multiraft</artifactId>
+  <description>Raft groups on a shared log</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-raft</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,10 @@
+package io.curie.multiraft;
+
+/** Receives exactly one outcome of {@link Group#awaitReadBarrier}, never during that call. */
+public interface BarrierListener {
+  /** Everything that was committed before the call is applied here. */
+  void onReady();
+
+  /** This replica cannot confirm that it is current. Another one may. */
+  void onFailed();
+}

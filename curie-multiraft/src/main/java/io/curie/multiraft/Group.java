@@ -1,0 +1,95 @@
+package io.curie.multiraft;
+
+import io.curie.raft.Membership;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local replica of one Raft group. Confined to the shard's thread.
+ *
+ * <p>The membership operations are meant to be repeated until {@link #getMembership} shows their
+ * effect. Each returns whether it started a change, which requires leadership and that the previous
+ * change is committed.
+ *
+ * @param <R> the result of a command
+ */
+public interface Group<R> {
+  /** Returns the partition, or {@link GroupHost#CONTROL_GROUP}. */
+  int getId();
+
+  /** Returns this group for the state machine whose commands have results of type {@code T}. */
+  @SuppressWarnings("unchecked")
+  default <T> Group<T> withResultType() {
+    return (Group<T>) this;
+  }
+
+  /**
+   * Returns whether this replica accepts proposals: it leads, has applied an entry of its own term,
+   * and is not transferring leadership.
+   */
+  boolean isLeader();
+
+  /** Returns the leader's node, or -1 if unknown. It is this node only while {@link #isLeader}. */
+  int getLeaderNode();
+
+  long getTerm();
+
+  long getLastIndex();
+
+  /** Returns the index of the last applied entry; during {@code apply}, of the current one. */
+  long getAppliedIndex();
+
+  /**
+   * Returns whether a client's entry of {@code entryBytes} fits the bounds on unapplied entries, of
+   * this replica and of its shard.
+   */
+  boolean hasLogCapacity(int entryBytes);
+
+  /** Returns false until the first snapshot of an empty replica, and during each installation. */
+  boolean hasState();
+
+  /** Returns whether this replica may have lost data, and so neither votes nor serves reads. */
+  boolean isRecovering();
+
+  /** Returns whether this disk has space and, on a leader, also the disks of a majority. */
+  boolean hasDiskSpace();
+
+  /** Appends {@code command} to the log. Unless {@link #isLeader}, the outcome is unknown. */
+  void propose(byte[] command, @Nullable ProposalListener<R> listener);
+
+  /**
+   * Waits until everything committed before this call is applied here, or fails within about a
+   * second; at once if no leader is known. On a leader, success also proves that it still led after
+   * this call.
+   */
+  void awaitReadBarrier(BarrierListener listener);
+
+  /** Returns the membership as of {@link #getAppliedIndex}. */
+  Membership getMembership();
+
+  /** Returns the last membership in the log, which may be uncommitted. */
+  Membership getLatestMembership();
+
+  /** Returns whether this replica leads and {@code node} responds, has recovered and keeps up. */
+  boolean isCaughtUp(int node);
+
+  /** Adds {@code node}, which must call {@link GroupHost#createEmptyReplica}, as a learner. */
+  boolean addLearner(int node);
+
+  /** Makes the learner {@code node} a voter, if it {@link #isCaughtUp}. */
+  boolean promoteLearner(int node);
+
+  /** Removes a voter or learner. The leader cannot be removed: transfer leadership first. */
+  boolean removeMember(int node);
+
+  /**
+   * On the leader, sends the commit index to the followers now. They otherwise learn it from the
+   * next append or tick.
+   */
+  void announceCommitIndex();
+
+  /**
+   * Starts a transfer to the voter {@code node}, if it {@link #isCaughtUp} and has disk space.
+   * {@link #isLeader} turns false, but earlier proposals still complete.
+   */
+  boolean transferLeadership(int node);
+}

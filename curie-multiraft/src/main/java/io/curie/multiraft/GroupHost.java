@@ -1,0 +1,404 @@
+package io.curie.multiraft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.curie.multiraft.GroupMessage.Batch;
+import io.curie.multiraft.GroupMessage.Envelope;
+import io.curie.multiraft.GroupMessage.SnapshotChunk;
+import io.curie.multiraft.GroupMessage.SnapshotOffer;
+import io.curie.multiraft.GroupMessage.SnapshotReply;
+import io.curie.multiraft.ShardState.StoredReplica;
+import io.curie.raft.Raft;
+import io.curie.raft.RaftLog;
+import io.curie.raft.RaftMessage;
+import io.curie.raft.ReplicaState;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import io.curie.runtime.Tuning;
+import io.curie.storage.Store;
+import io.curie.storage.wal.WriteAheadLog;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All Raft groups of one shard. Confined to the shard's thread. */
+public final class GroupHost {
+  public static final int CONTROL_GROUP = 0xFFFF;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
+  private static final int SPACE_CHECK_TICKS = 4;
+  private static final int MARK_EXCHANGE_TICKS = 10;
+  private static final int MARK_PERSISTENCE_TICKS = 20;
+
+  private final Environment environment;
+  private final StateMachineFactory factory;
+  private final ShardLog log;
+  private final Peers peers;
+  private final ReplicaDriver driver;
+  private final SnapshotSenders snapshotSenders;
+  private final SnapshotReceivers snapshotReceivers;
+  private final Map<Integer, GroupReplica<?>> replicasById = new HashMap<>();
+
+  /** Destroyed replicas whose state is still being cleared. */
+  private final NavigableMap<Integer, GroupReplica<?>> unclearedReplicas = new TreeMap<>();
+
+  /** An immutable copy in order of id, so that callbacks may create and destroy replicas. */
+  private List<GroupReplica<?>> replicas = List.of();
+
+  private long tickCount;
+  private boolean isApplyLagging;
+  private @Nullable List<StoppedReplica> stoppedReplicas;
+
+  /** {@code background} runs the steps of snapshot installations, when the shard has time. */
+  public GroupHost(
+      Environment environment,
+      WriteAheadLog log,
+      Store store,
+      Consumer<Runnable> background,
+      StateMachineFactory factory) {
+    this.environment = environment;
+    this.factory = factory;
+    this.log = new ShardLog(environment, log, store);
+    peers = new Peers(environment, this.log);
+    driver = new ReplicaDriver(environment.scheduler(), background, this.log, this::flush);
+    snapshotSenders = new SnapshotSenders(environment);
+    snapshotReceivers = new SnapshotReceivers(environment, this.log, driver);
+  }
+
+  /** Recovers the log and the replicas, creates their state machines and starts the timers. */
+  public void start() {
+    boolean isIntact = log.recover(driver::onDurable);
+    log.startGeneration(false, 0);
+    for (int groupId : log.state.unclearedGroups) {
+      GroupReplica<?> replica =
+          newReplica(groupId, new StoredReplica(ReplicaState.createEmpty(0), 0));
+      replica.destroy();
+      replica.createStateMachine(factory);
+      unclearedReplicas.put(groupId, replica);
+    }
+    List.copyOf(log.state.replicas.keySet()).forEach(this::openReplica);
+    if (!isIntact) {
+      LOGGER.error("The write-ahead log of {} is corrupt or incomplete", environment.address());
+      startRecovery(0);
+      // Until a checkpoint passes the gap, a restart would lose the records after it.
+      requestCheckpoint(() -> {});
+    }
+    environment.scheduler().repeat(Raft.TICK, this::tick);
+    driver.requestRun();
+  }
+
+  /**
+   * Stops all replicas so that their states can be salvaged, and returns those that have one.
+   * Nothing is written to disk afterward, so a restart undoes it.
+   */
+  public List<StoppedReplica> stop() {
+    if (stoppedReplicas == null) {
+      stoppedReplicas = replicas.stream().map(GroupReplica::stop).filter(Objects::nonNull).toList();
+    }
+    return stoppedReplicas;
+  }
+
+  public void receive(Address source, GroupMessage message) {
+    if (stoppedReplicas != null) {
+      return;
+    }
+    switch (message) {
+      case Batch batch -> receiveBatch(source.node(), batch);
+      case SnapshotOffer offer ->
+          snapshotReceivers.onOffer(replicasById.get(offer.id().groupId()), source, offer);
+      case SnapshotChunk chunk ->
+          snapshotReceivers.onChunk(replicasById.get(chunk.id().groupId()), source, chunk);
+      case SnapshotReply reply -> {
+        GroupReplica<?> replica = replicasById.get(reply.id().groupId());
+        if (replica != null) {
+          snapshotSenders.onReply(replica, source.node(), reply);
+          driver.schedule(replica);
+        }
+      }
+    }
+    driver.requestRun();
+  }
+
+  /** Starts an election in each group that {@code node} leads, without waiting for its timeout. */
+  public void suspectNode(int node) {
+    for (GroupReplica<?> replica : replicas) {
+      if (replica.raft.getLeaderNode() == node) {
+        replica.raft.suspectNode(node);
+        driver.schedule(replica);
+      }
+    }
+  }
+
+  /**
+   * Names the founding of the site that the groups belong to. Batches with another id are ignored:
+   * a node that outlived its site's rebuild would otherwise report that every new disk lost data.
+   */
+  public void setSiteId(int siteId) {
+    peers.setSiteId(siteId);
+  }
+
+  /** Returns the local replica of a group, or null if there is none. */
+  public @Nullable Group<?> getGroup(int groupId) {
+    return replicasById.get(groupId);
+  }
+
+  /** Returns an immutable copy of the local replicas, in ascending order of id. */
+  public Collection<? extends Group<?>> getGroups() {
+    return replicas;
+  }
+
+  /**
+   * Creates a founding replica, unless one exists. All founders pass the same {@code voters}, whose
+   * first element campaigns at once. The call is safe on a wiped disk: the replica turns recovering
+   * when a peer reports that it knew this shard, before it exchanges a vote with that peer.
+   */
+  public void createInitialReplica(int groupId, List<Integer> voters) {
+    if (hasLostData() || log.state.destroyedGroups.contains(groupId)) {
+      createEmptyReplica(groupId);
+    } else if (!replicasById.containsKey(groupId)) {
+      createReplica(groupId, ReplicaState.createInitial(voters, environment.random().nextInt()));
+    }
+  }
+
+  /**
+   * Creates a recovering replica that waits for a leader's snapshot, unless a replica exists. It
+   * serves a new learner as well as a member that lost its disk.
+   */
+  public void createEmptyReplica(int groupId) {
+    if (!replicasById.containsKey(groupId)) {
+      createReplica(groupId, ReplicaState.createEmpty(environment.random().nextInt()));
+    }
+  }
+
+  /** Removes the replica of a group that this node has left, and clears its state gradually. */
+  public void destroyReplica(int groupId) {
+    GroupReplica<?> replica = replicasById.remove(groupId);
+    if (replica != null) {
+      sortReplicas();
+      log.append(new ShardRecord.ReplicaDestruction(groupId));
+      unclearedReplicas.put(groupId, replica);
+      snapshotSenders.cancel(replica);
+      replica.destroy();
+      replica.updateLeadership();
+      driver.schedule(replica);
+    }
+  }
+
+  /** Runs {@code onDurable} once all earlier store writes and replica changes are durable. */
+  public void requestCheckpoint(Runnable onDurable) {
+    log.requestCheckpoint(onDurable);
+    driver.requestRun();
+  }
+
+  /** Returns whether checkpoints lag so far that background work should not write to the store. */
+  public boolean isStoreBehind() {
+    return log.isStoreBehind();
+  }
+
+  /** Returns whether the local replica's log, and so the next checkpoint, may hold that entry. */
+  public boolean holdsEntry(int groupId, long index) {
+    return requireNonNull(replicasById.get(groupId)).raft.getLog().getBaseIndex() < index;
+  }
+
+  /** Drops the applied entries up to {@code index}, unless a snapshot in transfer needs them. */
+  public void discardEntries(int groupId, long index) {
+    GroupReplica<?> replica = requireNonNull(replicasById.get(groupId));
+    if (!snapshotSenders.isSending(replica)) {
+      replica.raft.getLog().compact(index);
+    }
+  }
+
+  /** Returns whether this shard has ever found its disk wiped, rolled back or corrupt. */
+  public boolean hasLostData() {
+    return log.state.lineage.hasLostData();
+  }
+
+  /** Returns whether this shard's disk has space for more writes. */
+  public boolean hasDiskSpace() {
+    return log.hasSpace();
+  }
+
+  /** Returns whether more committed entries wait than one iteration applies. */
+  public boolean hasApplyBacklog() {
+    return sumApplicableBytes() > ReplicaDriver.MAX_SLICE_BYTES;
+  }
+
+  private long sumApplicableBytes() {
+    long sizeBytes = 0;
+    for (GroupReplica<?> replica : replicas) {
+      sizeBytes += replica.getApplicableBytes();
+    }
+    return sizeBytes;
+  }
+
+  private void createReplica(int groupId, ReplicaState state) {
+    // The snapshot installation clears what a destroyed predecessor left.
+    GroupReplica<?> predecessor = unclearedReplicas.remove(groupId);
+    if (predecessor != null) {
+      predecessor.getStateMachine().close();
+    }
+    log.appendStructural(new ShardRecord.ReplicaCreation(groupId, state));
+    openReplica(groupId);
+  }
+
+  private void openReplica(int groupId) {
+    GroupReplica<?> replica = newReplica(groupId, requireNonNull(log.state.replicas.get(groupId)));
+    replicasById.put(groupId, replica);
+    sortReplicas();
+    replica.createStateMachine(factory);
+    peers.exchangeMarks(replica.getLatestMembership());
+    driver.schedule(replica);
+  }
+
+  private GroupReplica<?> newReplica(int groupId, StoredReplica stored) {
+    return new GroupReplica<>(
+        groupId, stored, environment, log, peers, this::sumUnappliedBytes, driver::schedule);
+  }
+
+  private long sumUnappliedBytes() {
+    return replicas.stream().mapToLong(GroupReplica::getUnappliedBytes).sum();
+  }
+
+  private void sortReplicas() {
+    replicas =
+        replicasById.values().stream().sorted(Comparator.comparingInt(Group::getId)).toList();
+  }
+
+  private void receiveBatch(int node, Batch batch) {
+    if (batch.siteId() != peers.getSiteId()) {
+      return;
+    }
+    if (!log.state.lineage.covers(batch.witnessedMark())) {
+      LOGGER.error(
+          "The disk of {} was wiped or rolled back: node={} witnessed {}",
+          environment.address(),
+          node,
+          batch.witnessedMark());
+      startRecovery(batch.witnessedMark().generation());
+    }
+    if (!peers.acceptBatch(node, batch)) {
+      return;
+    }
+    for (Envelope envelope : batch.envelopes()) {
+      GroupReplica<?> replica = replicasById.get(envelope.groupId());
+      if (replica != null && isAdmissible(replica, envelope.message())) {
+        replica.raft.receive(node, envelope.message());
+        replica.updateLeadership();
+        driver.schedule(replica);
+      }
+    }
+  }
+
+  private boolean isAdmissible(GroupReplica<?> replica, RaftMessage message) {
+    return switch (message) {
+      // The leader resends the entries when a later heartbeat reveals the gap.
+      case RaftMessage.Append append -> !isApplyLagging || append.entries().isEmpty();
+      case RaftMessage.VoteRequest _ -> peers.isMajorityChecked(replica.getLatestMembership());
+      default -> true;
+    };
+  }
+
+  /** Turns every replica recovering, in the same log write that starts a new generation. */
+  private void startRecovery(long lostGeneration) {
+    for (GroupReplica<?> replica : replicas) {
+      replica.raft.startRecovery();
+      replica.raft.flush();
+    }
+    peers.discardMessages();
+    log.startGeneration(true, lostGeneration);
+    for (GroupReplica<?> replica : replicas) {
+      replica.updateLeadership();
+      driver.schedule(replica);
+    }
+  }
+
+  private void tick() {
+    if (stoppedReplicas != null) {
+      return;
+    }
+    tickCount++;
+    if (tickCount % SPACE_CHECK_TICKS == 0) {
+      log.checkSpace();
+    }
+    if (tickCount % MARK_PERSISTENCE_TICKS == 0 && log.hasSpace()) {
+      peers.persistMarks();
+    }
+    for (GroupReplica<?> replica : replicas) {
+      if (tickCount % MARK_EXCHANGE_TICKS == 0) {
+        peers.exchangeMarks(replica.getLatestMembership());
+      }
+      replica.tick(tickCount);
+      if (!replica.isDestroyed()) {
+        snapshotSenders.tick(replica, tickCount);
+      }
+      driver.schedule(replica);
+    }
+    compactLogs();
+    clearDestroyedReplica();
+    driver.requestRun();
+  }
+
+  /** Drops the entries that every member has, and those that exceed the retention budget. */
+  private void compactLogs() {
+    Tuning tuning = environment.tuning();
+    long retainedBytes = 0;
+    for (GroupReplica<?> replica : replicas) {
+      RaftLog raftLog = replica.raft.getLog();
+      long appliedIndex = replica.getAppliedIndex();
+      raftLog.compact(Math.min(appliedIndex, replica.raft.getReplicatedIndex()));
+      retainedBytes += raftLog.getSizeBytes(0, appliedIndex);
+    }
+    isApplyLagging = sumApplicableBytes() > tuning.retainedLogBytes();
+    if (retainedBytes > tuning.retainedLogBytes()) {
+      for (GroupReplica<?> replica : replicas) {
+        // A snapshot is useless unless the entries after it are still there when it is installed.
+        int shareCount = snapshotSenders.isSending(replica) ? 1 : replicas.size();
+        long maxBytes = tuning.retainedLogBytes() / shareCount;
+        replica.raft.getLog().compact(replica.findRetainedStart(maxBytes));
+      }
+    }
+  }
+
+  private void clearDestroyedReplica() {
+    Map.Entry<Integer, GroupReplica<?>> first = unclearedReplicas.firstEntry();
+    if (first != null && first.getValue().getStateMachine().clearStep()) {
+      unclearedReplicas.remove(first.getKey());
+      log.state.unclearedGroups.remove(first.getKey());
+      first.getValue().getStateMachine().close();
+    }
+  }
+
+  private void flush() {
+    if (stoppedReplicas != null) {
+      return;
+    }
+    log.flush();
+    peers.flush();
+    if (log.isCheckpointDue()) {
+      checkpoint();
+    }
+  }
+
+  private void checkpoint() {
+    for (GroupReplica<?> replica : replicas) {
+      if (replica.hasState()) {
+        replica.getStateMachine().saveState();
+      }
+    }
+
+    // A short applied suffix spares slightly lagging members a snapshot after a restart.
+    int suffixBytes = environment.tuning().chunkBytes();
+    log.checkpoint(
+        groupId -> requireNonNull(replicasById.get(groupId)).findRetainedStart(suffixBytes),
+        driver::requestRun);
+  }
+}

@@ -1,0 +1,376 @@
+package io.curie.multiraft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.curie.multiraft.ShardState.StoredReplica;
+import io.curie.raft.Entry;
+import io.curie.raft.Leader;
+import io.curie.raft.LogPrefix;
+import io.curie.raft.LogUpdate;
+import io.curie.raft.Membership;
+import io.curie.raft.Raft;
+import io.curie.raft.RaftHost;
+import io.curie.raft.RaftLog;
+import io.curie.raft.RaftMessage;
+import io.curie.runtime.Environment;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Connects one {@link Raft} replica to its state machine, proposers and readers. */
+final class GroupReplica<R> implements Group<R>, RaftHost {
+  /** Each replica may hold this much, so that a stalled group does not stop the others. */
+  private static final long GUARANTEED_UNAPPLIED_BYTES = 64 << 10;
+
+  private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
+
+  private record Proposal<R>(long index, long term, ProposalListener<R> listener) {}
+
+  final Raft raft;
+
+  // Membership in the host's work queues.
+  boolean isProgressQueued;
+  boolean isFlushQueued;
+  boolean isSyncQueued;
+
+  @Nullable SnapshotReceiver snapshotReceiver;
+
+  private final int id;
+  private final StoredReplica stored;
+  private final Environment environment;
+  private final ShardLog log;
+  private final Peers peers;
+  private final LongSupplier shardUnappliedBytes;
+  private final Consumer<GroupReplica<?>> changeListener;
+  private final Deque<Proposal<R>> proposals = new ArrayDeque<>();
+  private final ReadBarriers barriers = new ReadBarriers();
+  private @Nullable StateMachine<R> stateMachine;
+
+  /** The leadership that the state machine was told about. */
+  private @Nullable Leader leadership;
+
+  /** The last term in which this process led the group. */
+  private long ledTerm = -1;
+
+  private boolean isDestroyed;
+
+  /** Creates a replica. {@code changeListener} is told when a caller has given it work. */
+  GroupReplica(
+      int id,
+      StoredReplica stored,
+      Environment environment,
+      ShardLog log,
+      Peers peers,
+      LongSupplier shardUnappliedBytes,
+      Consumer<GroupReplica<?>> changeListener) {
+    this.id = id;
+    this.stored = stored;
+    this.environment = environment;
+    this.log = log;
+    this.peers = peers;
+    this.shardUnappliedBytes = shardUnappliedBytes;
+    this.changeListener = changeListener;
+    raft = new Raft(environment.address().node(), stored.raftState, this, environment.random());
+  }
+
+  @SuppressWarnings("unchecked") // The factory chooses R through Group.withResultType.
+  void createStateMachine(StateMachineFactory factory) {
+    stateMachine = (StateMachine<R>) factory.create(this);
+  }
+
+  StateMachine<R> getStateMachine() {
+    return requireNonNull(stateMachine);
+  }
+
+  boolean isDestroyed() {
+    return isDestroyed;
+  }
+
+  void tick(long tickCount) {
+    raft.tick(tickCount);
+    barriers.tick();
+    updateLeadership();
+  }
+
+  /** Applies committed entries until about {@code maxBytes} are applied, and returns their size. */
+  long applyEntries(long maxBytes) {
+    long appliedBytes = 0;
+    while (appliedBytes < maxBytes && hasUnappliedEntries()) {
+      Entry entry = raft.getLog().getEntry(++stored.appliedIndex);
+      appliedBytes += entry.getSizeBytes();
+      applyEntry(entry);
+    }
+    updateLeadership();
+    return appliedBytes;
+  }
+
+  boolean hasUnappliedEntries() {
+    return hasState() && stored.appliedIndex < raft.getCommitIndex();
+  }
+
+  void completeBarriers() {
+    barriers.complete(getReadableIndex());
+  }
+
+  boolean canCompleteBarriers() {
+    return barriers.canComplete(getReadableIndex());
+  }
+
+  /** Tells the state machine and the proposers what the last event did to the leadership. */
+  void updateLeadership() {
+    Leader leader = isDestroyed ? null : raft.getLeader();
+    if (leadership != null
+        && !(leadership.equals(leader) && leadership.isReady(getAppliedIndex()))) {
+      leadership = null;
+      getStateMachine().onLeadershipChanged(false);
+    }
+    if (leader == null) {
+      // Proposals up to the commit index get their result when they are applied.
+      abandonProposalsAfter(hasState() ? raft.getCommitIndex() : 0);
+    } else if (leadership == null && leader.isReady(getAppliedIndex())) {
+      leadership = leader;
+      ledTerm = getTerm();
+      getStateMachine().onLeadershipChanged(true);
+    }
+  }
+
+  SnapshotSource openSnapshot() {
+    getStateMachine().saveState();
+    return getStateMachine().openSnapshot();
+  }
+
+  void restoreSnapshot(LogPrefix prefix) {
+    raft.restoreSnapshot(prefix);
+    stored.appliedIndex = prefix.index();
+    getStateMachine().finishInstall();
+  }
+
+  /** Returns the index after which the log holds {@code maxBytes} of the applied entries. */
+  long findRetainedStart(long maxBytes) {
+    return raft.getLog().findSuffixStart(getAppliedIndex(), maxBytes);
+  }
+
+  /**
+   * Stops the replica, and applies every entry that may have been acknowledged. A follower learns
+   * of a commit late, but a leader's own uncommitted entries were never acknowledged.
+   *
+   * @return null if the replica has no state
+   */
+  @Nullable StoppedReplica stop() {
+    boolean hadState = hasState();
+    destroy();
+    updateLeadership();
+    if (!hadState) {
+      return null;
+    }
+    RaftLog raftLog = raft.getLog();
+    long lastIndex =
+        raftLog.getPrefix(getLastIndex()).term() == ledTerm
+            ? raft.getCommitIndex()
+            : getLastIndex();
+    while (stored.appliedIndex < lastIndex) {
+      applyEntry(raftLog.getEntry(++stored.appliedIndex));
+    }
+    return new StoppedReplica(id, raftLog.getPrefix(getAppliedIndex()).term(), getAppliedIndex());
+  }
+
+  /** Stops the replica for good. Only its state machine's clearing remains. */
+  void destroy() {
+    isDestroyed = true;
+    snapshotReceiver = null;
+    barriers.expireAll();
+  }
+
+  @Override
+  public int getId() {
+    return id;
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leadership != null;
+  }
+
+  @Override
+  public int getLeaderNode() {
+    return isDestroyed || (raft.getLeader() != null && !isLeader())
+        ? Raft.NO_NODE
+        : raft.getLeaderNode();
+  }
+
+  @Override
+  public long getTerm() {
+    return raft.getTerm();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return raft.getLog().getLastIndex();
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return stored.appliedIndex;
+  }
+
+  @Override
+  public boolean hasLogCapacity(int entryBytes) {
+    long unappliedBytes = getUnappliedBytes();
+    return unappliedBytes + entryBytes <= GUARANTEED_UNAPPLIED_BYTES
+        || (unappliedBytes <= MAX_UNAPPLIED_BYTES
+            && shardUnappliedBytes.getAsLong() <= environment.tuning().getUnappliedBytes());
+  }
+
+  long getUnappliedBytes() {
+    RaftLog raftLog = raft.getLog();
+    return raftLog.getSizeBytes(getAppliedIndex(), raftLog.getLastIndex());
+  }
+
+  /** Returns the size of the entries that are committed, but not applied yet. */
+  long getApplicableBytes() {
+    return hasState() ? raft.getLog().getSizeBytes(getAppliedIndex(), raft.getCommitIndex()) : 0;
+  }
+
+  @Override
+  public boolean hasState() {
+    return !isDestroyed && raft.hasState();
+  }
+
+  @Override
+  public boolean isRecovering() {
+    return raft.isRecovering();
+  }
+
+  @Override
+  public boolean hasDiskSpace() {
+    return leadership == null ? log.hasSpace() : leadership.hasDiskSpace();
+  }
+
+  @Override
+  public void propose(byte[] command, @Nullable ProposalListener<R> listener) {
+    if (leadership != null) {
+      long index = leadership.propose(command);
+      if (listener != null) {
+        proposals.add(new Proposal<>(index, getTerm(), listener));
+      }
+      changeListener.accept(this);
+    } else if (listener != null) {
+      environment.scheduler().defer(listener::onUnknown);
+    }
+  }
+
+  @Override
+  public void awaitReadBarrier(BarrierListener listener) {
+    if (isDestroyed) {
+      environment.scheduler().defer(listener::onFailed);
+    } else {
+      barriers.add(raft.requestRead(), listener);
+      changeListener.accept(this);
+    }
+  }
+
+  @Override
+  public Membership getMembership() {
+    return raft.getLog().getMembership(getAppliedIndex());
+  }
+
+  @Override
+  public Membership getLatestMembership() {
+    return raft.getLog().getLatestMembership();
+  }
+
+  @Override
+  public boolean isCaughtUp(int node) {
+    return leadership != null && leadership.isCaughtUp(node);
+  }
+
+  @Override
+  public boolean addLearner(int node) {
+    return startChange(leader -> leader.addLearner(node));
+  }
+
+  @Override
+  public boolean promoteLearner(int node) {
+    return startChange(leader -> leader.promoteLearner(node));
+  }
+
+  @Override
+  public boolean removeMember(int node) {
+    return startChange(leader -> leader.removeMember(node));
+  }
+
+  @Override
+  public void announceCommitIndex() {
+    startChange(
+        leader -> {
+          leader.announceCommitIndex();
+          return true;
+        });
+  }
+
+  @Override
+  public boolean transferLeadership(int node) {
+    boolean isStarted = startChange(leader -> leader.transferLeadership(node));
+    if (isStarted) {
+      updateLeadership();
+    }
+    return isStarted;
+  }
+
+  @Override
+  public void send(int node, RaftMessage message) {
+    peers.enqueue(node, id, message);
+  }
+
+  @Override
+  public long persist(LogUpdate update) {
+    for (Entry entry : update.entries()) {
+      if (stateMachine != null && entry.type() == Entry.Type.COMMAND) {
+        stateMachine.prefetch(entry.data());
+      }
+    }
+    return log.appendUpdate(id, update);
+  }
+
+  @Override
+  public boolean canStoreCommands() {
+    return log.hasSpace();
+  }
+
+  private boolean startChange(Predicate<Leader> change) {
+    boolean isStarted = leadership != null && change.test(leadership);
+    if (isStarted) {
+      changeListener.accept(this);
+    }
+    return isStarted;
+  }
+
+  private long getReadableIndex() {
+    return hasState() && !isRecovering() ? getAppliedIndex() : -1;
+  }
+
+  private void applyEntry(Entry entry) {
+    Proposal<R> next = proposals.peek();
+    Proposal<R> proposal =
+        next != null && next.index == getAppliedIndex() ? proposals.poll() : null;
+    if (proposal != null && proposal.term == entry.term()) {
+      proposal.listener.onApplied(getStateMachine().apply(entry.data()));
+      return;
+    }
+    if (proposal != null) {
+      proposal.listener.onUnknown();
+    }
+    if (entry.type() == Entry.Type.COMMAND) {
+      getStateMachine().apply(entry.data());
+    }
+  }
+
+  private void abandonProposalsAfter(long index) {
+    while (!proposals.isEmpty() && proposals.getLast().index > index) {
+      proposals.removeLast().listener.onUnknown();
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.curie.multiraft;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+
+/** A position that a shard's write-ahead log reached durably during one of its generations. */
+public record LogMark(long generation, long position) {
+  static final LogMark NONE = new LogMark(0, 0);
+
+  boolean isAfter(LogMark other) {
+    return generation == other.generation
+        ? position > other.position
+        : generation > other.generation;
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeLong(generation).writeVarLong(position);
+  }
+
+  static LogMark decode(ByteReader reader) {
+    return new LogMark(reader.readLong(), reader.readVarLong());
+  }
+}

@@ -1,0 +1,172 @@
+package io.curie.multiraft;
+
+import io.curie.multiraft.GroupMessage.Batch;
+import io.curie.multiraft.GroupMessage.Envelope;
+import io.curie.raft.Membership;
+import io.curie.raft.RaftMessage;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Batches the Raft messages for each peer shard, and exchanges {@link LogMark}s with it. No Raft
+ * message of a peer is delivered before the mark that the peer witnessed has been checked.
+ */
+final class Peers {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_QUEUED_MESSAGE_COUNT = 16_384;
+
+  private static final class Peer {
+    final Address address;
+    List<Envelope> outbox = new ArrayList<>();
+    LogMark witnessedMark;
+    long generation;
+
+    /** Whether this process has checked the mark that the peer witnessed of this shard. */
+    boolean isChecked;
+
+    boolean isBatchDue;
+
+    Peer(Address address, LogMark witnessedMark) {
+      this.address = address;
+      this.witnessedMark = witnessedMark;
+    }
+  }
+
+  private final Environment environment;
+  private final ShardLog log;
+  private final Lineage lineage;
+  private final Map<Integer, Peer> peers = new TreeMap<>();
+  private final List<Peer> duePeers = new ArrayList<>();
+  private int siteId;
+
+  Peers(Environment environment, ShardLog log) {
+    this.environment = environment;
+    this.log = log;
+    lineage = log.state.lineage;
+  }
+
+  int getSiteId() {
+    return siteId;
+  }
+
+  void setSiteId(int newSiteId) {
+    siteId = newSiteId;
+  }
+
+  void enqueue(int node, int groupId, RaftMessage message) {
+    Peer peer = getPeer(node);
+    if (peer.outbox.size() < MAX_QUEUED_MESSAGE_COUNT) {
+      peer.outbox.add(new Envelope(groupId, message));
+    }
+    requestBatch(peer);
+  }
+
+  /** Makes the next flush exchange marks with every other node of {@code membership}. */
+  void exchangeMarks(Membership membership) {
+    for (int node : membership.getMembers()) {
+      if (node != environment.address().node()) {
+        requestBatch(getPeer(node));
+      }
+    }
+  }
+
+  /** Returns whether the marks that a majority of the voters witnessed have been checked. */
+  boolean isMajorityChecked(Membership membership) {
+    int ownNode = environment.address().node();
+    return membership.voters().stream()
+            .filter(node -> node == ownNode || getPeer(node).isChecked)
+            .count()
+        >= membership.getQuorumSize();
+  }
+
+  /**
+   * Processes the header of a batch whose witnessed mark the lineage covers, and returns whether
+   * its messages may be delivered.
+   */
+  boolean acceptBatch(int node, Batch batch) {
+    Peer peer = getPeer(node);
+    LogMark mark = batch.senderMark();
+    boolean isCurrent = batch.receiverGeneration() == lineage.getGeneration();
+    boolean isSenderChecked = mark.position() > 0;
+    if (!isCurrent || !isSenderChecked || !peer.isChecked) {
+      requestBatch(peer);
+    }
+    peer.generation = mark.generation();
+    peer.isChecked |= isCurrent;
+    if (isSenderChecked && mark.isAfter(peer.witnessedMark)) {
+      peer.witnessedMark = mark;
+    }
+    return isCurrent && isSenderChecked && mark.generation() == peer.witnessedMark.generation();
+  }
+
+  /** Logs the witnessed marks that have changed. */
+  void persistMarks() {
+    peers.forEach(
+        (node, peer) -> {
+          if (!peer.witnessedMark.equals(getPersistedMark(node))) {
+            log.append(new ShardRecord.PeerMark(node, peer.witnessedMark));
+          }
+        });
+  }
+
+  /** Drops the queued messages, which a shard that has found a rollback must not send. */
+  void discardMessages() {
+    duePeers.forEach(peer -> peer.outbox.clear());
+  }
+
+  void flush() {
+    if (!log.isStructureDurable()) {
+      return;
+    }
+    for (Peer peer : duePeers) {
+      List<Envelope> envelopes = peer.outbox;
+      peer.outbox = new ArrayList<>();
+      peer.isBatchDue = false;
+      sendBatches(peer, peer.isChecked ? envelopes : List.of());
+    }
+    duePeers.clear();
+  }
+
+  private void sendBatches(Peer peer, List<Envelope> envelopes) {
+    var mark = new LogMark(lineage.getGeneration(), peer.isChecked ? log.getDurablePosition() : 0);
+    int start = 0;
+    do {
+      int end = start;
+      for (long bytes = 0; end < envelopes.size() && bytes < MAX_BATCH_BYTES; end++) {
+        bytes +=
+            envelopes.get(end).message() instanceof RaftMessage.Append append
+                ? append.getSizeBytes()
+                : 0;
+      }
+      var batch =
+          new Batch(
+              siteId, mark, peer.generation, peer.witnessedMark, envelopes.subList(start, end));
+      environment.network().send(peer.address, batch);
+      start = end;
+    } while (start < envelopes.size());
+  }
+
+  private void requestBatch(Peer peer) {
+    if (!peer.isBatchDue) {
+      peer.isBatchDue = true;
+      duePeers.add(peer);
+    }
+  }
+
+  private Peer getPeer(int node) {
+    Peer peer = peers.get(node);
+    if (peer == null) {
+      peer = new Peer(environment.address().withNode(node), getPersistedMark(node));
+      peers.put(node, peer);
+    }
+    return peer;
+  }
+
+  private LogMark getPersistedMark(int node) {
+    return log.state.peerMarks.getOrDefault(node, LogMark.NONE);
+  }
+}

@@ -1,0 +1,163 @@
+package io.curie.multiraft;
+
+import io.curie.raft.LogUpdate;
+import io.curie.runtime.Environment;
+import io.curie.storage.Store;
+import io.curie.storage.wal.WriteAheadLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the {@link ShardState} durable, through log records and periodic checkpoints. */
+final class ShardLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardLog.class);
+  private static final long CHECKPOINT_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** The heap for write buffers, as a multiple of the size that starts a checkpoint. */
+  private static final int BUFFER_BUDGET_FACTOR = 3;
+
+  private static final int MIN_BUFFER_DIVISOR = 8;
+
+  final ShardState state;
+
+  private final Environment environment;
+  private final WriteAheadLog log;
+  private final Store store;
+  private final List<Runnable> checkpointCallbacks = new ArrayList<>();
+  private long structurePosition;
+  private long checkpointNanos;
+  private boolean isCheckpointRunning;
+  private boolean hadSpace = true;
+
+  ShardLog(Environment environment, WriteAheadLog log, Store store) {
+    this.environment = environment;
+    this.log = log;
+    this.store = store;
+    state = ShardState.load(store);
+  }
+
+  /** Replays the log onto the last checkpoint, and returns false if synced records are lost. */
+  boolean recover(Runnable durabilityListener) {
+    log.setDurabilityListener(durabilityListener);
+    checkpointNanos = environment.clock().getMonotonicNanos();
+    return log.recover(state.checkpointPosition, reader -> state.apply(ShardRecord.decode(reader)));
+  }
+
+  /** Logs a change that Raft has already made to a replica's state, and returns its position. */
+  long appendUpdate(int groupId, LogUpdate update) {
+    return log.append(new ShardRecord.ReplicaUpdate(groupId, update)::encode);
+  }
+
+  /** Logs and applies {@code record}. */
+  void append(ShardRecord record) {
+    log.append(record::encode);
+    state.apply(record);
+  }
+
+  /** Logs and applies a record that must be durable before any further message is sent. */
+  void appendStructural(ShardRecord record) {
+    append(record);
+    structurePosition = log.getEndPosition();
+  }
+
+  boolean isStructureDurable() {
+    return log.getDurablePosition() >= structurePosition;
+  }
+
+  /** Starts a generation after {@code lostGeneration}, which is 0 if unknown. */
+  void startGeneration(boolean isAfterDataLoss, long lostGeneration) {
+    long wallMillis = environment.clock().getWallMillis();
+    long next = state.lineage.chooseGeneration(lostGeneration, wallMillis, environment.random());
+    appendStructural(new ShardRecord.GenerationStart(next, log.getEndPosition(), isAfterDataLoss));
+  }
+
+  long getDurablePosition() {
+    return log.getDurablePosition();
+  }
+
+  boolean hasSpace() {
+    return log.hasSpace() && !store.isOutOfSpace();
+  }
+
+  void checkSpace() {
+    log.checkSpace();
+    if (hadSpace != hasSpace()) {
+      hadSpace = !hadSpace;
+      LOGGER.warn(
+          "The disk of {} {}", environment.address(), hadSpace ? "has space again" : "is full");
+    }
+  }
+
+  /** Returns whether writes to the store should wait for a checkpoint to finish. */
+  boolean isStoreCongested() {
+    return store.getBufferedBytes() > BUFFER_BUDGET_FACTOR * getTargetBufferBytes();
+  }
+
+  /** Returns whether the room that is left before congestion should be kept for live writes. */
+  boolean isStoreBehind() {
+    return store.getBufferedBytes() > BUFFER_BUDGET_FACTOR * getTargetBufferBytes() * 2 / 3;
+  }
+
+  /**
+   * Buffers shrink by what snapshots retain, or each long transfer would add a full one to the
+   * heap.
+   */
+  private long getTargetBufferBytes() {
+    long fullBytes = environment.tuning().checkpointBytes();
+    return Math.max(
+        fullBytes - store.getRetainedBytes() / BUFFER_BUDGET_FACTOR,
+        fullBytes / MIN_BUFFER_DIVISOR);
+  }
+
+  void flush() {
+    log.flush();
+    if (isCheckpointRunning && isStoreBehind()) {
+      store.expediteCheckpoint();
+    }
+  }
+
+  void requestCheckpoint(Runnable onDurable) {
+    checkpointCallbacks.add(onDurable);
+  }
+
+  boolean isCheckpointDue() {
+    // Recovery takes a checkpoint without any log for damage, so the log's first record goes first.
+    if (isCheckpointRunning || !isStructureDurable()) {
+      return false;
+    }
+    long logBytes = log.getEndPosition() - state.checkpointPosition;
+    long bufferedBytes = store.getBufferedBytes();
+    long ageNanos = environment.clock().getMonotonicNanos() - checkpointNanos;
+    return !checkpointCallbacks.isEmpty()
+        || logBytes >= environment.tuning().checkpointBytes()
+        || bufferedBytes >= getTargetBufferBytes()
+        || (logBytes + bufferedBytes > 0 && ageNanos >= CHECKPOINT_INTERVAL_NANOS);
+  }
+
+  /**
+   * Checkpoints the store, to which the state machines have just been saved, and then truncates the
+   * log and runs {@code onDurable}.
+   */
+  void checkpoint(IntToLongFunction baseIndexes, Runnable onDurable) {
+    List<Runnable> callbacks = List.copyOf(checkpointCallbacks);
+    checkpointCallbacks.clear();
+    isCheckpointRunning = true;
+    checkpointNanos = environment.clock().getMonotonicNanos();
+    state.checkpointPosition = log.getEndPosition();
+    state.save(store, baseIndexes);
+    store.checkpoint(
+        () ->
+            environment
+                .scheduler()
+                .defer(
+                    () -> {
+                      isCheckpointRunning = false;
+                      log.truncate(state.checkpointPosition);
+                      callbacks.forEach(Runnable::run);
+                      onDurable.run();
+                    }));
+  }
+}

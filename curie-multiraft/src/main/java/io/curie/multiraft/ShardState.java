@@ -1,0 +1,120 @@
+package io.curie.multiraft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.curie.multiraft.ShardRecord.GenerationStart;
+import io.curie.multiraft.ShardRecord.PeerMark;
+import io.curie.multiraft.ShardRecord.ReplicaCreation;
+import io.curie.multiraft.ShardRecord.ReplicaDestruction;
+import io.curie.multiraft.ShardRecord.ReplicaUpdate;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.raft.ReplicaState;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Everything that a {@link GroupHost} keeps across restarts. A checkpoint saves all of it in the
+ * store, atomically with the state machines, so recovery needs only the log records after {@link
+ * #checkpointPosition}, and the store may run ahead of the log.
+ */
+final class ShardState {
+  private static final byte[] KEY = {'g'};
+  private static final int VERSION = 1;
+
+  /** A replica's Raft state, and the index up to which the store reflects its log. */
+  static final class StoredReplica {
+    final ReplicaState raftState;
+    long appliedIndex;
+
+    StoredReplica(ReplicaState raftState, long appliedIndex) {
+      this.raftState = raftState;
+      this.appliedIndex = appliedIndex;
+    }
+  }
+
+  final Lineage lineage;
+  final SortedMap<Integer, StoredReplica> replicas = new TreeMap<>();
+  final SortedMap<Integer, LogMark> peerMarks = new TreeMap<>();
+
+  /** The groups that this shard has left. It can rejoin them, but not found them again. */
+  final SortedSet<Integer> destroyedGroups = new TreeSet<>();
+
+  /** The destroyed groups that still have data in the store. */
+  final SortedSet<Integer> unclearedGroups = new TreeSet<>();
+
+  long checkpointPosition;
+
+  private ShardState(Lineage lineage) {
+    this.lineage = lineage;
+  }
+
+  void apply(ShardRecord record) {
+    switch (record) {
+      case ReplicaUpdate(int groupId, var update) ->
+          requireNonNull(replicas.get(groupId)).raftState.replay(update);
+      case ReplicaCreation(int groupId, var raftState) -> {
+        replicas.put(groupId, new StoredReplica(raftState, 0));
+        unclearedGroups.remove(groupId);
+      }
+      case ReplicaDestruction(int groupId) -> {
+        replicas.remove(groupId);
+        destroyedGroups.add(groupId);
+        unclearedGroups.add(groupId);
+      }
+      case GenerationStart start -> lineage.apply(start);
+      case PeerMark(int node, var mark) -> peerMarks.put(node, mark);
+    }
+  }
+
+  /** Writes the state to {@code store}, with each group's log after its {@code baseIndexes}. */
+  void save(Store store, IntToLongFunction baseIndexes) {
+    var writer = new ByteWriter().writeByte(VERSION);
+    lineage.encode(writer);
+    writer.writeVarLong(checkpointPosition).writeVarInt(replicas.size());
+    replicas.forEach(
+        (groupId, replica) -> {
+          replica.raftState.encode(writer.writeVarInt(groupId), baseIndexes.applyAsLong(groupId));
+          writer.writeVarLong(replica.appliedIndex);
+        });
+    writer.writeVarInt(peerMarks.size());
+    for (Map.Entry<Integer, LogMark> peerMark : peerMarks.entrySet()) {
+      peerMark.getValue().encode(writer.writeVarInt(peerMark.getKey()));
+    }
+    writer.writeList(destroyedGroups, (groupId, output) -> output.writeVarInt(groupId));
+    writer.writeList(unclearedGroups, (groupId, output) -> output.writeVarInt(groupId));
+    store.put(StoreTable.METADATA, KEY, writer.toByteArray());
+  }
+
+  /** Returns the state at the store's last checkpoint, which is empty for a new store. */
+  static ShardState load(Store store) {
+    byte[] bytes = store.get(StoreTable.METADATA, KEY);
+    if (bytes == null) {
+      return new ShardState(new Lineage());
+    }
+    var reader = new ByteReader(bytes);
+    int version = reader.readByte();
+    if (version != VERSION) {
+      throw new IllegalStateException("checkpoint version=" + version + " is not supported");
+    }
+    var state = new ShardState(Lineage.decode(reader));
+    state.checkpointPosition = reader.readVarLong();
+    for (int count = reader.readCount(); count > 0; count--) {
+      state.replicas.put(
+          reader.readVarInt(),
+          new StoredReplica(ReplicaState.decode(reader), reader.readVarLong()));
+    }
+    for (int count = reader.readCount(); count > 0; count--) {
+      state.peerMarks.put(reader.readVarInt(), LogMark.decode(reader));
+    }
+    state.destroyedGroups.addAll(reader.readList(ByteReader::readVarInt));
+    state.unclearedGroups.addAll(reader.readList(ByteReader::readVarInt));
+    return state;
+  }
+}

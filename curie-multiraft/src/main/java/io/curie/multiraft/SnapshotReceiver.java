@@ -1,0 +1,110 @@
+package io.curie.multiraft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.curie.multiraft.GroupMessage.SnapshotChunk;
+import io.curie.multiraft.GroupMessage.SnapshotOffer;
+import io.curie.multiraft.GroupMessage.SnapshotReply;
+import io.curie.multiraft.GroupMessage.TransferId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Installs one snapshot in place. A checkpoint taken meanwhile records that the replica has no
+ * state, so a crash leaves either the old state or a replica that asks for a new snapshot.
+ */
+final class SnapshotReceiver {
+  private enum Phase {
+    CLEARING,
+    RECEIVING,
+    CHECKPOINTING,
+    DONE
+  }
+
+  /** Whether a step waits in the background queue. */
+  boolean isStepQueued;
+
+  private final GroupReplica<?> replica;
+  private final SnapshotOffer offer;
+  private final ShardLog log;
+  private final Consumer<GroupMessage> channel;
+
+  /** Chunks that wait for their turn. The sender's window bounds them. */
+  private final Map<Long, SnapshotChunk> pendingChunks = new HashMap<>();
+
+  private Phase phase = Phase.CLEARING;
+  private long nextSequence;
+  private boolean isUrgent;
+
+  SnapshotReceiver(
+      GroupReplica<?> replica, SnapshotOffer offer, ShardLog log, Consumer<GroupMessage> channel) {
+    this.replica = replica;
+    this.offer = offer;
+    this.log = log;
+    this.channel = channel;
+  }
+
+  TransferId getId() {
+    return offer.id();
+  }
+
+  boolean canBeReplacedBy(TransferId id) {
+    return phase != Phase.CHECKPOINTING && id.isAfter(offer.id());
+  }
+
+  boolean isUrgent() {
+    return isUrgent;
+  }
+
+  void onChunk(SnapshotChunk chunk) {
+    isUrgent |= chunk.isUrgent();
+    boolean isNew =
+        phase == Phase.RECEIVING
+            && chunk.sequence() >= nextSequence
+            && pendingChunks.put(chunk.sequence(), chunk) == null;
+    // The reply to a retransmission replaces a lost one, or shows that a stalled receiver is alive.
+    if (!isNew) {
+      acknowledge();
+    }
+  }
+
+  boolean hasWork() {
+    return phase == Phase.CLEARING
+        || (phase == Phase.RECEIVING && pendingChunks.containsKey(nextSequence) && log.hasSpace());
+  }
+
+  /** Clears a part of the old state, or installs one chunk. Requires {@link #hasWork}. */
+  void runStep() {
+    StateMachine<?> stateMachine = replica.getStateMachine();
+    if (phase == Phase.CLEARING) {
+      if (stateMachine.clearStep()) {
+        advance(Phase.RECEIVING);
+      }
+      return;
+    }
+    byte[] data = requireNonNull(pendingChunks.remove(nextSequence)).data();
+    if (data != null) {
+      stateMachine.installChunk(data);
+      advance(Phase.RECEIVING);
+      return;
+    }
+    phase = Phase.CHECKPOINTING;
+    replica.restoreSnapshot(offer.prefix());
+    log.requestCheckpoint(
+        () -> {
+          replica.raft.onSnapshotDurable();
+          advance(Phase.DONE);
+        });
+  }
+
+  void acknowledge() {
+    channel.accept(new SnapshotReply(offer.id(), nextSequence));
+  }
+
+  private void advance(Phase nextPhase) {
+    phase = nextPhase;
+    nextSequence++;
+    acknowledge();
+  }
+}

@@ -1,0 +1,60 @@
+package io.curie.multiraft;
+
+import io.curie.multiraft.GroupMessage.SnapshotChunk;
+import io.curie.multiraft.GroupMessage.SnapshotOffer;
+import io.curie.multiraft.GroupMessage.SnapshotReply;
+import io.curie.multiraft.GroupMessage.TransferId;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes offers and chunks to a replica's {@link SnapshotReceiver}, or rejects their transfer. A
+ * null replica stands for a group that the shard does not host.
+ */
+final class SnapshotReceivers {
+  private final Environment environment;
+  private final ShardLog log;
+  private final ReplicaDriver driver;
+
+  SnapshotReceivers(Environment environment, ShardLog log, ReplicaDriver driver) {
+    this.environment = environment;
+    this.log = log;
+    this.driver = driver;
+  }
+
+  void onOffer(@Nullable GroupReplica<?> replica, Address source, SnapshotOffer offer) {
+    TransferId id = offer.id();
+    SnapshotReceiver receiver = replica == null ? null : replica.snapshotReceiver;
+    if (receiver != null && receiver.getId().equals(id)) {
+      receiver.acknowledge();
+    } else if (replica != null
+        && log.hasSpace()
+        && (receiver == null || receiver.canBeReplacedBy(id))
+        && replica.raft.acceptSnapshot(
+            source.node(), id.term(), offer.prefix(), offer.senderBase())) {
+      replica.snapshotReceiver =
+          new SnapshotReceiver(
+              replica, offer, log, reply -> environment.network().send(source, reply));
+      replica.updateLeadership();
+      driver.schedule(replica);
+    } else {
+      rejectSnapshot(source, id);
+    }
+  }
+
+  void onChunk(@Nullable GroupReplica<?> replica, Address source, SnapshotChunk chunk) {
+    if (replica != null
+        && replica.snapshotReceiver != null
+        && replica.snapshotReceiver.getId().equals(chunk.id())) {
+      replica.snapshotReceiver.onChunk(chunk);
+      driver.schedule(replica);
+    } else {
+      rejectSnapshot(source, chunk.id());
+    }
+  }
+
+  private void rejectSnapshot(Address source, TransferId id) {
+    environment.network().send(source, new SnapshotReply(id, SnapshotReply.REJECTED));
+  }
+}

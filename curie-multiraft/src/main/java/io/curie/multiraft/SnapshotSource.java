@@ -1,0 +1,11 @@
+package io.curie.multiraft;
+
+import org.jspecify.annotations.Nullable;
+
+/** A stable copy of a {@link StateMachine}, read once from start to end. */
+public interface SnapshotSource {
+  /** Returns the next chunk, of about {@code Tuning.chunkBytes}, or null after the last one. */
+  byte @Nullable [] readChunk();
+
+  void close();
+}

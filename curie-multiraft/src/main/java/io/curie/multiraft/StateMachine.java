@@ -1,0 +1,42 @@
+package io.curie.multiraft;
+
+/**
+ * The replicated state of one group, constructed from what the store holds for it. That is nothing
+ * for a new group, and arbitrary remains of a state while {@link Group#hasState} is false.
+ *
+ * @param <R> the result of a command
+ */
+public interface StateMachine<R> {
+  /** Announces a command that will probably be applied soon. It must not change the state. */
+  default void prefetch(byte[] command) {}
+
+  /** Applies a committed command. Every replica applies the same commands in the same order. */
+  R apply(byte[] command);
+
+  /**
+   * Reports a change of {@link Group#isLeader}. Before it reports true, every entry that any leader
+   * proposed earlier has been applied or can never commit.
+   */
+  void onLeadershipChanged(boolean isLeader);
+
+  /**
+   * Writes the in-memory state to the store. Called before each checkpoint and {@link
+   * #openSnapshot}, but only while {@link Group#hasState}.
+   */
+  void saveState();
+
+  /** Opens a stable copy of the current state. */
+  SnapshotSource openSnapshot();
+
+  /** Deletes a bounded part of the state, and returns true when nothing is left. */
+  boolean clearStep();
+
+  /** Adds the next chunk of a snapshot to the cleared state. Clearing may start again instead. */
+  void installChunk(byte[] chunk);
+
+  /** Reloads the in-memory state after the last chunk. */
+  void finishInstall();
+
+  /** Releases a destroyed replica, once it is cleared or before its successor is created. */
+  void close();
+}

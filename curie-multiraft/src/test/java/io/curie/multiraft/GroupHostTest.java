@@ -1,0 +1,293 @@
+package io.curie.multiraft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.multiraft.TestCluster.Outcome;
+import io.curie.multiraft.TestNode.DiskImage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Named scenarios on a group of nodes 0 to 2, led by node 0. All durations are simulated. */
+final class GroupHostTest {
+  private static final int GROUP = 0;
+
+  private final TestCluster cluster = new TestCluster(1, 4);
+  private final TestNode first = cluster.nodes.get(0);
+  private final TestNode second = cluster.nodes.get(1);
+  private final TestNode third = cluster.nodes.get(2);
+  private final TestNode spare = cluster.nodes.get(3);
+
+  @BeforeEach
+  void createGroup() {
+    cluster.createGroup(GROUP, List.of(0, 1, 2));
+    cluster.runUntil(300, cluster::isConverged);
+    assertThat(cluster.findLeader(GROUP)).isSameAs(first);
+    writeCommands(5);
+  }
+
+  @AfterEach
+  void verifyConvergence() {
+    cluster.runUntil(5_000, cluster::isConverged);
+    cluster.verifyStoredRows();
+  }
+
+  @Test
+  void electsSuccessorWithinOneSecond() {
+    for (int round = 0; round < 200; round++) {
+      TestNode leader = cluster.findLeader(GROUP);
+      leader.crash();
+      cluster.runUntil(1_000, () -> cluster.findLeader(GROUP) != null);
+      leader.start();
+      cluster.runFor(300 + cluster.random.nextInt(100));
+    }
+  }
+
+  @Test
+  void keepsLeaderWhileFollowerIsIsolatedOrDisksAreSlow() {
+    cluster.setIsolated(third.id, true);
+    cluster.runFor(5_000);
+    cluster.setIsolated(third.id, false);
+    setSyncMicros(1_200_000);
+    writeCommands(3);
+    setSyncMicros(1_000);
+    assertThat(third.getGroup(GROUP).getTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void electsLeaderWhileSyncsOutlastElectionTimeout() {
+    setSyncMicros(900_000);
+    first.crash();
+    cluster.runUntil(20_000, () -> cluster.findLeader(GROUP) != null);
+    setSyncMicros(1_000);
+    first.start();
+  }
+
+  @Test
+  void announcedCommitIndexReachesFollowersBeforeTheNextTick() {
+    for (int round = 0; round < 20; round++) {
+      assertThat(cluster.awaitSuccess(cluster.propose(first, GROUP))).isTrue();
+      Group<Integer> leader = first.getGroup(GROUP);
+      first.runNow(leader::announceCommitIndex);
+      cluster.runFor(10);
+      assertThat(List.of(second, third))
+          .allMatch(node -> node.getGroup(GROUP).getAppliedIndex() == leader.getAppliedIndex());
+    }
+  }
+
+  @Test
+  void reportsAnApplyBacklogUntilItIsApplied() {
+    assertThat(first.host.hasApplyBacklog()).isFalse();
+    for (int index = 0; index < 12_000; index++) {
+      cluster.propose(first, GROUP);
+    }
+    cluster.runUntil(1_000, () -> first.host.hasApplyBacklog());
+    cluster.runUntil(20_000, cluster::isConverged);
+    assertThat(first.host.hasApplyBacklog()).isFalse();
+  }
+
+  @Test
+  void commitsOnlyAfterTwoSyncs() {
+    setSyncMicros(400_000);
+    first.minSyncMicros = 100;
+    first.maxSyncMicros = 200;
+    Outcome outcome = cluster.propose(first, GROUP);
+    assertThat(cluster.runUntil(1_000, () -> outcome.isDone)).isGreaterThan(400_000);
+  }
+
+  @Test
+  void isolatedLeaderServesNeitherReadsNorWrites() {
+    cluster.setIsolated(first.id, true);
+    Outcome write = cluster.propose(first, GROUP);
+    assertThat(cluster.awaitSuccess(cluster.read(first, GROUP))).isFalse();
+    assertThat(cluster.awaitSuccess(write)).isFalse();
+    cluster.setIsolated(first.id, false);
+  }
+
+  @Test
+  void barriersOfManyGroupsShareOneRoundTrip() {
+    for (int groupId = 1; groupId < 20; groupId++) {
+      cluster.createGroup(groupId, List.of(0, 1, 2));
+    }
+    cluster.runFor(1_010 - cluster.nowMicros / 1000 % 50);
+    assertThat(countBarrierMessages(first)).isEqualTo(4);
+    assertThat(countBarrierMessages(second)).isEqualTo(2);
+  }
+
+  @Test
+  void transferCompletesEarlierProposals() {
+    Outcome write = cluster.propose(first, GROUP);
+    first.runNow(() -> assertThat(first.getGroup(GROUP).transferLeadership(2)).isTrue());
+    assertThat(first.getGroup(GROUP).isLeader()).isFalse();
+    assertThat(cluster.awaitSuccess(write)).isTrue();
+    cluster.runUntil(100, third.getGroup(GROUP)::isLeader);
+  }
+
+  @Test
+  void resumesLeadershipWhenTransferTargetIsGone() {
+    third.crash();
+    first.runNow(() -> assertThat(first.getGroup(GROUP).transferLeadership(2)).isTrue());
+    cluster.runUntil(1_200, first.getGroup(GROUP)::isLeader);
+    third.start();
+  }
+
+  @Test
+  void movesReplicaToAnotherNode() {
+    writeCommands(100);
+    Group<Integer> leader = first.getGroup(GROUP);
+    for (int step = 0; step < 20; step++) {
+      first.runNow(
+          () -> {
+            if (!leader.addLearner(3)
+                && !leader.promoteLearner(3)
+                && leader.getMembership().isVoter(3)) {
+              leader.removeMember(1);
+            }
+          });
+      cluster.reconcileReplicas();
+      writeCommands(1);
+      cluster.runFor(100);
+    }
+    assertThat(spare.getGroup(GROUP).getMembership().voters()).containsExactly(0, 2, 3);
+    assertThat(second.getGroup(GROUP)).isNull();
+    assertThat(second.stateMachines.get(GROUP).readRows()).isEmpty();
+  }
+
+  @Test
+  void survivesCrashDuringSnapshotInstallation() {
+    third.crash();
+    writeCommands(500);
+    third.start();
+    cluster.runUntil(1_000, () -> third.stateMachines.get(GROUP).getRowCount() > 100);
+    var checkpoint = new Outcome();
+    cluster.setIsolated(third.id, true);
+    third.runNow(() -> third.host.requestCheckpoint(() -> checkpoint.complete(true)));
+    cluster.awaitSuccess(checkpoint);
+    third.crash();
+    third.start();
+    assertThat(third.getGroup(GROUP).hasState()).isFalse();
+    cluster.setIsolated(third.id, false);
+    cluster.runUntil(3_000, cluster::isConverged);
+    assertThat(third.stateMachines.get(GROUP).installCount).isEqualTo(1);
+  }
+
+  @Test
+  void restartsWithIntactDisksNeedOnlyMajority() {
+    List.of(first, second, third).forEach(TestNode::crash);
+    second.start();
+    third.start();
+    cluster.runUntil(1_500, () -> cluster.findLeader(GROUP) != null);
+    writeCommands(1);
+    first.start();
+    cluster.runFor(1_000);
+    assertThat(cluster.nodes).noneMatch(node -> node.host.hasLostData());
+  }
+
+  @Test
+  void wipedReplicaDoesNotHelpStaleReplicaToLead() {
+    verifyDamagedReplicaAbstains(second::wipeDisk);
+  }
+
+  @Test
+  void rolledBackReplicaDoesNotHelpStaleReplicaToLead() {
+    DiskImage image = second.copyDisk();
+    verifyDamagedReplicaAbstains(() -> second.restoreDisk(image));
+  }
+
+  @Test
+  void corruptReplicaDoesNotHelpStaleReplicaToLead() {
+    verifyDamagedReplicaAbstains(() -> assertThat(second.corruptLog()).isTrue());
+  }
+
+  @Test
+  void detectsRollbackWhenWitnessReturnsAfterLogGrewPastItsMark() {
+    cluster.setIsolated(third.id, true);
+    DiskImage image = second.copyDisk();
+    writeCommands(5);
+    cluster.setIsolated(second.id, true);
+    second.crash();
+    second.restoreDisk(image);
+    for (int restartCount = 0; restartCount < 30; restartCount++) {
+      second.start();
+      cluster.runFor(100);
+      second.crash();
+    }
+    second.start();
+    assertThat(second.host.hasLostData()).isFalse();
+    cluster.setIsolated(second.id, false);
+    cluster.setIsolated(third.id, false);
+    cluster.runUntil(1_000, second.host::hasLostData);
+  }
+
+  @Test
+  void writesContinueWithOneFullDiskAndStopWithTwo() {
+    first.setDiskFull(true);
+    cluster.runFor(1_000);
+    TestNode leader = cluster.findLeader(GROUP);
+    assertThat(leader).isNotSameAs(first);
+    assertThat(leader.getGroup(GROUP).hasDiskSpace()).isTrue();
+    writeCommands(50);
+
+    TestNode follower = leader == second ? third : second;
+    follower.setDiskFull(true);
+    cluster.runFor(1_000);
+    assertThat(leader.getGroup(GROUP).hasDiskSpace()).isFalse();
+    assertThat(cluster.awaitSuccess(cluster.read(leader, GROUP))).isTrue();
+    Outcome write = cluster.propose(leader, GROUP);
+    cluster.runFor(1_000);
+    assertThat(write.isDone).isFalse();
+
+    first.setDiskFull(false);
+    follower.setDiskFull(false);
+    assertThat(cluster.awaitSuccess(write)).isTrue();
+    assertThat(leader.getGroup(GROUP).hasDiskSpace()).isTrue();
+  }
+
+  /** Commits on the first two nodes only, then damages the second while the first is down. */
+  private void verifyDamagedReplicaAbstains(Runnable damage) {
+    cluster.runFor(2_000);
+    cluster.setIsolated(third.id, true);
+    writeCommands(5);
+    first.crash();
+    second.crash();
+    damage.run();
+    second.start();
+    cluster.reconcileReplicas();
+    cluster.setIsolated(third.id, false);
+    cluster.runFor(5_000);
+    assertThat(second.getGroup(GROUP).isRecovering()).isTrue();
+    assertThat(cluster.findLeader(GROUP)).isNull();
+
+    // The leader and the recovering replica are not a majority either.
+    cluster.setIsolated(third.id, true);
+    first.start();
+    cluster.runFor(5_000);
+    assertThat(cluster.findLeader(GROUP)).isNull();
+    cluster.setIsolated(third.id, false);
+  }
+
+  private long countBarrierMessages(TestNode node) {
+    long messageCountBefore = cluster.messageCount;
+    List<Outcome> outcomes = new ArrayList<>();
+    node.runNow(
+        () -> cluster.histories.keySet().forEach(id -> outcomes.add(cluster.startRead(node, id))));
+    cluster.runFor(2);
+    assertThat(outcomes).allMatch(outcome -> outcome.isSuccess);
+    return cluster.messageCount - messageCountBefore;
+  }
+
+  private void setSyncMicros(int syncMicros) {
+    for (TestNode node : cluster.nodes) {
+      node.minSyncMicros = syncMicros;
+      node.maxSyncMicros = syncMicros + 1;
+    }
+  }
+
+  private void writeCommands(int commandCount) {
+    for (int index = 0; index < commandCount; index++) {
+      assertThat(cluster.awaitSuccess(cluster.propose(cluster.findLeader(GROUP), GROUP))).isTrue();
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package io.curie.multiraft;
+
+import io.curie.runtime.Address;
+import io.curie.runtime.Clock;
+import io.curie.runtime.ClusterConfig;
+import io.curie.runtime.Environment;
+import io.curie.runtime.Message;
+import io.curie.runtime.Network;
+import io.curie.runtime.Scheduler;
+import io.curie.runtime.Tuning;
+import io.curie.storage.MemoryStorage;
+import io.curie.storage.Store;
+import io.curie.storage.wal.MemoryDisk;
+import io.curie.storage.wal.WriteAheadLog;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One simulated process with one shard, and the disk that outlives it. */
+final class TestNode implements Clock, Network {
+  private static final Tuning TUNING =
+      new Tuning(16 << 10, 8 << 10, 0, 0, 0, 256, 0, 128 << 20, Duration.ofDays(1));
+  private static final int SEGMENT_BYTES = 16 << 10;
+
+  record DiskImage(MemoryDisk disk, MemoryStorage storage) {}
+
+  final int id;
+  final Map<Integer, ListStateMachine> stateMachines = new HashMap<>();
+  GroupHost host;
+  long pausedUntilMicros;
+  long wallOffsetMillis;
+  int minSyncMicros = 100;
+  int maxSyncMicros = 3_000;
+
+  private final TestCluster cluster;
+  private MemoryDisk disk;
+  private MemoryStorage storage;
+  private Scheduler scheduler;
+  private long wakeUpMicros;
+  private int crashCount;
+
+  TestNode(TestCluster cluster, int id) {
+    this.cluster = cluster;
+    this.id = id;
+    wipeDisk();
+  }
+
+  boolean isUp() {
+    return host != null;
+  }
+
+  Group<Integer> getGroup(int groupId) {
+    Group<?> group = isUp() ? host.getGroup(groupId) : null;
+    return group == null ? null : group.withResultType();
+  }
+
+  void start() {
+    scheduler = new Scheduler(this);
+    wakeUpMicros = -1;
+    var config = new ClusterConfig(List.of(), 1, 1, new byte[0]);
+    var environment =
+        new Environment(
+            new Address(0, id, 0), config, TUNING, this, scheduler, cluster.random, this);
+    Store store = storage.openStore(this::completeIo);
+    StateMachineFactory factory =
+        group -> {
+          var machine = new ListStateMachine(group, id, store, cluster.getHistory(group.getId()));
+          stateMachines.put(group.getId(), machine);
+          return machine;
+        };
+    host =
+        new GroupHost(environment, createLog(disk), store, environment.scheduler()::defer, factory);
+    runNow(host::start);
+  }
+
+  void crash() {
+    host = null;
+    crashCount++;
+    disk.crash(cluster.random);
+  }
+
+  void wipeDisk() {
+    disk = new MemoryDisk(this::completeIo);
+    storage = new MemoryStorage();
+  }
+
+  DiskImage copyDisk() {
+    return new DiskImage(disk.copy(), storage.copy());
+  }
+
+  void restoreDisk(DiskImage image) {
+    disk = image.disk();
+    storage = image.storage();
+  }
+
+  /** Corrupts a synced frame that recovery needs and that is not the last, if it finds one. */
+  boolean corruptLog() {
+    long checkpointPosition =
+        ShardState.load(storage.copy().openStore(Runnable::run)).checkpointPosition;
+    for (String name : disk.listFiles()) {
+      MemoryDisk corrupted = disk.copy();
+      corrupted.corrupt(name, cluster.random.nextInt(4) * 512);
+      if (!createLog(corrupted.copy()).recover(checkpointPosition, ShardRecord::decode)) {
+        disk = corrupted;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void setDiskFull(boolean isFull) {
+    disk.setFull(isFull);
+    storage.setFull(isFull);
+  }
+
+  /** Runs {@code event} after {@code delayMicros} and any pause, unless the process ends first. */
+  void post(long delayMicros, Runnable event) {
+    int crashCountAtStart = crashCount;
+    cluster.schedule(
+        delayMicros,
+        () -> {
+          if (!isUp() || crashCount != crashCountAtStart) {
+            return;
+          }
+          if (pausedUntilMicros > cluster.nowMicros) {
+            post(pausedUntilMicros - cluster.nowMicros, event);
+          } else {
+            runNow(event);
+          }
+        });
+  }
+
+  void runNow(Runnable event) {
+    event.run();
+    long deadlineMicros = Math.ceilDiv(scheduler.runTasks(), 1000);
+    if (deadlineMicros != wakeUpMicros) {
+      wakeUpMicros = deadlineMicros;
+      post(deadlineMicros - cluster.nowMicros, () -> {});
+    }
+    for (Group<?> group : host.getGroups()) {
+      cluster.getHistory(group.getId()).recordMembership(group.getMembership());
+    }
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return cluster.nowMicros * 1000;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return 1_800_000_000_000L + cluster.nowMicros / 1000 + wallOffsetMillis;
+  }
+
+  @Override
+  public void send(Address destination, Message message) {
+    cluster.transmit(id, destination.node(), message);
+  }
+
+  @Override
+  public void setEndpoint(int site, int node, String endpoint) {}
+
+  private WriteAheadLog createLog(MemoryDisk logDisk) {
+    return new WriteAheadLog(logDisk, SEGMENT_BYTES, cluster.random);
+  }
+
+  private void completeIo(Runnable completion) {
+    post(cluster.random.nextInt(minSyncMicros, maxSyncMicros), completion);
+  }
+}

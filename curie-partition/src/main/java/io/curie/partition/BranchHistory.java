@@ -1,0 +1,117 @@
+package io.curie.partition;
+
+import io.curie.control.api.AdminArguments;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Partitioner;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The last leaders that wrote one actor's deltas in a partition. Each leader starts a branch with a
+ * random id, so, as with Raft's terms, two copies of the partition that hold the same branch agree
+ * on all deltas before it, and on those in it that both have. The history is an ordinary record, so
+ * it reaches other sites and backups together with the deltas that it describes.
+ */
+public record BranchHistory(List<Branch> branches) {
+  static final BranchHistory EMPTY = new BranchHistory(List.of());
+
+  private static final String TABLE = "_branches";
+
+  private static final FieldPath FIELD = FieldPath.parse("branches");
+  private static final int MAX_BRANCH_COUNT = 128;
+
+  /** The deltas of one leader, of which the first records the branch itself. */
+  public record Branch(long firstSequence, long id) {}
+
+  /** Returns the key of the history of {@code actor}: the first candidate in {@code partition}. */
+  static RecordKey getKey(int actor, int partition, int partitionCount) {
+    for (int suffix = 0; ; suffix++) {
+      String key = actor + "/" + suffix;
+      if (Partitioner.getPartition(TABLE, key, partitionCount) == partition) {
+        return RecordKey.of(TABLE, key);
+      }
+    }
+  }
+
+  public static boolean isHistory(RecordKey key) {
+    return key.getTable().equals(TABLE);
+  }
+
+  /** Returns whether no history follows {@code key} in the order of keys. */
+  public static boolean followsHistories(RecordKey key) {
+    return key.getTable().compareTo(TABLE) > 0;
+  }
+
+  public static int getActor(RecordKey key) {
+    return Integer.parseInt(key.getKey().substring(0, key.getKey().indexOf('/')));
+  }
+
+  public static BranchHistory fromRecord(CrdtRecord record) {
+    Value text =
+        record.isPresent()
+            ? RecordBody.fromBytes(record.render(null, List.of())).fields().get(FIELD)
+            : null;
+    return new BranchHistory(
+        text == null
+            ? List.of()
+            : AdminArguments.openEncoded(text.asString())
+                .readList(reader -> new Branch(reader.readVarLong(), reader.readLong())));
+  }
+
+  /** Returns the mutation that stores this history with {@code branch} appended. */
+  Mutation append(Branch branch) {
+    List<Branch> kept = new ArrayList<>(branches);
+    kept.add(branch);
+    if (kept.size() > MAX_BRANCH_COUNT) {
+      kept.removeFirst();
+    }
+    String text =
+        AdminArguments.encode(
+            writer ->
+                writer.writeList(
+                    kept,
+                    (each, output) ->
+                        output.writeVarLong(each.firstSequence()).writeLong(each.id())));
+    return Mutation.of(Update.builder().set(FIELD, Value.of(text)).build());
+  }
+
+  /**
+   * Returns the sequence up to which the deltas that both copies have are the same.
+   *
+   * @throws CurieException if one history no longer reaches back to the fork
+   */
+  long findLastCommonSequence(BranchHistory other) {
+    long commonStart =
+        branches.stream()
+            .filter(other.branches::contains)
+            .mapToLong(Branch::firstSequence)
+            .max()
+            .orElse(0);
+    if (commonStart == 0
+        && !other.branches.isEmpty()
+        && !branches.isEmpty()
+        && (isTruncated() || other.isTruncated())) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "a partition has had more than " + MAX_BRANCH_COUNT + " leaders since the fork");
+    }
+    return Stream.concat(branches.stream(), other.branches.stream())
+        .filter(branch -> branch.firstSequence() > commonStart)
+        .mapToLong(branch -> branch.firstSequence() - 1)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private boolean isTruncated() {
+    return branches.getFirst().firstSequence() > 1;
+  }
+}

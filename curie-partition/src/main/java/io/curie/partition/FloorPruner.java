@@ -1,0 +1,109 @@
+package io.curie.partition;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.stream.PeerLink;
+import io.curie.partition.stream.StreamExchange;
+import io.curie.partition.stream.StreamMessage.Status;
+import io.curie.records.RecordStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds counter floors that no total can need any more.
+ *
+ * <p>A floor without a total waits for an increment that the run's owner made before it saw the
+ * floor. When the owner reports its applied sequences, and its own deltas up to that report are
+ * applied here, no such increment is left for the floors that the report covers. A closed owner has
+ * no increment left at all.
+ */
+final class FloorPruner {
+  /** Steps are this small while they prune nothing, as during a split, and double otherwise. */
+  private static final int MIN_STEP_KEY_COUNT = 8;
+
+  private static final int MAX_STEP_KEY_COUNT = 512;
+
+  /** Even a scan that finds nothing opens a RocksDB iterator, which an idle node would notice. */
+  private static final int SKIPPED_STEPS_WHEN_EMPTY = 9;
+
+  private final RecordStore records;
+  private final int partition;
+  private final PartitionState state;
+
+  /** Per owner, the oldest report whose own deltas are not all applied yet. */
+  private final Map<Integer, VersionVector> pendingReports = new TreeMap<>();
+
+  private final Map<Integer, VersionVector> usableReports = new TreeMap<>();
+  private @Nullable RecordKey lastKey;
+  private int stepKeyCount = MIN_STEP_KEY_COUNT;
+  private int stepsToSkip;
+
+  FloorPruner(RecordStore records, int partition, PartitionState state) {
+    this.records = records;
+    this.partition = partition;
+    this.state = state;
+  }
+
+  static CrdtRecord prune(CrdtRecord record, int owner, VersionVector seenByOwner) {
+    return record.pruneFloors(
+        (runOwner, floor) -> runOwner == owner && floor.isCoveredBy(seenByOwner));
+  }
+
+  /** Examines the next records that have such floors, and returns the commands that prune them. */
+  List<Command> findPrunableFloors(int localActor, StreamExchange streams) {
+    if (stepsToSkip > 0) {
+      stepsToSkip--;
+      return List.of();
+    }
+    List<RecordKey> keys = records.listOrphanFloorKeys(partition, lastKey, stepKeyCount);
+    lastKey = keys.size() < stepKeyCount ? null : keys.getLast();
+    if (keys.isEmpty()) {
+      stepsToSkip = SKIPPED_STEPS_WHEN_EMPTY;
+      return List.of();
+    }
+    updateReports(localActor, streams);
+    List<Command> commands = new ArrayList<>();
+    usableReports.forEach(
+        (owner, seenByOwner) -> {
+          List<RecordKey> prunable =
+              keys.stream().filter(key -> isPrunable(key, owner, seenByOwner)).toList();
+          if (!prunable.isEmpty()) {
+            commands.add(new Command.PruneFloors(owner, seenByOwner, prunable));
+          }
+        });
+    stepKeyCount =
+        commands.isEmpty() ? MIN_STEP_KEY_COUNT : Math.min(2 * stepKeyCount, MAX_STEP_KEY_COUNT);
+    return commands;
+  }
+
+  private boolean isPrunable(RecordKey key, int owner, VersionVector seenByOwner) {
+    CrdtRecord record = records.get(partition, key);
+    return !prune(record, owner, seenByOwner).equals(record);
+  }
+
+  private void updateReports(int localActor, StreamExchange streams) {
+    VersionVector applied = state.getDeltas().getAppliedSequences();
+    if (streams.isRestartAcknowledged()) {
+      usableReports.put(localActor, applied);
+    }
+    state.getClosedActors().forEach(owner -> usableReports.put(owner, applied));
+    for (PeerLink link : streams.getLinks()) {
+      Status status = link.getStatus();
+      if (status != null
+          && status.isRestartAcknowledged()
+          && !state.getClosedActors().contains(status.actor())) {
+        int owner = status.actor();
+        VersionVector report =
+            pendingReports.computeIfAbsent(owner, _ -> status.appliedSequences());
+        if (applied.get(owner) >= report.get(owner)) {
+          usableReports.put(owner, report);
+          pendingReports.remove(owner);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.curie.partition;
+
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.multiraft.StoppedReplica;
+import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What backups, restores and erasure reports need from a shard's replicas. */
+public interface Maintenance {
+  /** Reads from a pinned state. {@code callback} gets null if this shard does not hold it. */
+  void readBackupPage(
+      int partition,
+      long pinId,
+      VersionVector knownSequences,
+      @Nullable RecordKey after,
+      Consumer<@Nullable BackupPage> callback);
+
+  /** Stages a validated chunk of a restore. After false, it may be sent again to any replica. */
+  void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback);
+
+  /** See {@link GroupHost#stop}. */
+  List<StoppedReplica> stopReplicas();
+
+  /** Returns epochs that cover the states of all of this shard's replicas. */
+  VersionVector getVersion();
+
+  /** Reads from a stopped replica; returns null if this shard has none with a state. */
+  @Nullable BackupPage readSalvagePage(int partition, @Nullable RecordKey after);
+
+  /** Returns whether this shard's files are certain to hold no field of the record {@code key}. */
+  boolean isPurged(int partition, RecordKey key);
+}

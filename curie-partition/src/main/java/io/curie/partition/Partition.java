@@ -1,0 +1,78 @@
+package io.curie.partition;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.records.RecordBatch;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A local replica of a partition, as requests see it. Every callback runs exactly once, possibly
+ * during the call. The state may be read from the moment that a callback receives true: it only
+ * becomes newer, unless {@link #isIntact} turns false.
+ */
+public interface Partition {
+  boolean isLeader();
+
+  /** Returns the leader's node id, or -1 if it is unknown. */
+  int getLeaderNode();
+
+  /** Returns false while a snapshot replaces the state, and after the replica is destroyed. */
+  boolean isIntact();
+
+  /** Replicates and applies {@code command} if this replica is the leader. */
+  void write(WriteCommand command, Consumer<WriteResult> callback);
+
+  /**
+   * Waits until this replica, leader or follower, holds everything that was visible in the site
+   * before this call.
+   *
+   * @param key the key to be read, or null for all keys
+   * @param callback receives false if the replica cannot serve now
+   */
+  void awaitReadable(@Nullable RecordKey key, Consumer<Boolean> callback);
+
+  /**
+   * Runs {@code callback} on the leader at the moment when the state is exactly the end of the
+   * future epoch {@code epoch}. It receives false if that moment was missed.
+   */
+  void runAtEndOfEpoch(long epoch, Consumer<Boolean> callback);
+
+  /** Announces a {@link #getRecord}, so that the disk can serve it meanwhile. */
+  default void prefetchRecord(RecordKey key) {}
+
+  /** Returns the record with all admitted changes, which is empty if nothing is stored. */
+  CrdtRecord getRecord(RecordKey key);
+
+  /** Returns epochs that cover every change in this partition's state. */
+  VersionVector getVersion();
+
+  /** Returns the applied sequences, which are the causal context of {@link #getRecord}. */
+  VersionVector getSequences();
+
+  /** Returns whether the postings lag behind {@link #getRecord}, because of a catch-up. */
+  boolean isIndexing();
+
+  /** Returns false only if the postings of {@code key} agree with {@link #getRecord}. */
+  boolean mayHaveStalePostings(RecordKey key);
+
+  /** Returns whether the shard has time to check one more key that may have stale postings. */
+  boolean tryAcquireCheck();
+
+  /**
+   * Returns the records of {@code table} that follow {@code after}, in key order. Some may be
+   * absent or empty.
+   */
+  RecordBatch scanRecords(String table, @Nullable RecordKey after, int limit);
+
+  /** Returns the position of the last change, which is the same on all replicas. */
+  long getChangePosition();
+
+  /**
+   * Returns the key of each change that follows {@code position}, of all tables, or null if some
+   * have expired.
+   */
+  @Nullable List<RecordKey> readChanges(long position, int limit);
+}

@@ -1,0 +1,324 @@
+package io.curie.partition;
+
+import io.curie.control.api.Epoch;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.multiraft.Group;
+import io.curie.multiraft.SnapshotSource;
+import io.curie.multiraft.StateMachine;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.StagedRows;
+import io.curie.records.RecordBatch;
+import io.curie.runtime.Address;
+import io.curie.runtime.PartitionMessage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a partition's Raft group to its state, its reads and, while it leads, its leader. */
+final class PartitionReplica implements Partition, StateMachine<Optional<WriteResult>> {
+  /** Idempotency records outlive one rotation period. */
+  private static final long IDEMPOTENCY_PERIOD_NANOS = Duration.ofSeconds(630).toNanos();
+
+  private final ShardServices services;
+  private final Group<Optional<WriteResult>> group;
+  private final int partition;
+  private final Runnable releaseReads;
+  private final Consumer<PartitionReplica> onClosed;
+  private final ReplicaScrub scrub;
+  private final RestartDetector restartDetector;
+  private PartitionState state;
+  private ReadGate readGate;
+  private @Nullable PartitionLeader leader;
+  private boolean isCleared;
+
+  /** No earlier than the commit of the last rotation, on this replica's own monotonic clock. */
+  private long lastRotationNanos;
+
+  PartitionReplica(
+      ShardServices services,
+      Group<Optional<WriteResult>> group,
+      Consumer<PartitionReplica> onClosed) {
+    this.services = services;
+    this.group = group;
+    this.onClosed = onClosed;
+    partition = group.getId();
+    scrub = new ReplicaScrub(services, group);
+    restartDetector = new RestartDetector(group, () -> getState().getLocalSequence());
+    state = new PartitionState(services, partition);
+    readGate = new ReadGate(services, group, state);
+    releaseReads = services.environment().scheduler().createTrigger(() -> readGate.releaseReads());
+    lastRotationNanos = getNowNanos();
+  }
+
+  ReplicaScrub getScrub() {
+    return scrub;
+  }
+
+  void learnEpoch(Epoch epoch) {
+    if (leader == null) {
+      startLeading();
+    } else {
+      leader.learnEpoch(epoch);
+    }
+  }
+
+  /** Returns false if this replica does not lead, and so ignores {@code message}. */
+  boolean receive(Address sender, PartitionMessage message) {
+    if (leader != null) {
+      leader.receive(sender, message);
+    }
+    return leader != null;
+  }
+
+  PartitionState getState() {
+    return state;
+  }
+
+  void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback) {
+    if (leader == null) {
+      callback.accept(state.getRows().hasStaged(chunk));
+    } else {
+      leader.stageRestoredChunk(chunk, callback);
+    }
+  }
+
+  void runPeriodicTasks() {
+    restartDetector.poll();
+    readGate.releaseReads();
+    if (leader == null) {
+      startLeading();
+      return;
+    }
+    leader.sendHeartbeats();
+    if (state.hasIdempotencyRecords()
+        && getNowNanos() - lastRotationNanos > IDEMPOTENCY_PERIOD_NANOS) {
+      lastRotationNanos = getNowNanos();
+      leader.propose(new Command.RotateIdempotency());
+    }
+  }
+
+  @Override
+  public void prefetch(byte[] command) {
+    if (services.records().isReadSlow()) {
+      Command.listReadKeys(command).forEach(this::prefetchRecord);
+    }
+  }
+
+  @Override
+  public Optional<WriteResult> apply(byte[] bytes) {
+    Command command = Command.fromBytes(bytes);
+    WriteResult result = null;
+    switch (command) {
+      case Command.StageRows _ -> services.background().chargeStaging(() -> state.apply(command));
+      case Command.ApplyRows _ -> services.background().chargeApplying(() -> state.apply(command));
+      case Command.Advance advance -> {
+        if (leader != null) {
+          leader.prepareAdvance(advance.epoch());
+          // Reads on the followers wait in ReadGate until this entry is applied there.
+          group.announceCommitIndex();
+        }
+        state.apply(command);
+        releaseReads.run();
+      }
+      case Command.RotateIdempotency _ -> {
+        lastRotationNanos = getNowNanos();
+        state.apply(command);
+      }
+      case Command.Scrub step -> scrub.applyStep(step);
+      case Command.Discard discard -> scrub.applyDiscard(discard);
+      default -> result = state.apply(command);
+    }
+    if (leader != null) {
+      leader.recordApplied(command);
+    }
+    return Optional.ofNullable(result);
+  }
+
+  @Override
+  public void onLeadershipChanged(boolean isLeader) {
+    stopLeading();
+    startLeading();
+  }
+
+  @Override
+  public void saveState() {
+    state.save();
+  }
+
+  @Override
+  public SnapshotSource openSnapshot() {
+    return new PartitionSnapshot(services, partition);
+  }
+
+  @Override
+  public boolean clearStep() {
+    closeState();
+    return PartitionSnapshot.clearStep(services, partition);
+  }
+
+  @Override
+  public void installChunk(byte[] chunk) {
+    PartitionSnapshot.installChunk(services, partition, chunk);
+  }
+
+  @Override
+  public void finishInstall() {
+    state = new PartitionState(services, partition);
+    readGate = new ReadGate(services, group, state);
+    lastRotationNanos = getNowNanos();
+    isCleared = false;
+  }
+
+  @Override
+  public void close() {
+    closeState();
+    // This shard will not learn of later erasures, so its files must lose the cleared data now.
+    services.purges().add(partition);
+    onClosed.accept(this);
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leader != null;
+  }
+
+  @Override
+  public int getLeaderNode() {
+    return group.getLeaderNode();
+  }
+
+  @Override
+  public boolean isIntact() {
+    return !isCleared && group.hasState();
+  }
+
+  @Override
+  public void write(WriteCommand command, Consumer<WriteResult> callback) {
+    services.background().recordLiveRequest();
+    if (leader == null) {
+      callback.accept(new WriteResult.NotLeader());
+    } else {
+      leader.write(command, callback);
+    }
+  }
+
+  @Override
+  public void awaitReadable(@Nullable RecordKey key, Consumer<Boolean> callback) {
+    services.background().recordLiveRequest();
+    if (leader != null && key != null) {
+      leader.recordRead();
+    }
+    if (key != null) {
+      prefetchRecord(key);
+    }
+    readGate.await(key, callback);
+  }
+
+  @Override
+  public void runAtEndOfEpoch(long epoch, Consumer<Boolean> callback) {
+    if (leader == null || epoch < state.getEpochNumber()) {
+      callback.accept(false);
+    } else {
+      leader.runAtEndOfEpoch(epoch, callback);
+    }
+  }
+
+  @Override
+  public void prefetchRecord(RecordKey key) {
+    services.records().prefetch(partition, key);
+  }
+
+  @Override
+  public CrdtRecord getRecord(RecordKey key) {
+    return state.getRows().read(key);
+  }
+
+  @Override
+  public VersionVector getVersion() {
+    return state.getVersion();
+  }
+
+  @Override
+  public VersionVector getSequences() {
+    return state.getDeltas().getAppliedSequences();
+  }
+
+  @Override
+  public boolean isIndexing() {
+    return state.getRows().getPhase() == StagedRows.Phase.APPLYING;
+  }
+
+  @Override
+  public boolean tryAcquireCheck() {
+    return services.background().tryAcquireCheck();
+  }
+
+  @Override
+  public boolean mayHaveStalePostings(RecordKey key) {
+    return state.getRows().mayHavePendingRow(key);
+  }
+
+  @Override
+  public RecordBatch scanRecords(String table, @Nullable RecordKey after, int limit) {
+    RecordBatch stored = services.records().scan(partition, table, after, limit);
+    if (!isIndexing()) {
+      return stored;
+    }
+    var keys =
+        new TreeSet<>(
+            state.getRows().listKeys(after == null ? RecordKey.of(table, "") : after, limit));
+    keys.removeIf(key -> !key.getTable().equals(table));
+    stored.records().forEach(record -> keys.add(record.key()));
+    if (!stored.isLast()) {
+      keys.tailSet(stored.records().getLast().key(), false).clear();
+    }
+    return RecordBatch.load(keys, stored.isLast(), limit, this::getRecord);
+  }
+
+  @Override
+  public long getChangePosition() {
+    return state.getFeed().getPosition();
+  }
+
+  @Override
+  public @Nullable List<RecordKey> readChanges(long position, int limit) {
+    return state.getFeed().read(position, limit);
+  }
+
+  private void closeState() {
+    if (!isCleared) {
+      isCleared = true;
+      stopLeading();
+      state.close();
+      readGate.close();
+    }
+  }
+
+  private void startLeading() {
+    Epoch epoch = services.epochs().getLatestEpoch();
+    if (group.isLeader() && epoch != null && services.directory().hasLayout()) {
+      var started = new PartitionLeader(services, group, state, restartDetector, epoch);
+      leader = started;
+      started.learnEpoch(epoch);
+      started.sendHeartbeats();
+    }
+  }
+
+  private void stopLeading() {
+    scrub.cancelStep();
+    PartitionLeader stopped = leader;
+    leader = null;
+    if (stopped != null) {
+      stopped.close();
+    }
+  }
+
+  private long getNowNanos() {
+    return services.environment().clock().getMonotonicNanos();
+  }
+}

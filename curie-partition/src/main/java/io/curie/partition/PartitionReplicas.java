@@ -1,0 +1,179 @@
+package io.curie.partition;
+
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.multiraft.Group;
+import io.curie.multiraft.StateMachine;
+import io.curie.multiraft.StoppedReplica;
+import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.stream.StreamMessage.Status;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import io.curie.runtime.PartitionMessage;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The partition replicas of one shard. */
+public final class PartitionReplicas implements Partitions, Maintenance {
+  private static final Duration HEARTBEAT_PERIOD = Duration.ofMillis(200);
+
+  /** A status goes to any node, from there to a replica, and from there to the leader. */
+  private static final int MAX_HOP_COUNT = 2;
+
+  private final ShardServices services;
+  private final @Nullable PartitionReplica[] replicasByPartition;
+  private final Map<Integer, PartitionReplica> replicas = new TreeMap<>();
+
+  private final Supplier<List<StoppedReplica>> groupStopper;
+  private List<StoppedReplica> stoppedReplicas = List.of();
+
+  /** {@code groupStopper} calls {@link GroupHost#stop}. */
+  public PartitionReplicas(ShardServices services, Supplier<List<StoppedReplica>> groupStopper) {
+    this.groupStopper = groupStopper;
+    this.services = services;
+    replicasByPartition = new PartitionReplica[services.environment().cluster().partitionCount()];
+  }
+
+  public void start() {
+    services
+        .epochs()
+        .addListener(epoch -> replicas.values().forEach(replica -> replica.learnEpoch(epoch)));
+    services
+        .environment()
+        .scheduler()
+        .repeat(
+            HEARTBEAT_PERIOD, () -> replicas.values().forEach(PartitionReplica::runPeriodicTasks));
+  }
+
+  /** Creates the state machine of the partition that {@code group} replicates. */
+  public StateMachine<?> createStateMachine(Group<?> group) {
+    int partition = group.getId();
+    var replica =
+        new PartitionReplica(
+            services,
+            group.withResultType(),
+            closed -> {
+              if (replicas.remove(partition, closed)) {
+                replicasByPartition[partition] = null;
+              }
+            });
+    replicas.put(partition, replica);
+    replicasByPartition[partition] = replica;
+    return replica;
+  }
+
+  @Override
+  public @Nullable Partition get(int partition) {
+    return replicasByPartition[partition];
+  }
+
+  Collection<PartitionReplica> getReplicas() {
+    return replicas.values();
+  }
+
+  BitSet getPartitions() {
+    var partitions = new BitSet();
+    replicas.keySet().forEach(partitions::set);
+    return partitions;
+  }
+
+  public void receive(Address sender, ScrubDigest message) {
+    PartitionReplica replica = replicas.get(message.partition());
+    if (replica != null && sender.site() == services.environment().address().site()) {
+      replica.getScrub().receive(sender.node(), message);
+    }
+  }
+
+  public void receive(Address sender, PartitionMessage message) {
+    PartitionReplica replica = replicasByPartition[message.partition()];
+    if ((replica == null || !replica.receive(sender, message))
+        && message instanceof Status status
+        && status.hopCount() < MAX_HOP_COUNT
+        && services.directory().hasLayout()) {
+      Environment environment = services.environment();
+      int leaderNode = services.directory().getLeaderNode(status.partition());
+      environment.network().send(environment.address().withNode(leaderNode), status.forward());
+    }
+  }
+
+  @Override
+  public void readBackupPage(
+      int partition,
+      long pinId,
+      VersionVector knownSequences,
+      @Nullable RecordKey after,
+      Consumer<@Nullable BackupPage> callback) {
+    PartitionState state = findState(partition);
+    if (state == null) {
+      callback.accept(null);
+    } else {
+      state.getCatchUpSource().readPage(pinId, knownSequences, after, callback);
+    }
+  }
+
+  @Override
+  public void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback) {
+    services
+        .background()
+        .submit(
+            () -> {
+              PartitionReplica replica = replicasByPartition[chunk.partition()];
+              if (replica == null) {
+                callback.accept(false);
+              } else {
+                replica.stageRestoredChunk(chunk, callback);
+              }
+            });
+  }
+
+  @Override
+  public List<StoppedReplica> stopReplicas() {
+    stoppedReplicas =
+        groupStopper.get().stream()
+            .filter(stopped -> replicas.containsKey(stopped.groupId()))
+            .toList();
+    return stoppedReplicas;
+  }
+
+  @Override
+  public VersionVector getVersion() {
+    return replicas.values().stream()
+        .map(PartitionReplica::getVersion)
+        .reduce(VersionVector.EMPTY, VersionVector::max);
+  }
+
+  @Override
+  public @Nullable BackupPage readSalvagePage(int partition, @Nullable RecordKey after) {
+    PartitionReplica replica = replicas.get(partition);
+    return replica == null
+            || stoppedReplicas.stream().noneMatch(stopped -> stopped.groupId() == partition)
+        ? null
+        : BackupPage.readVisible(
+            services.store(),
+            partition,
+            replica.getState().getRows(),
+            replica.getState().getDeltas().getAppliedSequences(),
+            after);
+  }
+
+  @Override
+  public boolean isPurged(int partition, RecordKey key) {
+    PartitionState state = findState(partition);
+    return !services.purges().contains(partition)
+        && (state == null ? get(partition) == null : state.holdsOnlyErasure(key));
+  }
+
+  /** Returns the state of the local replica of {@code partition}, if there is an intact one. */
+  @Nullable PartitionState findState(int partition) {
+    PartitionReplica replica = replicasByPartition[partition];
+    return replica != null && replica.isIntact() ? replica.getState() : null;
+  }
+}

@@ -1,0 +1,385 @@
+package io.curie.partition;
+
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.Pin;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.ReadContext;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.OutcomeGroup.Outcome;
+import io.curie.partition.catchup.CatchUpSource;
+import io.curie.partition.catchup.ChangeIndex;
+import io.curie.partition.catchup.PinnedState;
+import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.stream.DeltaLog;
+import io.curie.partition.stream.DeltaRun;
+import io.curie.partition.stream.StreamEntry;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.records.RecordStore;
+import io.curie.runtime.Environment;
+import io.curie.runtime.Tuning;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a partition, and the meaning of each {@link Command}. Every decision that
+ * clients can see is made here, in log order, so all replicas make the same one.
+ *
+ * <p>Row {@code 'p' + partition} in {@link StoreTable#METADATA} holds the fields of this class and
+ * of its parts, in the order of {@link #save}.
+ */
+final class PartitionState {
+  private final int partition;
+  private final Environment environment;
+  private final Store store;
+  private final RecordStore records;
+  private final DeltaLog deltas;
+  private final ChangeIndex changes;
+  private final StagedRows rows;
+  private final IdempotencyTable idempotency;
+  private final ChangeFeed feed;
+  private final CatchUpSource catchUpSource;
+  private final PurgeQueue purges;
+
+  /**
+   * The epoch of the current log position. It lags behind the site's while nothing happens here.
+   */
+  private @Nullable Epoch epoch;
+
+  private long lastWriteEpoch;
+
+  /**
+   * The start of the last branch that may follow a rollback. No counter run continues across it.
+   */
+  private long restartSequence;
+
+  /** Opens the state that {@code store} holds, which is empty if nothing was ever saved. */
+  PartitionState(ShardServices services, int partition) {
+    this.partition = partition;
+    environment = services.environment();
+    store = services.store();
+    records = services.records();
+    purges = services.purges();
+    Tuning tuning = environment.tuning();
+    byte[] row = store.get(StoreTable.METADATA, getMetadataKey(partition));
+    ByteReader saved = row == null ? null : new ByteReader(row);
+    deltas = new DeltaLog(store, partition, tuning.chunkBytes(), saved);
+    changes = new ChangeIndex(store, partition, tuning, deltas, saved);
+    rows = new StagedRows(store, records, partition, deltas, changes, this::writeRecord, saved);
+    idempotency = new IdempotencyTable(store, partition, saved);
+    feed = new ChangeFeed(store, partition, tuning);
+    catchUpSource = new CatchUpSource(environment, services.background());
+    if (saved != null) {
+      lastWriteEpoch = saved.readVarLong();
+      restartSequence = saved.readVarLong();
+      Epoch savedEpoch = saved.readNullable(Epoch::decode);
+      if (savedEpoch != null) {
+        setEpoch(savedEpoch);
+      }
+    }
+  }
+
+  static byte[] getMetadataKey(int partition) {
+    return new ByteWriter().writeByte('p').writeShort(partition).toByteArray();
+  }
+
+  void save() {
+    var writer = new ByteWriter();
+    deltas.save(writer);
+    changes.save(writer);
+    rows.save(writer);
+    idempotency.save(writer);
+    feed.save();
+    writer.writeVarLong(lastWriteEpoch).writeVarLong(restartSequence);
+    writer.writeNullable(epoch, Epoch::encode);
+    store.put(StoreTable.METADATA, getMetadataKey(partition), writer.toByteArray());
+  }
+
+  /** Releases the pinned states. */
+  void close() {
+    catchUpSource.setPins(List.of());
+  }
+
+  DeltaLog getDeltas() {
+    return deltas;
+  }
+
+  ChangeIndex getChanges() {
+    return changes;
+  }
+
+  StagedRows getRows() {
+    return rows;
+  }
+
+  ChangeFeed getFeed() {
+    return feed;
+  }
+
+  CatchUpSource getCatchUpSource() {
+    return catchUpSource;
+  }
+
+  boolean hasIdempotencyRecords() {
+    return !idempotency.isEmpty();
+  }
+
+  long getEpochNumber() {
+    return epoch == null ? 0 : epoch.number();
+  }
+
+  long getRestartSequence() {
+    return restartSequence;
+  }
+
+  /** Returns the sequence of the last local write. */
+  long getLocalSequence() {
+    return epoch == null ? 0 : deltas.getAppliedSequences().get(epoch.actor());
+  }
+
+  /** Returns the actors of which no further delta can be admitted. */
+  List<Integer> getClosedActors() {
+    return epoch == null ? List.of() : epoch.closedActors();
+  }
+
+  long getLastWriteEpoch() {
+    return lastWriteEpoch;
+  }
+
+  /** Returns a whole epoch vector, so that any two versions of one site are comparable. */
+  VersionVector getVersion() {
+    return epoch == null ? VersionVector.EMPTY : epoch.vector();
+  }
+
+  /** Returns false only if no epoch, known here or not, can change {@code key}; null is any key. */
+  boolean mayHaveStagedChange(@Nullable RecordKey key) {
+    return rows.getPhase() == StagedRows.Phase.STAGED
+        || (key == null ? deltas.hasUnapplied() : deltas.mayHaveStaged(key));
+  }
+
+  /** Returns whether {@code key} is erased, and nothing that waits for admission can name it. */
+  boolean holdsOnlyErasure(RecordKey key) {
+    return records.get(partition, key).isErased()
+        && rows.getPhase() == StagedRows.Phase.IDLE
+        && !deltas.hasUnappliedChange(key);
+  }
+
+  /** Returns whether advancing to {@code next} could change any record. */
+  boolean isChangedBy(Epoch next) {
+    return next.number() > getEpochNumber()
+        && (deltas.hasStagedWithin(next.vector()) || mayAdmitStagedRows(next));
+  }
+
+  /** Returns whether {@code next} must enter the log even if no write follows it. */
+  boolean needsAdvance(Epoch next) {
+    return isChangedBy(next)
+        || !next.closedActors().equals(getClosedActors())
+        || !next.pins().equals(epoch == null ? List.of() : epoch.pins())
+        || !Objects.equals(next.catchUp(), epoch == null ? null : epoch.catchUp());
+  }
+
+  /** Applies {@code command}, and returns its result if it is a write. */
+  @Nullable WriteResult apply(Command command) {
+    switch (command) {
+      case Command.Write(WriteCommand write, long timestampMillis) -> {
+        return applyWrite(write, timestampMillis);
+      }
+      case Command.Advance(Epoch next) -> advance(next);
+      case Command.StartBranch start -> startBranch(start);
+      case Command.StageDeltas(DeltaRun run) -> {
+        if (!getClosedActors().contains(run.actor())) {
+          deltas.stage(run);
+        }
+      }
+      case Command.StageRows stage -> rows.stage(stage.chunk());
+      case Command.ApplyRows(int keyCount) -> rows.applyNextRows(keyCount);
+      case Command.PruneBacklog prune -> changes.prune(prune.acknowledged(), prune.delivered());
+      case Command.PruneFloors prune -> pruneFloors(prune);
+      case Command.RotateIdempotency _ -> idempotency.rotate();
+      case Command.Scrub _, Command.Discard _ -> {}
+    }
+    return null;
+  }
+
+  private WriteResult applyWrite(WriteCommand write, long timestampMillis) {
+    WriteId id = write.id();
+    OutcomeGroup outcomes = idempotency.openGroup(id.group());
+    Outcome outcome = outcomes.find(id.slot());
+    if (outcome == null) {
+      ReadContext context = write.context();
+      CrdtRecord before = readForUpdate(write.key());
+      if (context != null && before.isBehind(context, deltas.getAppliedSequences())) {
+        purgeIfErased(before);
+        // Not recorded, so that a retry succeeds once the changes have arrived.
+        return WriteResult.reject(
+            ErrorCode.SITE_BEHIND,
+            "context has changes to this record that this site has not received");
+      }
+      outcome =
+          Outcome.of(
+              id.bodyDigest(),
+              evaluate(write.key(), before, write.mutation(), context, timestampMillis));
+      outcomes.add(id.slot(), outcome);
+    } else {
+      purgeIfErased(records.get(partition, write.key()));
+      if (outcome.bodyDigest() != id.bodyDigest()) {
+        return WriteResult.reject(
+            ErrorCode.IDEMPOTENCY_KEY_REUSED, "Idempotency-Key was used for a different request");
+      }
+    }
+    CurieException error = outcome.getError();
+    return error == null ? new WriteResult.Applied(getVersion()) : new WriteResult.Rejected(error);
+  }
+
+  private void startBranch(Command.StartBranch start) {
+    var branch = new BranchHistory.Branch(getLocalSequence() + 1, start.id());
+    RecordKey key =
+        BranchHistory.getKey(
+            Objects.requireNonNull(epoch).actor(),
+            partition,
+            environment.cluster().partitionCount());
+    CrdtRecord before = readForUpdate(key);
+    evaluate(key, before, BranchHistory.fromRecord(before).append(branch), null, 0);
+    if (start.mayFollowRollback()) {
+      restartSequence = branch.firstSequence();
+    }
+  }
+
+  /** Turns {@code mutation} into a delta and applies it; returns the error if it is rejected. */
+  private @Nullable CurieException evaluate(
+      RecordKey key,
+      CrdtRecord before,
+      Mutation mutation,
+      @Nullable ReadContext context,
+      long timestampMillis) {
+    Epoch current = Objects.requireNonNull(epoch, "a write precedes the partition's first epoch");
+    var dot = new Dot(current.actor(), getLocalSequence() + 1);
+    Delta delta;
+    try {
+      delta = before.evaluate(mutation, context, dot, timestampMillis, restartSequence);
+    } catch (CurieException rejection) {
+      purgeIfErased(before);
+      return rejection;
+    }
+    if (!delta.isEmpty()) {
+      applyDelta(key, before, delta);
+      deltas.appendLocal(new StreamEntry(current.number(), current.vector().getSum(), key, delta));
+      lastWriteEpoch = current.number();
+    }
+    return null;
+  }
+
+  /**
+   * Skipped epochs only admit deltas, and a union of closed admissions is closed, so they merge.
+   * Pins and catch-ups name the exact vectors at which they happen.
+   */
+  private void advance(Epoch next) {
+    if (next.number() <= getEpochNumber()) {
+      return;
+    }
+    List<Pin> newPins = new ArrayList<>(next.pins());
+    newPins.removeIf(pin -> catchUpSource.isListed(pin.catchUpId()));
+    newPins.sort(Comparator.comparingLong(Pin::epoch));
+    for (Pin pin : newPins) {
+      admitDeltas(pin.vector());
+      catchUpSource.addPinnedState(
+          pin.catchUpId(), new PinnedState(store, partition, deltas, changes));
+    }
+    CatchUp admitted = findAdmittedCatchUp(next);
+    CatchUp listed = next.catchUp();
+    if (admitted != null) {
+      admitDeltas(admitted.vectorBefore());
+      rows.admit(admitted.id());
+    } else if (listed == null || !listed.isAdmitted()) {
+      long id = listed == null ? 0 : listed.id();
+      if (id != rows.getCatchUpId() && rows.getByteCount() > 0) {
+        // The aborted rows are never joined, so it is unknown whether they name an erased key.
+        purges.add(partition);
+      }
+      rows.expect(id);
+    }
+    admitDeltas(next.vector());
+    if (!next.closedActors().equals(getClosedActors())
+        && deltas.dropUnapplied(next.closedActors())) {
+      // The dropped deltas may name an erased key.
+      purges.add(partition);
+    }
+    setEpoch(next);
+  }
+
+  /**
+   * A catch-up is no longer listed once the leaders have applied it, while a follower may still
+   * hold it as staged. So only an epoch that lists it as transferring proves that it is not
+   * admitted.
+   */
+  private boolean mayAdmitStagedRows(Epoch next) {
+    CatchUp listed = next.catchUp();
+    return rows.getPhase() == StagedRows.Phase.STAGED
+        && (listed == null || listed.id() != rows.getCatchUpId() || listed.isAdmitted());
+  }
+
+  private @Nullable CatchUp findAdmittedCatchUp(Epoch next) {
+    CatchUp catchUp = next.catchUp();
+    return catchUp != null && catchUp.admittedEpoch() > getEpochNumber() ? catchUp : null;
+  }
+
+  private void setEpoch(Epoch next) {
+    epoch = next;
+
+    catchUpSource.setPins(next.pins());
+  }
+
+  private void admitDeltas(VersionVector epochs) {
+    for (StreamEntry entry : deltas.admit(epochs)) {
+      applyDelta(entry.key(), readForUpdate(entry.key()), entry.delta());
+    }
+  }
+
+  private void pruneFloors(Command.PruneFloors prune) {
+    for (RecordKey key : prune.keys()) {
+      CrdtRecord before = readForUpdate(key);
+      records.put(
+          partition, key, before, FloorPruner.prune(before, prune.owner(), prune.seenByOwner()));
+    }
+  }
+
+  private CrdtRecord readForUpdate(RecordKey key) {
+    rows.applyRow(key);
+    return records.get(partition, key);
+  }
+
+  /** A change to an erased record has no effect, but it brings field data into the logs. */
+  private void purgeIfErased(CrdtRecord record) {
+    if (record.isErased()) {
+      purges.add(partition);
+    }
+  }
+
+  private void applyDelta(RecordKey key, CrdtRecord before, Delta delta) {
+    CrdtRecord after = records.apply(partition, key, before, delta);
+    purgeIfErased(after);
+    if (!after.equals(before)) {
+      feed.append(key);
+    }
+  }
+
+  private void writeRecord(RecordKey key, CrdtRecord before, CrdtRecord after) {
+    purgeIfErased(after);
+    if (!after.equals(before)) {
+      records.put(partition, key, before, after);
+      feed.append(key);
+    }
+  }
+}

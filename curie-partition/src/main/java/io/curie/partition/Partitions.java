@@ -1,0 +1,9 @@
+package io.curie.partition;
+
+import org.jspecify.annotations.Nullable;
+
+/** The partition replicas of one shard. */
+public interface Partitions {
+  /** Returns the local replica of {@code partition}, or null if the shard has none. */
+  @Nullable Partition get(int partition);
+}

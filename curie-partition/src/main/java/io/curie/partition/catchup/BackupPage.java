@@ -1,0 +1,102 @@
+package io.curie.partition.catchup;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.records.KeyedRecord;
+import io.curie.storage.StoreReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive rows of a pinned partition. Every stored key has a row, so a key without one is
+ * empty.
+ *
+ * @param sequences the causal context of the partition's records
+ * @param rows the output of {@link Row#encodeAll}
+ * @param digest the sum of {@link #computeDigest} over the rows' whole records
+ * @param lastKey the key after which the next page starts, or null if this page is the last
+ */
+public record BackupPage(
+    VersionVector sequences, int rowCount, byte[] rows, long digest, @Nullable RecordKey lastKey) {
+
+  /** Bounds the time for which one page, or one restored chunk, blocks a shard. */
+  public static final int MAX_ROW_COUNT = 128;
+
+  /** A page ends with the row that reaches this size. */
+  public static final int TARGET_BYTES = 256 << 10;
+
+  public static long computeDigest(RecordKey key, CrdtRecord record) {
+    return record.getDigest() ^ Arrays.hashCode(key.toBytes());
+  }
+
+  /** Reads the records that follow {@code after}, joined with any admitted {@code stagedRows}. */
+  public static BackupPage readVisible(
+      StoreReader reader,
+      int partition,
+      StagedRows stagedRows,
+      VersionVector sequences,
+      @Nullable RecordKey after) {
+    var keys = new TreeSet<RecordKey>();
+    try (KeyCursor cursor = KeyCursor.openStored(reader, partition, after)) {
+      keys.addAll(cursor.listNext(MAX_ROW_COUNT));
+    }
+    keys.addAll(stagedRows.listKeys(after == null ? RecordKey.of("", "") : after, MAX_ROW_COUNT));
+    Iterator<RecordKey> remainingKeys = keys.iterator();
+    return read(
+        sequences,
+        VersionVector.EMPTY,
+        () -> {
+          RecordKey key = remainingKeys.hasNext() ? remainingKeys.next() : null;
+          return key == null ? null : new KeyedRecord(key, stagedRows.read(key));
+        });
+  }
+
+  /** Fills a page from {@code records}, which returns null after the partition's last one. */
+  static BackupPage read(
+      VersionVector sequences,
+      VersionVector knownSequences,
+      Supplier<@Nullable KeyedRecord> records) {
+    List<Row> rows = new ArrayList<>();
+    long byteCount = 0;
+    long digest = 0;
+    RecordKey lastKey = null;
+    for (int readCount = 1; lastKey == null; readCount++) {
+      KeyedRecord next = records.get();
+      if (next == null) {
+        break;
+      }
+      if (!next.record().isEmpty()) {
+        rows.add(new Row(next.key(), next.record().diff(knownSequences)));
+        digest += computeDigest(next.key(), next.record());
+        byteCount += next.record().getSizeBytes();
+      }
+      if (readCount == MAX_ROW_COUNT || byteCount >= TARGET_BYTES) {
+        lastKey = next.key();
+      }
+    }
+    return new BackupPage(sequences, rows.size(), Row.encodeAll(rows), digest, lastKey);
+  }
+
+  public void encode(ByteWriter writer) {
+    sequences.encode(writer);
+    writer.writeVarInt(rowCount).writeBytes(rows).writeLong(digest);
+    writer.writeNullable(lastKey, RecordKey::encode);
+  }
+
+  public static BackupPage decode(ByteReader reader) {
+    return new BackupPage(
+        VersionVector.decode(reader),
+        reader.readVarInt(),
+        reader.readBytes(),
+        reader.readLong(),
+        reader.readNullable(RecordKey::decode));
+  }
+}

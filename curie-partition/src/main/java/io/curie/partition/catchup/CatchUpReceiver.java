@@ -1,0 +1,173 @@
+package io.curie.partition.catchup;
+
+import io.curie.partition.catchup.CatchUpMessage.PinLost;
+import io.curie.partition.catchup.CatchUpMessage.Position;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.CatchUpMessage.RowRequest;
+import io.curie.partition.stream.DeltaLog;
+import io.curie.partition.stream.PeerLink;
+import io.curie.runtime.Environment;
+import io.curie.runtime.work.BackgroundQueue;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Drives one catch-up on a partition's leader: requests its rows, then has them applied. */
+public final class CatchUpReceiver {
+  /** Appends to the partition's log. Each callback runs when its entry is applied. */
+  public interface Proposer {
+    void proposeStage(RowChunk chunk, Runnable onApplied);
+
+    void proposeApplyRows(int keyCount, Runnable onApplied);
+  }
+
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** Entries that wait for an fsync at a time, which hides its latency. */
+  private static final int PIPELINE_DEPTH = 4;
+
+  /** Keys applied per entry. A request that arrives meanwhile waits for all of them. */
+  private static final int STEP_KEY_COUNT = 32;
+
+  private static final int CHUNKS_PER_ACKNOWLEDGMENT = 8;
+
+  private final Environment environment;
+  private final BackgroundQueue background;
+  private final int partition;
+  private final long catchUpId;
+  private final DeltaLog deltas;
+  private final StagedRows rows;
+  private final @Nullable PeerLink source;
+  private final Proposer proposer;
+  private long generation;
+  private Position proposedPosition;
+  private long lastProgressNanos;
+  private long remainingRowCount = -1;
+  private int pendingChunkCount;
+  private int unacknowledgedChunkCount;
+  private int applyEntryCount;
+  private boolean hasFailed;
+
+  /**
+   * Creates the driver of the catch-up that {@code rows} currently holds. {@code source} is null
+   * for a restore, whose rows a client pushes.
+   */
+  public CatchUpReceiver(
+      Environment environment,
+      BackgroundQueue background,
+      int partition,
+      DeltaLog deltas,
+      StagedRows rows,
+      @Nullable PeerLink source,
+      Proposer proposer) {
+    this.environment = environment;
+    this.background = background;
+    this.partition = partition;
+    this.deltas = deltas;
+    this.rows = rows;
+    this.source = source;
+    this.proposer = proposer;
+    catchUpId = rows.getCatchUpId();
+    generation = environment.random().nextInt(1 << 20);
+    proposedPosition = rows.getPosition();
+    lastProgressNanos = environment.clock().getMonotonicNanos();
+  }
+
+  public long getCatchUpId() {
+    return catchUpId;
+  }
+
+  public boolean hasFailed() {
+    return hasFailed;
+  }
+
+  /**
+   * Returns the part of the rows that is staged, which is 0 until the source has counted them.
+   * After the admission it is the part that is applied.
+   */
+  public double getCompletedFraction() {
+    long rowCount = proposedPosition.rowCount();
+    return switch (rows.getPhase()) {
+      case TRANSFERRING ->
+          remainingRowCount < 0 ? 0 : rowCount / (rowCount + remainingRowCount + 1.0);
+      case APPLYING -> rows.getAppliedFraction();
+      case STAGED, IDLE -> 1;
+    };
+  }
+
+  /** Repeats the request, and restarts a transfer that has stalled. */
+  public void sendHeartbeat() {
+    if (environment.clock().getMonotonicNanos() - lastProgressNanos > STALL_TIMEOUT_NANOS
+        && pendingChunkCount == 0) {
+      restart();
+    }
+    sendRequest();
+  }
+
+  public void receive(PinLost message) {
+    hasFailed |= message.catchUpId() == catchUpId && isTransferring();
+  }
+
+  public void receive(RowChunk chunk) {
+    // On a slow link, the chunks of an old generation are what delays those of the current one.
+    lastProgressNanos = environment.clock().getMonotonicNanos();
+    if (chunk.catchUpId() != catchUpId || chunk.generation() != generation) {
+      return;
+    }
+    if (!chunk.follows(proposedPosition)) {
+      restart();
+      sendRequest();
+      return;
+    }
+    proposedPosition = chunk.end();
+    remainingRowCount = chunk.remainingRowCount();
+    pendingChunkCount++;
+    // Acknowledgments wait for background time too, so a busy receiver slows its source.
+    background.submit(() -> proposer.proposeStage(chunk, this::recordStagedChunk));
+  }
+
+  /** Keeps the pipeline of entries that apply admitted rows full. */
+  public void applyRows() {
+    while (rows.getPhase() == StagedRows.Phase.APPLYING && applyEntryCount < PIPELINE_DEPTH) {
+      applyEntryCount++;
+      background.submitApplying(
+          () ->
+              proposer.proposeApplyRows(
+                  STEP_KEY_COUNT,
+                  () -> {
+                    applyEntryCount--;
+                    applyRows();
+                  }));
+    }
+  }
+
+  private void recordStagedChunk() {
+    pendingChunkCount--;
+    if (++unacknowledgedChunkCount >= CHUNKS_PER_ACKNOWLEDGMENT || pendingChunkCount == 0) {
+      sendRequest();
+    }
+  }
+
+  /** Resumes after the last proposed chunk, which is staged unless this leader is deposed. */
+  private void restart() {
+    generation++;
+    lastProgressNanos = environment.clock().getMonotonicNanos();
+  }
+
+  private void sendRequest() {
+    if (source != null && isTransferring()) {
+      unacknowledgedChunkCount = 0;
+      source.send(
+          new RowRequest(
+              partition,
+              catchUpId,
+              generation,
+              deltas.getAppliedSequences(),
+              proposedPosition,
+              rows.getPosition().rowCount()));
+    }
+  }
+
+  private boolean isTransferring() {
+    return rows.getCatchUpId() == catchUpId && rows.getPhase() == StagedRows.Phase.TRANSFERRING;
+  }
+}

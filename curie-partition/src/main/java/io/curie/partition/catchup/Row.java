@@ -1,0 +1,33 @@
+package io.curie.partition.catchup;
+
+import io.curie.crdt.RecordDiff;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** One key of a catch-up, with the source's record relative to what the receiver has applied. */
+public record Row(RecordKey key, RecordDiff diff) {
+  /** Writes all keys before all diffs, because each column compresses better alone. */
+  public static byte[] encodeAll(List<Row> rows) {
+    var writer = new ByteWriter(4096).writeList(rows, (row, output) -> row.key().encode(output));
+    rows.forEach(row -> writer.writeBytes(row.diff().toBytes()));
+    return writer.toByteArray();
+  }
+
+  public static List<Row> decodeAll(byte[] bytes) {
+    List<Row> rows = new ArrayList<>();
+    forEachEncoded(bytes, (key, diff) -> rows.add(new Row(key, RecordDiff.fromBytes(diff))));
+    return rows;
+  }
+
+  /** Visits each key of encoded rows, with its diff still encoded. */
+  static void forEachEncoded(byte[] bytes, BiConsumer<RecordKey, byte[]> visitor) {
+    var reader = new ByteReader(bytes);
+    for (RecordKey key : reader.readList(RecordKey::decode)) {
+      visitor.accept(key, reader.readBytes());
+    }
+  }
+}

@@ -1,0 +1,290 @@
+package io.curie.partition.stream;
+
+import io.curie.crdt.Dot;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.storage.SequenceLog;
+import io.curie.storage.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deltas of every actor in one partition, by sequence number. Part of the replicated state.
+ *
+ * <p>For each actor, the entries up to the <em>applied</em> sequence are the backlog for other
+ * sites. Those that follow without a gap are <em>staged</em>: durable, invisible and ready for
+ * admission. While a catch-up fills a gap, the entries beyond it are <em>received</em> only.
+ */
+public final class DeltaLog {
+  private static final int KEY_BUCKET_COUNT = 4096;
+
+  private final Store store;
+  private final int partition;
+  private final int chunkBytes;
+  private final TreeMap<Integer, SequenceLog> logs = new TreeMap<>();
+  private VersionVector appliedSequences = VersionVector.EMPTY;
+
+  /** The sequences that the catch-up in transfer will supply. */
+  private VersionVector gapEnd = VersionVector.EMPTY;
+
+  /** Unapplied entries per key hash. Only the entries beyond {@link #uncounted} are included. */
+  private final int[] unappliedCounts = new int[KEY_BUCKET_COUNT];
+
+  private long unappliedCount;
+  private VersionVector uncounted = VersionVector.EMPTY;
+
+  /** Opens the log from what {@link #save} wrote to {@code saved}, or empty if that is null. */
+  public DeltaLog(Store store, int partition, int chunkBytes, @Nullable ByteReader saved) {
+    this.store = store;
+    this.partition = partition;
+    this.chunkBytes = chunkBytes;
+    if (saved != null) {
+      appliedSequences = VersionVector.decode(saved);
+      gapEnd = VersionVector.decode(saved);
+      saved.readList(ByteReader::readInt).forEach(this::getLog);
+      resetCounts();
+    }
+  }
+
+  public void save(ByteWriter writer) {
+    logs.values().forEach(SequenceLog::save);
+    appliedSequences.encode(writer);
+    gapEnd.encode(writer);
+    writer.writeList(logs.keySet(), (actor, output) -> output.writeInt(actor));
+  }
+
+  /** Returns the causal context of the partition's records. */
+  public VersionVector getAppliedSequences() {
+    return appliedSequences;
+  }
+
+  /** Appends a delta of the local actor, which counts as applied. */
+  public void appendLocal(StreamEntry entry) {
+    Dot dot = entry.delta().getDot();
+    getLog(dot.actor()).append(dot.sequence(), entry.toBytes());
+    appliedSequences = appliedSequences.with(dot.actor(), dot.sequence());
+  }
+
+  /** Appends the entries of {@code run} that continue the received ones, and ignores the rest. */
+  public void stage(DeltaRun run) {
+    long skippedCount = getReceivedSequence(run.actor()) + 1 - run.firstSequence();
+    SequenceLog log = getLog(run.actor());
+    for (long index = skippedCount; index >= 0 && index < run.entries().size(); index++) {
+      byte[] entry = run.entries().get((int) index);
+      log.append(run.firstSequence() + index, entry);
+      unappliedCounts[getBucket(StreamEntry.readKey(new ByteReader(entry)))]++;
+      unappliedCount++;
+    }
+  }
+
+  /** Returns false only if no admission of staged entries can change any key. */
+  public boolean hasUnapplied() {
+    return unappliedCount != 0 || !appliedSequences.covers(uncounted);
+  }
+
+  /** Returns false only if no admission of staged entries can change {@code key}. */
+  public boolean mayHaveStaged(RecordKey key) {
+    return unappliedCounts[getBucket(key)] != 0 || !appliedSequences.covers(uncounted);
+  }
+
+  /** Returns whether an entry for {@code key} is not applied yet. It may read all such entries. */
+  public boolean hasUnappliedChange(RecordKey key) {
+    if (!mayHaveStaged(key)) {
+      return false;
+    }
+    for (Map.Entry<Integer, SequenceLog> each : logs.entrySet()) {
+      SequenceLog log = each.getValue();
+      long sequence = log.getNextSequence(appliedSequences.get(each.getKey()));
+      for (; sequence != Long.MAX_VALUE; sequence = log.getNextSequence(sequence)) {
+        if (StreamEntry.readKey(log.read(sequence)).equals(key)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the backlog holds an entry that {@code sequences} covers. */
+  public boolean hasBacklogWithin(VersionVector sequences) {
+    return logs.entrySet().stream()
+        .anyMatch(log -> log.getValue().getNextSequence(0) <= sequences.get(log.getKey()));
+  }
+
+  /** Returns whether {@code epochs} covers a staged entry. */
+  public boolean hasStagedWithin(VersionVector epochs) {
+    for (int index = 0; index < epochs.size(); index++) {
+      int actor = epochs.getActor(index);
+      long applied = appliedSequences.get(actor);
+      if (getStagedSequence(actor) > applied
+          && getEpoch(actor, applied + 1) <= epochs.getCounter(index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Marks the staged entries that {@code epochs} covers as applied; returns them causally sorted.
+   */
+  public List<StreamEntry> admit(VersionVector epochs) {
+    List<StreamEntry> admitted = new ArrayList<>();
+    for (int index = 0; index < epochs.size(); index++) {
+      int actor = epochs.getActor(index);
+      SequenceLog log = getLog(actor);
+      long sequence = appliedSequences.get(actor);
+      long stagedSequence = log.getContiguousEnd(sequence);
+      while (sequence < stagedSequence
+          && StreamEntry.readEpoch(log.read(sequence + 1)) <= epochs.getCounter(index)) {
+        StreamEntry entry = StreamEntry.decode(log.read(++sequence));
+        admitted.add(entry);
+        if (sequence > uncounted.get(actor)) {
+          unappliedCounts[getBucket(entry.key())]--;
+          unappliedCount--;
+        }
+      }
+      appliedSequences = appliedSequences.with(actor, sequence);
+    }
+    // The sort is stable, so each actor's entries of equal rank stay in sequence.
+    admitted.sort(Comparator.comparingLong(StreamEntry::rank));
+    return admitted;
+  }
+
+  /** Continues each actor's stream after {@code sequences}, which a catch-up will supply. */
+  public void openGap(VersionVector sequences) {
+    gapEnd = sequences;
+  }
+
+  /** Counts the sequences of {@link #openGap} as applied, because their catch-up is admitted. */
+  public void closeGap() {
+    appliedSequences = appliedSequences.max(gapEnd);
+    gapEnd = VersionVector.EMPTY;
+    resetCounts();
+  }
+
+  /**
+   * Drops the entries of {@code actors} that are not applied, and returns whether there were any.
+   */
+  public boolean dropUnapplied(List<Integer> actors) {
+    long byteCount = getByteCount();
+    actors.forEach(actor -> getLog(actor).truncateSuffix(appliedSequences.get(actor)));
+    resetCounts();
+    return getByteCount() < byteCount;
+  }
+
+  /** Drops the entries beyond a gap. They were never reported as staged. */
+  public void abandonGap() {
+    gapEnd = VersionVector.EMPTY;
+    logs.forEach((actor, log) -> log.truncateSuffix(getStagedSequence(actor)));
+    resetCounts();
+  }
+
+  /**
+   * Returns, per actor, the last sequence that precedes the newest {@code byteCount} of backlog.
+   */
+  public VersionVector findBacklogBoundary(long byteCount) {
+    VersionVector boundary = VersionVector.EMPTY;
+    for (Map.Entry<Integer, SequenceLog> log : logs.entrySet()) {
+      long applied = appliedSequences.get(log.getKey());
+      boundary =
+          boundary.with(log.getKey(), log.getValue().findTruncationPoint(applied, byteCount));
+    }
+    return boundary;
+  }
+
+  /**
+   * Visits the key and dot of each entry that {@code through} covers and {@code after} does not.
+   */
+  public void forEachChange(
+      VersionVector after, VersionVector through, BiConsumer<RecordKey, Dot> visitor) {
+    logs.forEach(
+        (actor, log) -> {
+          long sequence = log.getNextSequence(after.get(actor));
+          for (; sequence <= through.get(actor); sequence = log.getNextSequence(sequence)) {
+            visitor.accept(StreamEntry.readKey(log.read(sequence)), new Dot(actor, sequence));
+          }
+        });
+  }
+
+  /** Removes the backlog that {@code sequences} covers. */
+  public void truncate(VersionVector sequences) {
+    VersionVector limit = sequences.min(appliedSequences);
+    logs.forEach((actor, log) -> log.truncatePrefix(limit.get(actor)));
+  }
+
+  /** Returns the size of all entries: backlog, staged and received. */
+  public long getByteCount() {
+    return logs.values().stream().mapToLong(SequenceLog::getByteCount).sum();
+  }
+
+  Set<Integer> getActors() {
+    return logs.keySet();
+  }
+
+  long getByteCount(int actor) {
+    return getLog(actor).getByteCount();
+  }
+
+  long getStagedSequence(int actor) {
+    return getLog(actor).getContiguousEnd(appliedSequences.get(actor));
+  }
+
+  /** Returns the sequence after which the stream of {@code actor} continues. */
+  long getReceivedSequence(int actor) {
+    return getLog(actor).getContiguousEnd(Math.max(appliedSequences.get(actor), gapEnd.get(actor)));
+  }
+
+  long getEpoch(int actor, long sequence) {
+    return StreamEntry.readEpoch(getLog(actor).read(sequence));
+  }
+
+  /** Returns about {@code maxBytes} of applied or staged entries, or null if the first is gone. */
+  @Nullable DeltaRun read(int actor, long firstSequence, long maxBytes) {
+    SequenceLog log = getLog(actor);
+    long stagedSequence = getStagedSequence(actor);
+    long lastSequence = Math.min(stagedSequence, log.getContiguousEnd(firstSequence - 1));
+    if (firstSequence <= stagedSequence && firstSequence > lastSequence) {
+      return null;
+    }
+    List<byte[]> entries = new ArrayList<>();
+    long byteCount = 0;
+    for (long sequence = firstSequence;
+        sequence <= lastSequence && byteCount < maxBytes;
+        sequence++) {
+      entries.add(log.get(sequence));
+      byteCount += entries.getLast().length;
+    }
+    return new DeltaRun(actor, firstSequence, entries);
+  }
+
+  private SequenceLog getLog(int actor) {
+    SequenceLog log = logs.get(actor);
+    if (log == null) {
+      byte[] prefix =
+          new ByteWriter().writeShort(partition).writeByte('d').writeInt(actor).toByteArray();
+      log = new SequenceLog(store, prefix, chunkBytes);
+      logs.put(actor, log);
+    }
+    return log;
+  }
+
+  private void resetCounts() {
+    Arrays.fill(unappliedCounts, 0);
+    unappliedCount = 0;
+    uncounted = VersionVector.EMPTY;
+    logs.forEach((actor, log) -> uncounted = uncounted.with(actor, log.getLastSequence()));
+  }
+
+  private static int getBucket(RecordKey key) {
+    int hash = key.hashCode();
+    return (hash ^ hash >>> 16) & (KEY_BUCKET_COUNT - 1);
+  }
+}

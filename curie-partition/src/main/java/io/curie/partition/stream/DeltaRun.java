@@ -1,0 +1,31 @@
+package io.curie.partition.stream;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.List;
+
+/** Encoded {@link StreamEntry} values of one actor with consecutive sequence numbers. */
+public record DeltaRun(int actor, long firstSequence, List<byte[]> entries) {
+  /** Returns the last sequence number, which precedes the first if the run is empty. */
+  long getLastSequence() {
+    return firstSequence + entries.size() - 1;
+  }
+
+  public int getByteCount() {
+    int byteCount = 0;
+    for (byte[] entry : entries) {
+      byteCount += entry.length;
+    }
+    return byteCount;
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeInt(actor).writeVarLong(firstSequence);
+    writer.writeList(entries, (entry, output) -> output.writeBytes(entry));
+  }
+
+  public static DeltaRun decode(ByteReader reader) {
+    return new DeltaRun(
+        reader.readInt(), reader.readVarLong(), reader.readList(ByteReader::readBytes));
+  }
+}

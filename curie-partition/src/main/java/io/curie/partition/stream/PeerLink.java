@@ -1,0 +1,107 @@
+package io.curie.partition.stream;
+
+import io.curie.control.api.SiteDirectory;
+import io.curie.partition.stream.StreamMessage.Status;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import io.curie.runtime.PartitionMessage;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a partition's leader knows about the same partition's leader in one other site. */
+public final class PeerLink {
+  /**
+   * Silence after which streams are requested from other sites and the leader is looked up anew.
+   */
+  private static final long LINK_TIMEOUT_NANOS = Duration.ofMillis(700).toNanos();
+
+  /** Silence after which the site counts as cut off, and its backlog is no longer retained. */
+  private static final long DISCONNECT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private final Environment environment;
+  private final SiteDirectory directory;
+  private final int site;
+  private @Nullable Status status;
+  private long lastHeardNanos;
+  private int lookupCount;
+
+  PeerLink(Environment environment, SiteDirectory directory, int site) {
+    this.environment = environment;
+    this.directory = directory;
+    this.site = site;
+    lastHeardNanos = environment.clock().getMonotonicNanos();
+    lookupCount = environment.random().nextInt(1 << 16);
+  }
+
+  public int getSite() {
+    return site;
+  }
+
+  /** Returns the site's last status, or null if this leader has received none. */
+  public @Nullable Status getStatus() {
+    return status;
+  }
+
+  /** Sends {@code message} to the site's leader, or to one of its nodes if that is unknown. */
+  public void send(PartitionMessage message) {
+    Address destination;
+    if (status != null && isHeard()) {
+      destination = status.sender();
+    } else {
+      List<Integer> nodeIds = directory.getNodeIds(site);
+      int node = nodeIds.get(Math.floorMod(lookupCount, nodeIds.size()));
+      destination = new Address(site, node, environment.address().shard());
+    }
+    environment.network().send(destination, message);
+  }
+
+  /** Makes {@link #send} try another node while the leader is unknown. */
+  void rotateLookup() {
+    lookupCount++;
+  }
+
+  /** Returns whether the sender does not know this leader yet, so that it needs a prompt reply. */
+  boolean recordStatus(Status newStatus) {
+    boolean isNew = !isHeard() || status == null || !status.sender().equals(newStatus.sender());
+    status = newStatus;
+    lastHeardNanos = environment.clock().getMonotonicNanos();
+    return isNew;
+  }
+
+  void recordMessage(Address sender) {
+    if (status != null && status.sender().equals(sender)) {
+      lastHeardNanos = environment.clock().getMonotonicNanos();
+    }
+  }
+
+  boolean isHeard() {
+    return status != null && getSilenceNanos() < LINK_TIMEOUT_NANOS;
+  }
+
+  /** Returns whether messages pass in both directions. */
+  boolean isUsable() {
+    return status != null && status.isHearing() && isHeard();
+  }
+
+  boolean isRetired() {
+    return !isHeard() && directory.getLayout().isRetired(site);
+  }
+
+  /** Returns whether {@code actor} sent the last status, and the site is not cut off. */
+  boolean isFlowing(int actor) {
+    return status != null && status.actor() == actor && !isDisconnected();
+  }
+
+  boolean isDisconnected() {
+    return getSilenceNanos() >= DISCONNECT_TIMEOUT_NANOS;
+  }
+
+  long getSealedEpoch(int actor) {
+    return status == null ? 0 : status.sealedEpochs().get(actor);
+  }
+
+  private long getSilenceNanos() {
+    return environment.clock().getMonotonicNanos() - lastHeardNanos;
+  }
+}

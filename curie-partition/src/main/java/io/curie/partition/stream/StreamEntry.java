@@ -1,0 +1,37 @@
+package io.curie.partition.stream;
+
+import io.curie.crdt.Delta;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+
+/**
+ * A delta as it is kept and sent. Layout: epoch, rank, key, then the delta to the end.
+ *
+ * @param epoch the origin's epoch in which the delta was written
+ * @param rank the sum of the origin's vector in {@code epoch}. Vectors are closed, so a delta has a
+ *     higher rank than each of its causes from other actors.
+ */
+public record StreamEntry(long epoch, long rank, RecordKey key, Delta delta) {
+  byte[] toBytes() {
+    var writer = new ByteWriter(delta.estimateSize() + key.toBytes().length + 32);
+    key.encode(writer.writeVarLong(epoch).writeVarLong(rank));
+    delta.encode(writer);
+    return writer.toByteArray();
+  }
+
+  static StreamEntry decode(ByteReader reader) {
+    return new StreamEntry(
+        reader.readVarLong(), reader.readVarLong(), RecordKey.decode(reader), Delta.decode(reader));
+  }
+
+  static long readEpoch(ByteReader reader) {
+    return reader.readVarLong();
+  }
+
+  public static RecordKey readKey(ByteReader reader) {
+    reader.readVarLong();
+    reader.readVarLong();
+    return RecordKey.decode(reader);
+  }
+}

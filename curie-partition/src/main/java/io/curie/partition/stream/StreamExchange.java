@@ -1,0 +1,268 @@
+package io.curie.partition.stream;
+
+import io.curie.control.api.Epoch;
+import io.curie.control.api.SiteDirectory;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.stream.StreamMessage.Batch;
+import io.curie.partition.stream.StreamMessage.Status;
+import io.curie.partition.stream.StreamMessage.Unavailable;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * A partition leader's streams to and from all other sites. Receivers subscribe, so a delta crosses
+ * to each site once, and any site can relay an actor that another cannot reach. All state here is
+ * volatile: a new leader learns it again from the next statuses.
+ */
+public final class StreamExchange {
+  private final Environment environment;
+  private final SiteDirectory directory;
+  private final int partition;
+  private final int localActor;
+  private final DeltaLog deltas;
+  private final LongSupplier restartSequence;
+  private final Consumer<DeltaRun> stager;
+  private final List<PeerLink> links = new ArrayList<>();
+  private final List<StreamSender> senders = new ArrayList<>();
+  private final TreeMap<Integer, StreamReceiver> receivers = new TreeMap<>();
+  private long localSealedEpoch;
+
+  /**
+   * Creates the exchange. {@code stager} proposes {@link DeltaLog#stage} to the partition's log.
+   */
+  public StreamExchange(
+      Environment environment,
+      SiteDirectory directory,
+      int partition,
+      int localActor,
+      DeltaLog deltas,
+      LongSupplier restartSequence,
+      Consumer<DeltaRun> stager) {
+    this.restartSequence = restartSequence;
+    this.environment = environment;
+    this.directory = directory;
+    this.partition = partition;
+    this.localActor = localActor;
+    this.deltas = deltas;
+    this.stager = stager;
+    for (int site = 0; site < environment.cluster().sites().size(); site++) {
+      if (site != environment.address().site()) {
+        links.add(new PeerLink(environment, directory, site));
+        senders.add(new StreamSender(environment, partition, deltas, links.getLast()));
+      }
+    }
+    List.copyOf(deltas.getActors()).forEach(this::addReceiver);
+  }
+
+  public List<PeerLink> getLinks() {
+    return links;
+  }
+
+  public PeerLink getLink(int site) {
+    return links.get(getLinkIndex(site));
+  }
+
+  public void receive(Address sender, StreamMessage message) {
+    switch (message) {
+      case Status status -> {
+        if (directory.mayStreamWith(
+            status.actor(), getLink(status.sender().site()).isFlowing(status.actor()))) {
+          receiveStatus(status);
+        }
+      }
+      case Batch batch -> {
+        PeerLink link = getLink(sender.site());
+        link.recordMessage(sender);
+        StreamReceiver receiver = receivers.get(batch.run().actor());
+        if (receiver != null && link.equals(receiver.getSource()) && receiver.receiveBatch(batch)) {
+          sendStatus(link);
+        }
+      }
+      case Unavailable unavailable -> {
+        StreamReceiver receiver = receivers.get(unavailable.actor());
+        if (receiver != null && getLink(sender.site()).equals(receiver.getSource())) {
+          receiver.receiveUnavailable(unavailable);
+        }
+      }
+    }
+  }
+
+  /**
+   * Records that every delta of the local actor before {@code epoch}, and every remote delta that
+   * {@code epoch} admits, is in the log.
+   */
+  public void seal(Epoch epoch) {
+    localSealedEpoch = epoch.number() - 1;
+    addReceivers(epoch.vector());
+    receivers.forEach((actor, receiver) -> receiver.recordAdmission(epoch.vector().get(actor)));
+  }
+
+  /** Sends the new seals with their deltas, and the acknowledgments that are due. */
+  public void flush() {
+    VersionVector sealedEpochs = getSealedEpochs();
+    for (StreamSender sender : senders) {
+      sender.sendBatches(sealedEpochs);
+    }
+    for (StreamReceiver receiver : receivers.values()) {
+      PeerLink source = receiver.getSource();
+      if (source != null && receiver.pollAcknowledgment()) {
+        sendStatus(source);
+      }
+    }
+  }
+
+  /** Reconsiders the sources and sends a status to every site. */
+  public void sendHeartbeats() {
+    selectSources();
+    for (PeerLink link : links) {
+      link.rotateLookup();
+      sendStatus(link);
+    }
+  }
+
+  /** Requests every stream again, because {@link DeltaLog#abandonGap} dropped received deltas. */
+  public void restartStreams() {
+    receivers.values().forEach(StreamReceiver::restart);
+  }
+
+  /** Returns, per remote actor, the last epoch that the coordinator may admit. */
+  public VersionVector getAdmissibleEpochs(boolean hasLiveTraffic) {
+    return collect(receiver -> receiver.getAdmissibleEpoch(hasLiveTraffic));
+  }
+
+  /** Returns whether a new epoch is likely to admit staged deltas. */
+  public boolean isAwaitingAdmission() {
+    for (StreamReceiver receiver : receivers.values()) {
+      if (receiver.isAwaitingAdmission()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns a site that has applied deltas which no stream can supply any more, or -1. */
+  public int findCatchUpSource() {
+    for (StreamReceiver receiver : receivers.values()) {
+      PeerLink source = receiver.getSource();
+      if (source != null && receiver.isBlocked()) {
+        return source.getSite();
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the sequences that every site which is not retired has applied. */
+  public VersionVector getAcknowledgedSequences() {
+    VersionVector sequences = deltas.getAppliedSequences();
+    for (PeerLink link : links) {
+      Status status = link.getStatus();
+      if (!link.isRetired()) {
+        sequences = sequences.min(status == null ? VersionVector.EMPTY : status.appliedSequences());
+      }
+    }
+    return sequences;
+  }
+
+  /**
+   * Returns the sequences that no connected site needs from the backlog. While a site is cut off,
+   * only those count that the connected sites have applied: it may return to a pin of any of them,
+   * and then needs the streams from that pin onward.
+   */
+  public VersionVector getDeliveredSequences() {
+    VersionVector received = deltas.getAppliedSequences();
+    VersionVector applied = received;
+    boolean isAnySiteCutOff = false;
+    for (PeerLink link : links) {
+      Status status = link.getStatus();
+      if (link.isDisconnected()) {
+        isAnySiteCutOff |= !link.isRetired();
+      } else if (status == null) {
+        return VersionVector.EMPTY;
+      } else {
+        received = received.min(status.receivedSequences());
+        applied = applied.min(status.appliedSequences());
+      }
+    }
+    return isAnySiteCutOff ? applied : received;
+  }
+
+  /**
+   * Returns whether every site has the branch that followed the last restart. Until then a rollback
+   * may have lost another branch, which continued counter runs that have ended here.
+   */
+  public boolean isRestartAcknowledged() {
+    return getAcknowledgedSequences().get(localActor) >= restartSequence.getAsLong();
+  }
+
+  private void receiveStatus(Status status) {
+    int index = getLinkIndex(status.sender().site());
+    boolean needsReply = links.get(index).recordStatus(status);
+    senders.get(index).receiveStatus(status);
+    addReceivers(status.sealedEpochs());
+    if (selectSources() || needsReply) {
+      sendStatus(links.get(index));
+    }
+  }
+
+  private boolean selectSources() {
+    boolean hasChanged = false;
+    for (StreamReceiver receiver : receivers.values()) {
+      hasChanged |= receiver.selectSource(links);
+    }
+    return hasChanged;
+  }
+
+  private void sendStatus(PeerLink link) {
+    VersionVector receivedSequences = deltas.getAppliedSequences();
+    for (int actor : receivers.keySet()) {
+      receivedSequences = receivedSequences.with(actor, deltas.getReceivedSequence(actor));
+    }
+    link.send(
+        new Status(
+            partition,
+            environment.address(),
+            0,
+            localActor,
+            link.isHeard(),
+            isRestartAcknowledged(),
+            deltas.getAppliedSequences(),
+            receivedSequences,
+            getSealedEpochs(),
+            collect(receiver -> receiver.getGeneration(link))));
+  }
+
+  private VersionVector getSealedEpochs() {
+    return collect(StreamReceiver::getSealedEpoch).with(localActor, localSealedEpoch);
+  }
+
+  private VersionVector collect(ToLongFunction<StreamReceiver> counter) {
+    VersionVector vector = VersionVector.EMPTY;
+    for (Map.Entry<Integer, StreamReceiver> receiver : receivers.entrySet()) {
+      vector = vector.with(receiver.getKey(), counter.applyAsLong(receiver.getValue()));
+    }
+    return vector;
+  }
+
+  private void addReceivers(VersionVector vector) {
+    for (int index = 0; index < vector.size(); index++) {
+      addReceiver(vector.getActor(index));
+    }
+  }
+
+  private void addReceiver(int actor) {
+    if (actor != localActor && !receivers.containsKey(actor)) {
+      receivers.put(actor, new StreamReceiver(environment, actor, deltas, stager));
+    }
+  }
+
+  private int getLinkIndex(int site) {
+    return site < environment.address().site() ? site : site - 1;
+  }
+}

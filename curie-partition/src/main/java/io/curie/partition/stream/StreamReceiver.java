@@ -1,0 +1,216 @@
+package io.curie.partition.stream;
+
+import io.curie.control.api.PartitionProgress;
+import io.curie.partition.stream.StreamMessage.Batch;
+import io.curie.partition.stream.StreamMessage.Status;
+import io.curie.partition.stream.StreamMessage.Unavailable;
+import io.curie.protocol.ByteReader;
+import io.curie.runtime.Environment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Obtains one remote actor's deltas, from its own site or through a relay, and stages them. */
+final class StreamReceiver {
+  /** The bound on one actor's deltas in a partition, as a multiple of the backlog bound. */
+  private static final int STAGING_BOUND_FACTOR = 1024;
+
+  /** Beyond the window of epochs, at most this many deltas are admissible at a time. */
+  private static final int IDLE_ADMISSION_DELTA_COUNT = 64;
+
+  /** All partitions of a shard apply an admission at once, and live requests wait for them. */
+  private static final int LIVE_ADMISSION_DELTA_COUNT = 4;
+
+  /** Deltas that stay staged this long wait for something else than a new epoch. */
+  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Environment environment;
+  private final int actor;
+  private final DeltaLog deltas;
+  private final Consumer<DeltaRun> stager;
+  private @Nullable PeerLink source;
+  private long generation;
+  private long proposedSequence;
+  private long unacknowledgedBytes;
+  private long unavailableSequence;
+  private long sealedEpoch;
+
+  /** The newest seal, which counts once the deltas up to {@link #pendingSequence} are staged. */
+  private long pendingEpoch;
+
+  private long pendingSequence;
+
+  private long waitingSequence;
+  private long waitingSinceNanos;
+
+  StreamReceiver(Environment environment, int actor, DeltaLog deltas, Consumer<DeltaRun> stager) {
+    this.environment = environment;
+    this.actor = actor;
+    this.deltas = deltas;
+    this.stager = stager;
+    // A random start keeps the generations of successive leaders apart.
+    generation = environment.random().nextInt(1 << 20);
+  }
+
+  @Nullable PeerLink getSource() {
+    return source;
+  }
+
+  /** Returns the generation of the subscription at {@code link}, or 0 if there is none. */
+  long getGeneration(PeerLink link) {
+    return link.equals(source) ? generation : 0;
+  }
+
+  /**
+   * Returns whether the source no longer holds a delta that is missing here, so that a catch-up is
+   * needed. That delta is not the next one if the source's last batches were lost.
+   */
+  boolean isBlocked() {
+    return source != null && unavailableSequence > deltas.getReceivedSequence(actor);
+  }
+
+  /** Returns the last epoch whose deltas are all applied or staged. */
+  long getSealedEpoch() {
+    long stagedSequence = deltas.getStagedSequence(actor);
+    if (stagedSequence >= pendingSequence) {
+      sealedEpoch = Math.max(sealedEpoch, pendingEpoch);
+    }
+    if (stagedSequence > deltas.getAppliedSequences().get(actor)) {
+      // Epochs never decrease along a log, so each delta seals the epochs before its own.
+      sealedEpoch = Math.max(sealedEpoch, deltas.getEpoch(actor, stagedSequence) - 1);
+    }
+    return sealedEpoch;
+  }
+
+  /**
+   * Returns the last epoch that the coordinator may admit. It moves on as admissions are applied,
+   * so a partition that cannot keep up slows the replay of a backlog.
+   */
+  long getAdmissibleEpoch(boolean hasLiveTraffic) {
+    int deltaCount = hasLiveTraffic ? LIVE_ADMISSION_DELTA_COUNT : IDLE_ADMISSION_DELTA_COUNT;
+    long nextSequence = deltas.getAppliedSequences().get(actor) + 1;
+    if (deltas.getStagedSequence(actor) < nextSequence + deltaCount) {
+      return getSealedEpoch();
+    }
+    long endEpoch =
+        Math.max(
+            deltas.getEpoch(actor, nextSequence + deltaCount),
+            deltas.getEpoch(actor, nextSequence) + PartitionProgress.WINDOW_EPOCH_COUNT);
+    return Math.min(getSealedEpoch(), endEpoch - 1);
+  }
+
+  /**
+   * Returns whether admissible deltas should make the site start an epoch early. Those of a site
+   * that went away before all partitions had their epoch could otherwise do so forever.
+   */
+  boolean isAwaitingAdmission() {
+    long nextSequence = deltas.getAppliedSequences().get(actor) + 1;
+    if (deltas.getStagedSequence(actor) < nextSequence
+        || deltas.getEpoch(actor, nextSequence) > getSealedEpoch()) {
+      return false;
+    }
+    long nowNanos = environment.clock().getMonotonicNanos();
+    if (nextSequence != waitingSequence) {
+      waitingSequence = nextSequence;
+      waitingSinceNanos = nowNanos;
+    }
+    return nowNanos - waitingSinceNanos < STALL_TIMEOUT_NANOS;
+  }
+
+  /** Records that the site has admitted {@code epoch}, so that this partition holds all of it. */
+  void recordAdmission(long epoch) {
+    sealedEpoch = Math.max(sealedEpoch, epoch);
+  }
+
+  /** Subscribes at the best of {@code links}, and returns whether the subscription changed. */
+  boolean selectSource(List<PeerLink> links) {
+    PeerLink selected = isFull() ? null : findSource(links);
+    if (Objects.equals(selected, source)) {
+      return false;
+    }
+    source = selected;
+    unavailableSequence = 0;
+    restart();
+    return true;
+  }
+
+  /** Requests the stream again from the last delta that is durable here. */
+  void restart() {
+    generation++;
+    proposedSequence = 0;
+  }
+
+  /** Stages the batch, and returns whether its sender needs a status without delay. */
+  boolean receiveBatch(Batch batch) {
+    DeltaRun run = batch.run();
+    proposedSequence = Math.max(proposedSequence, deltas.getReceivedSequence(actor));
+    if (run.firstSequence() > proposedSequence + 1) {
+      if (batch.generation() != generation) {
+        return false;
+      }
+      restart();
+      return true;
+    }
+    if (run.getLastSequence() > proposedSequence) {
+      byte[] firstNewEntry = run.entries().get((int) (proposedSequence + 1 - run.firstSequence()));
+      if (StreamEntry.readEpoch(new ByteReader(firstNewEntry)) <= getSealedEpoch()) {
+        // Only a site that was rolled back writes in a sealed epoch, which may be admitted already.
+        return false;
+      }
+      proposedSequence = run.getLastSequence();
+      unacknowledgedBytes += run.getByteCount();
+      stager.accept(run);
+    }
+    if (batch.sealedEpoch() > getSealedEpoch()) {
+      pendingEpoch = batch.sealedEpoch();
+      pendingSequence = batch.sealedSequence();
+    }
+    return false;
+  }
+
+  void receiveUnavailable(Unavailable unavailable) {
+    unavailableSequence = unavailable.sequence();
+  }
+
+  /** Returns true once per smallest window of the sender, when an acknowledgment is due. */
+  boolean pollAcknowledgment() {
+    boolean isDue = unacknowledgedBytes >= SendWindow.getMinBytes(environment);
+    if (isDue) {
+      unacknowledgedBytes = 0;
+    }
+    return isDue;
+  }
+
+  /** A single epoch may exceed the bound, because it can only be admitted whole. */
+  private boolean isFull() {
+    long appliedSequence = deltas.getAppliedSequences().get(actor);
+    long stagedSequence = deltas.getStagedSequence(actor);
+    return deltas.getByteCount(actor) > STAGING_BOUND_FACTOR * environment.tuning().backlogBytes()
+        && (deltas.getReceivedSequence(actor) > stagedSequence
+            || (stagedSequence > appliedSequence
+                && deltas.getEpoch(actor, appliedSequence + 1) <= getSealedEpoch()));
+  }
+
+  /** Prefers the actor's own site. A relay is replaced only by one that is further ahead. */
+  private @Nullable PeerLink findSource(List<PeerLink> links) {
+    PeerLink best = source != null && source.isUsable() ? source : null;
+    long knownEpoch = getSealedEpoch();
+    boolean isSourceAhead = best != null && best.getSealedEpoch(actor) > knownEpoch;
+    for (PeerLink link : links) {
+      Status status = link.getStatus();
+      if (status == null || !link.isUsable()) {
+        continue;
+      }
+      if (status.actor() == actor) {
+        return link;
+      }
+      if (!isSourceAhead && link.getSealedEpoch(actor) > knownEpoch) {
+        best = link;
+        knownEpoch = link.getSealedEpoch(actor);
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,89 @@
+package io.curie.partition.stream;
+
+import io.curie.crdt.VersionVector;
+import io.curie.partition.stream.StreamMessage.Batch;
+import io.curie.partition.stream.StreamMessage.Status;
+import io.curie.partition.stream.StreamMessage.Unavailable;
+import io.curie.runtime.Environment;
+import java.time.Duration;
+import java.util.TreeMap;
+
+/** Serves one other site's subscriptions, to the local actor's deltas and to relayed ones alike. */
+final class StreamSender {
+  /** Above the period of the statuses that acknowledge a stream, and below the link timeout. */
+  private static final Duration TARGET_DELAY = Duration.ofMillis(300);
+
+  private static final class Subscription {
+    final long generation;
+    final SendWindow window;
+    long sentSequence;
+    long sentEpoch = -1;
+
+    Subscription(long generation, SendWindow window) {
+      this.generation = generation;
+      this.window = window;
+    }
+  }
+
+  private final Environment environment;
+  private final int partition;
+  private final DeltaLog deltas;
+  private final PeerLink link;
+  private final TreeMap<Integer, Subscription> subscriptions = new TreeMap<>();
+
+  StreamSender(Environment environment, int partition, DeltaLog deltas, PeerLink link) {
+    this.environment = environment;
+    this.partition = partition;
+    this.deltas = deltas;
+    this.link = link;
+  }
+
+  void receiveStatus(Status status) {
+    VersionVector generations = status.subscriptions();
+    subscriptions
+        .entrySet()
+        .removeIf(entry -> entry.getValue().generation != generations.get(entry.getKey()));
+    for (int index = 0; index < generations.size(); index++) {
+      int actor = generations.getActor(index);
+      long generation = generations.getCounter(index);
+      Subscription subscription =
+          subscriptions.computeIfAbsent(
+              actor, _ -> new Subscription(generation, new SendWindow(environment, TARGET_DELAY)));
+      long receivedSequence = status.receivedSequences().get(actor);
+      subscription.window.acknowledge(receivedSequence);
+      subscription.sentSequence = Math.max(subscription.sentSequence, receivedSequence);
+      // Repeating the seal repairs its loss, and reveals the loss of the last deltas as a gap.
+      subscription.sentEpoch = Math.min(subscription.sentEpoch, status.sealedEpochs().get(actor));
+    }
+  }
+
+  /** Sends each subscription its next deltas, if {@code sealedEpochs} is news to the receiver. */
+  void sendBatches(VersionVector sealedEpochs) {
+    if (link.isHeard()) {
+      subscriptions.forEach(
+          (actor, subscription) -> sendBatches(actor, subscription, sealedEpochs.get(actor)));
+    }
+  }
+
+  private void sendBatches(int actor, Subscription subscription, long sealedEpoch) {
+    if (sealedEpoch <= subscription.sentEpoch) {
+      return;
+    }
+    subscription.sentEpoch = sealedEpoch;
+    long stagedSequence = deltas.getStagedSequence(actor);
+    do {
+      long maxBytes =
+          Math.min(subscription.window.getAvailableBytes(), environment.tuning().chunkBytes());
+      DeltaRun run = deltas.read(actor, subscription.sentSequence + 1, maxBytes);
+      if (run == null) {
+        link.send(new Unavailable(partition, actor, subscription.sentSequence + 1));
+        return;
+      }
+      link.send(new Batch(partition, subscription.generation, run, sealedEpoch, stagedSequence));
+      if (!run.entries().isEmpty()) {
+        subscription.sentSequence = run.getLastSequence();
+        subscription.window.recordTransmission(run.getLastSequence(), run.getByteCount());
+      }
+    } while (subscription.sentSequence < stagedSequence && subscription.window.isOpen());
+  }
+}

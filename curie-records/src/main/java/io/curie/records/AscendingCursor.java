@@ -1,0 +1,116 @@
+package io.curie.records;
+
+import io.curie.crdt.TermRange;
+import io.curie.storage.StoreKeys;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** A cursor in key order. It reads a leaf's block only when it needs one of its postings. */
+final class AscendingCursor implements PostingCursor {
+  private final PostingView view;
+  private final LeafList leaves;
+  private final StepBudget budget;
+  private final byte[] end;
+
+  /** No remaining posting is below this key. */
+  private byte[] start;
+
+  private int leafIndex;
+
+  /** The remaining postings of the leaf at {@link #leafIndex}, once it has been read. */
+  private @Nullable BlockMerger postings;
+
+  AscendingCursor(PostingView view, TermRange range, StepBudget budget) {
+    this.view = view;
+    this.budget = budget;
+    leaves = view.leaves();
+    start = range.from();
+    end = range.toExclusive();
+    leafIndex = leaves.find(start);
+  }
+
+  @Override
+  public @Nullable Posting next() {
+    BlockReader reader = findNext();
+    if (reader == null) {
+      return null;
+    }
+    Posting posting = reader.toPosting();
+    reader.advance();
+    budget.chargePosting();
+    return posting;
+  }
+
+  @Override
+  public void skipTo(byte[] boundary) {
+    if (!StoreKeys.isBelow(start, boundary)) {
+      return;
+    }
+    start = boundary;
+    if (hasNextLeafBelow(boundary)) {
+      leafIndex = leaves.find(boundary);
+      postings = null;
+    } else if (postings != null) {
+      postings.skipTo(boundary);
+    }
+  }
+
+  /**
+   * Consumes the postings below {@code bound}, up to the first one with any of {@code stopFlags},
+   * and returns how many are in {@code partitions}. Whole leaves are counted by their summaries.
+   *
+   * @param bound not above the end of the range
+   */
+  long countBelow(byte[] bound, int stopFlags, BitSet partitions) {
+    long postingCount = 0;
+    while (true) {
+      BlockMerger leafPostings = readLeaf();
+      if (!leaves.get(leafIndex).mayHaveFlags(stopFlags)) {
+        postingCount += leafPostings.countBelow(bound, partitions);
+      }
+      for (BlockReader posting = leafPostings.peek();
+          posting != null;
+          posting = leafPostings.peek()) {
+        if ((posting.getFlags() & stopFlags) != 0 || !posting.isBelow(bound)) {
+          return postingCount;
+        }
+        postingCount += partitions.get(posting.getPartition()) ? 1 : 0;
+        posting.advance();
+      }
+      if (!hasNextLeafBelow(bound)) {
+        return postingCount;
+      }
+      int lastIndex = leaves.find(bound);
+      postings = null;
+      // A leaf's total saves the cache miss on its counts by partition.
+      boolean selectsAll = leaves.isCoveredBy(partitions);
+      while (++leafIndex < lastIndex && !leaves.get(leafIndex).mayHaveFlags(stopFlags)) {
+        Leaf leaf = leaves.get(leafIndex);
+        postingCount += selectsAll ? leaf.getPostingCount() : leaf.countPostings(partitions);
+      }
+    }
+  }
+
+  private @Nullable BlockReader findNext() {
+    BlockReader posting = readLeaf().peek();
+    while (posting == null && hasNextLeafBelow(end)) {
+      leafIndex++;
+      postings = null;
+      posting = readLeaf().peek();
+    }
+    return posting != null && posting.isBelow(end) ? posting : null;
+  }
+
+  private BlockMerger readLeaf() {
+    if (postings == null) {
+      budget.chargeRow(leaves.get(leafIndex).getBlockBytes());
+      postings = view.readLeaf(leafIndex);
+      postings.skipTo(start);
+    }
+    return postings;
+  }
+
+  private boolean hasNextLeafBelow(byte[] key) {
+    return leaves.startsBelow(leafIndex + 1, key);
+  }
+}

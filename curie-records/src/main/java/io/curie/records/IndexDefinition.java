@@ -1,0 +1,37 @@
+package io.curie.records;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FieldPath;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Identifies an index. A definition with the same name and other fields is another index. */
+public record IndexDefinition(String table, String name, List<FieldPath> fields) {
+  public IndexDefinition {
+    fields = List.copyOf(fields);
+  }
+
+  /** Compares the cheapest members first, since each query searches the shard's indexes. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof IndexDefinition index
+        && name.equals(index.name)
+        && table.equals(index.table)
+        && fields.equals(index.fields);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * table.hashCode() + name.hashCode();
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeString(table).writeString(name).writeList(fields, FieldPath::encode);
+  }
+
+  public static IndexDefinition decode(ByteReader reader) {
+    return new IndexDefinition(
+        reader.readString(), reader.readString(), reader.readList(FieldPath::decode));
+  }
+}

@@ -1,0 +1,111 @@
+package io.curie.records;
+
+import static io.curie.storage.StoreKeys.concatenate;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.IndexTerms;
+import io.curie.crdt.RecordKey;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Converts between the records of one index, their postings and the hits of queries. */
+final class IndexLayout {
+  private final IndexDefinition definition;
+  private final int id;
+  private final byte[] tablePrefix;
+  private final IndexTerms terms;
+
+  IndexLayout(IndexDefinition definition, int id) {
+    this.definition = definition;
+    this.id = id;
+    tablePrefix = RecordKey.of(definition.table(), "").toBytes();
+    terms = new IndexTerms(definition.fields());
+  }
+
+  IndexDefinition getDefinition() {
+    return definition;
+  }
+
+  int getId() {
+    return id;
+  }
+
+  IndexTerms getTerms() {
+    return terms;
+  }
+
+  int getFieldCount() {
+    return definition.fields().size();
+  }
+
+  /** Returns the postings of the record with {@code storeKey}, in ascending order. */
+  List<Posting> listPostings(byte[] storeKey, CrdtRecord record) {
+    List<byte[]> recordTerms = terms.extract(record);
+    List<Posting> postings = new ArrayList<>(recordTerms.size());
+    for (byte[] term : recordTerms) {
+      postings.add(
+          new Posting(encodeKey(term, storeKey), term.length, getFlags(term, recordTerms)));
+    }
+    return postings;
+  }
+
+  /** Returns the key of the posting of the record with {@code storeKey} under {@code term}. */
+  byte[] encodeKey(byte[] term, byte[] storeKey) {
+    int keyOffset = Short.BYTES + tablePrefix.length;
+    byte[] key = Arrays.copyOf(term, term.length + storeKey.length - tablePrefix.length);
+    System.arraycopy(storeKey, 0, key, term.length, Short.BYTES);
+    System.arraycopy(
+        storeKey, keyOffset, key, term.length + Short.BYTES, storeKey.length - keyOffset);
+    return key;
+  }
+
+  /** Returns the prefix of the store keys of the indexed table's records in {@code partition}. */
+  byte[] encodeRecordPrefix(int partition) {
+    return concatenate(StoreKeys.getPartitionPrefix(partition), tablePrefix);
+  }
+
+  /** Returns whether the record with {@code storeKey} is in the indexed table. */
+  boolean isInTable(byte[] storeKey) {
+    int end = Short.BYTES + tablePrefix.length;
+    return storeKey.length >= end
+        && Arrays.equals(storeKey, Short.BYTES, end, tablePrefix, 0, tablePrefix.length);
+  }
+
+  RecordKey decodeRecordKey(Posting posting) {
+    int keyOffset = posting.termLength() + Short.BYTES;
+    int keyLength = posting.key().length - keyOffset;
+    byte[] key = Arrays.copyOf(tablePrefix, tablePrefix.length + keyLength);
+    System.arraycopy(posting.key(), keyOffset, key, tablePrefix.length, keyLength);
+    return RecordKey.fromBytes(key);
+  }
+
+  CrdtRecord readRecord(StoreReader store, Posting posting, StepBudget budget) {
+    CrdtRecord record = RecordStore.read(store, posting.getPartition(), decodeRecordKey(posting));
+    budget.chargeRow(record.getSizeBytes());
+    return record;
+  }
+
+  /**
+   * The terms are the product of the fields' values, so the first term has each field's lowest
+   * value, and the last one each field's highest.
+   */
+  private int getFlags(byte[] term, List<byte[]> recordTerms) {
+    if (recordTerms.size() == 1) {
+      return Arrays.equals(term, IndexTerms.OVERFLOW_TERM) ? Posting.OVERFLOW : 0;
+    }
+    int flags = 0;
+    for (int fieldIndex = 0; fieldIndex < getFieldCount(); fieldIndex++) {
+      byte[] value = IndexTerms.getGroup(term, fieldIndex);
+      if (!Arrays.equals(value, IndexTerms.getGroup(recordTerms.getFirst(), fieldIndex))) {
+        flags |= Posting.getEarlierValueFlag(fieldIndex, false);
+      }
+      if (!Arrays.equals(value, IndexTerms.getGroup(recordTerms.getLast(), fieldIndex))) {
+        flags |= Posting.getEarlierValueFlag(fieldIndex, true);
+      }
+    }
+    return flags;
+  }
+}

@@ -1,0 +1,188 @@
+package io.curie.records;
+
+import static io.curie.storage.StoreKeys.concatenate;
+import static java.util.Objects.requireNonNull;
+
+import io.curie.crdt.TermRange;
+import io.curie.storage.StoreKeys;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first hits of a filter that follow a position. A record that matches under several terms
+ * appears only under the first of them.
+ *
+ * <p>Postings are stored by term, partition and key. For an order by term and key, the page keeps
+ * the best hits so far, and leaves each partition of a term at its first key that is worse.
+ */
+public final class IndexPage implements IndexTask {
+  private final IndexReader reader;
+  private final HitOrder order;
+  private final boolean reverse;
+  private final @Nullable IndexHit after;
+  private final int limit;
+  private final Deque<TermRange> remainingRanges;
+  private final List<IndexHit> hits = new ArrayList<>();
+  private boolean isSorted = true;
+
+  /** The last of the best {@link #limit} hits when they were last selected, or null. */
+  private @Nullable IndexHit cutoff;
+
+  /** The term of the previous hit, which the hits of one term share. */
+  private byte[] term = {};
+
+  IndexPage(IndexReader reader, HitOrder order, @Nullable IndexHit after, int limit) {
+    this.reader = reader;
+    this.order = order;
+    this.after = after;
+    this.limit = limit;
+    reverse = order == HitOrder.DESCENDING;
+    remainingRanges = reader.listRanges(reverse);
+  }
+
+  @Override
+  public boolean step() {
+    var budget = new StepBudget();
+    while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
+      readRange(remainingRanges.removeFirst(), budget);
+    }
+    selectBestHits();
+    return remainingRanges.isEmpty();
+  }
+
+  /** Returns the hits of the complete page, in order. There are fewer than the limit at the end. */
+  public List<IndexHit> getHits() {
+    return hits;
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  /** Reads until {@code budget} is exhausted, and then requeues the rest of {@code range}. */
+  private void readRange(TermRange range, StepBudget budget) {
+    boolean isOverflow = IndexReader.isOverflow(range);
+    if (!isOverflow && !isNeeded(range)) {
+      return;
+    }
+    PostingCursor cursor = PostingCursor.open(reader.getView(), range, reverse, budget);
+    if (after != null && !isOverflow) {
+      cursor.skipTo(
+          order == HitOrder.UNORDERED ? getEnd(after, after.partition()) : getStart(after.term()));
+    }
+    for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
+      if (!reader.getPartitions().get(posting.getPartition())) {
+        skipPartition(cursor, posting);
+      } else if (isOverflow) {
+        testOverflowRecord(posting, budget);
+      } else if (!visitPosting(cursor, posting, budget)) {
+        return;
+      }
+      if (budget.isExhausted()) {
+        remainingRanges.addFirst(
+            reverse
+                ? new TermRange(range.from(), posting.key())
+                : new TermRange(StoreKeys.getSuccessor(posting.key()), range.toExclusive()));
+        return;
+      }
+    }
+  }
+
+  /** Returns false if all of {@code range} follows the cutoff. */
+  private boolean isNeeded(TermRange range) {
+    return cutoff == null
+        || (reverse
+            ? StoreKeys.isBelow(cutoff.term(), range.toExclusive())
+            : StoreKeys.isBelow(range.from(), getTermEnd(cutoff.term())));
+  }
+
+  /** Returns false if no later posting can be on the page. */
+  private boolean visitPosting(PostingCursor cursor, Posting posting, StepBudget budget) {
+    if (!posting.hasTerm(term)) {
+      if (hits.size() >= limit) {
+        selectBestHits();
+        return false;
+      }
+      term = posting.copyTerm();
+    }
+    IndexHit hit = createHit(term, posting);
+    if (after != null && order.compare(hit, after) <= 0) {
+      cursor.skipTo(getEnd(after, hit.partition()));
+    } else if (cutoff != null && order.compare(hit, cutoff) > 0) {
+      skipPartition(cursor, posting);
+    } else if (reader.isFirstMatch(posting, reverse, -1, budget)) {
+      addHit(hit);
+    }
+    return order != HitOrder.UNORDERED || hits.size() < limit;
+  }
+
+  private void testOverflowRecord(Posting posting, StepBudget budget) {
+    byte[] firstTerm = reader.getQuery().findFirstTerm(reader.readRecord(posting, budget), reverse);
+    if (firstTerm != null) {
+      IndexHit hit = createHit(firstTerm, posting);
+      if (after == null || order.compare(hit, after) > 0) {
+        isSorted = false;
+        addHit(hit);
+      }
+    }
+  }
+
+  private void addHit(IndexHit hit) {
+    hits.add(hit);
+    isSorted &= order == HitOrder.UNORDERED;
+    if (hits.size() == (cutoff == null ? limit : limit + Math.ceilDiv(limit, 2))) {
+      selectBestHits();
+    }
+  }
+
+  /** The hits are a few sorted runs, which the sort merges in about linear time. */
+  private void selectBestHits() {
+    if (!isSorted) {
+      hits.sort(order);
+      isSorted = true;
+    }
+    if (hits.size() >= limit) {
+      hits.subList(limit, hits.size()).clear();
+      cutoff = hits.getLast();
+    }
+  }
+
+  /** Skips to the next selected partition of the posting's term, or else to the next term. */
+  private void skipPartition(PostingCursor cursor, Posting posting) {
+    int partition = posting.getPartition();
+    int next =
+        reverse
+            ? reader.getPartitions().previousSetBit(partition - 1)
+            : reader.getPartitions().nextSetBit(partition + 1);
+    byte[] postingTerm = posting.copyTerm();
+    if (next < 0) {
+      cursor.skipTo(reverse ? postingTerm : getTermEnd(postingTerm));
+    } else {
+      cursor.skipTo(getStart(concatenate(postingTerm, StoreKeys.getPartitionPrefix(next))));
+    }
+  }
+
+  /** Returns the boundary at which the cursor reaches the keys with {@code prefix}. */
+  private byte[] getStart(byte[] prefix) {
+    return reverse ? getTermEnd(prefix) : prefix;
+  }
+
+  /** Returns the boundary at which the cursor has passed {@code hit}'s key in {@code partition}. */
+  private byte[] getEnd(IndexHit hit, int partition) {
+    byte[] key = reader.getLayout().encodeKey(hit.term(), RecordKeys.encode(partition, hit.key()));
+    return reverse ? key : StoreKeys.getSuccessor(key);
+  }
+
+  private IndexHit createHit(byte[] hitTerm, Posting posting) {
+    return new IndexHit(
+        hitTerm, posting.getPartition(), reader.getLayout().decodeRecordKey(posting));
+  }
+
+  /** No term starts with 0xFF, so each has an end. */
+  private static byte[] getTermEnd(byte[] prefix) {
+    return requireNonNull(StoreKeys.getPrefixEnd(prefix));
+  }
+}

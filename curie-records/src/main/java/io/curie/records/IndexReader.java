@@ -1,0 +1,128 @@
+package io.curie.records;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.IndexTerms;
+import io.curie.crdt.TermQuery;
+import io.curie.crdt.TermRange;
+import io.curie.protocol.Where;
+import io.curie.storage.StoreKeys;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * One filter on an index, restricted to a set of partitions. It reads the live postings until
+ * {@link #switchToSnapshot} is called.
+ */
+final class IndexReader implements AutoCloseable {
+  /** The postings of records with too many or too long terms, which must be tested one by one. */
+  static final TermRange OVERFLOW_RANGE =
+      new TermRange(IndexTerms.OVERFLOW_TERM, new byte[] {(byte) 0xFF});
+
+  private final IndexLayout layout;
+  private final PostingTree tree;
+  private final BitSet partitions;
+  private final TermQuery query;
+
+  /** The number of fields that the filter restricts. */
+  private final int whereFieldCount;
+
+  /** The number of leading fields that the filter restricts to one value. */
+  private final int fixedFieldCount;
+
+  private PostingView view;
+
+  IndexReader(IndexLayout layout, PostingTree tree, Where where, BitSet partitions) {
+    this.layout = layout;
+    this.tree = tree;
+    this.partitions = (BitSet) partitions.clone();
+    query = layout.getTerms().createQuery(where);
+    whereFieldCount = where.conditions().size();
+    fixedFieldCount = where.countFixedFields();
+    view = tree.getView();
+  }
+
+  /** Returns whether {@code range} is a part of the overflow postings. */
+  static boolean isOverflow(TermRange range) {
+    return !StoreKeys.isBelow(range.from(), OVERFLOW_RANGE.from());
+  }
+
+  IndexLayout getLayout() {
+    return layout;
+  }
+
+  PostingView getView() {
+    return view;
+  }
+
+  BitSet getPartitions() {
+    return partitions;
+  }
+
+  TermQuery getQuery() {
+    return query;
+  }
+
+  /** Returns the ranges of the matching terms in one direction, then any overflow postings. */
+  Deque<TermRange> listRanges(boolean reverse) {
+    List<TermRange> matches = query.getRanges();
+    Deque<TermRange> ranges = new ArrayDeque<>(reverse ? matches.reversed() : matches);
+    if (view.mayHaveOverflowPostings()) {
+      ranges.add(OVERFLOW_RANGE);
+    }
+    return ranges;
+  }
+
+  /** Lets later tasks read the state of this moment. */
+  void switchToSnapshot() {
+    view = tree.openSnapshot();
+  }
+
+  /** Returns the flags of the postings that may not be the first match of their record. */
+  int getRepetitionFlags(boolean reverse) {
+    return getEarlierValueFlags(fixedFieldCount, reverse);
+  }
+
+  /**
+   * Returns whether the matching {@code posting} is the first match of its record in the direction.
+   * It reads the record only if that has an earlier value in a field with a range or an {@code in}.
+   *
+   * @param ignoredFieldIndex a field in which only matches with the same value count, or -1
+   */
+  boolean isFirstMatch(Posting posting, boolean reverse, int ignoredFieldIndex, StepBudget budget) {
+    int flags = posting.flags();
+    if (ignoredFieldIndex >= 0) {
+      flags &= ~Posting.getEarlierValueFlag(ignoredFieldIndex, reverse);
+    }
+    if (flags == 0 || (flags & getRepetitionFlags(reverse)) == 0) {
+      return true;
+    }
+    if ((flags & getEarlierValueFlags(whereFieldCount, reverse)) != 0) {
+      return false;
+    }
+    byte[] firstTerm = query.findFirstTerm(readRecord(posting, budget), reverse);
+    int length = IndexTerms.getPrefixLength(posting.key(), whereFieldCount);
+    return firstTerm != null
+        && firstTerm.length >= length
+        && Arrays.equals(firstTerm, 0, length, posting.key(), 0, length);
+  }
+
+  CrdtRecord readRecord(Posting posting, StepBudget budget) {
+    return layout.readRecord(view.store(), posting, budget);
+  }
+
+  @Override
+  public void close() {
+    view.close();
+  }
+
+  private int getEarlierValueFlags(int firstFieldIndex, boolean reverse) {
+    int flags = 0;
+    for (int fieldIndex = firstFieldIndex; fieldIndex < layout.getFieldCount(); fieldIndex++) {
+      flags |= Posting.getEarlierValueFlag(fieldIndex, reverse);
+    }
+    return flags;
+  }
+}

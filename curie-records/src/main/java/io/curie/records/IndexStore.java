@@ -1,0 +1,257 @@
+package io.curie.records;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.Where;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import io.curie.storage.ValueCache;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's secondary indexes, which its {@link RecordStore} maintains. They are local derived
+ * data: definitions and build progress are checkpointed with the records and never replicated. Not
+ * thread-safe.
+ */
+public final class IndexStore {
+  /** Holds the next index id, then each index's definition, id and build position. */
+  private static final byte[] STATE_KEY = {'i'};
+
+  /** Lower ids are reserved for each {@link RecordList}. */
+  private static final int FIRST_INDEX_ID = 16;
+
+  /** Replaying this much of the posting logs after a restart takes about a second. */
+  private static final long MAX_BUFFER_BYTES = 64 << 20;
+
+  private static final int MAX_BLOCK_BYTES = 4 << 10;
+
+  /** A small buffer collects few changes per block, so its blocks are smaller. */
+  private static final int MIN_BLOCKS_PER_BUFFER = 32;
+
+  private static final int BUFFER_BYTES_PER_TERM_LOG_ENTRY = 128;
+  private static final int MAX_PREFETCHED_RANGE_COUNT = 32;
+
+  private final Store store;
+  private final long bufferBytes;
+  private final ValueCache blockCache;
+  private final TermLog termLog;
+  private final List<IndexWriter> writers = new ArrayList<>();
+  private int nextIndexId = FIRST_INDEX_ID;
+
+  /**
+   * Buffered changes get half of {@code memoryBytes}, up to a limit, and cached blocks the rest.
+   */
+  IndexStore(Store store, long memoryBytes) {
+    this.store = store;
+    bufferBytes = Math.min(memoryBytes / 2, MAX_BUFFER_BYTES);
+    blockCache = new ValueCache(memoryBytes - bufferBytes, MAX_BLOCK_BYTES / 4);
+    termLog = new TermLog((int) Math.max(1, bufferBytes / BUFFER_BYTES_PER_TERM_LOG_ENTRY));
+    byte[] state = store.get(StoreTable.METADATA, STATE_KEY);
+    if (state != null) {
+      var reader = new ByteReader(state);
+      nextIndexId = reader.readVarInt();
+      writers.addAll(reader.readList(this::readWriter));
+    }
+    divideBuffer();
+    store.setCheckpointListener(() -> writers.forEach(writer -> writer.getTree().flushLog()));
+  }
+
+  public List<IndexDefinition> getDefinitions() {
+    return writers.stream().map(writer -> writer.getLayout().getDefinition()).toList();
+  }
+
+  /**
+   * Drops the indexes that are not in {@code definitions}, at once, and adds the missing ones.
+   * These become ready through {@link #buildStep}.
+   */
+  public void setDefinitions(Collection<IndexDefinition> definitions) {
+    for (IndexWriter writer : List.copyOf(writers)) {
+      if (!definitions.contains(writer.getLayout().getDefinition())) {
+        writer.drop();
+        writers.remove(writer);
+      }
+    }
+    for (IndexDefinition definition : definitions) {
+      if (findWriter(definition) == null) {
+        var layout = new IndexLayout(definition, nextIndexId++);
+        writers.add(openWriter(layout, new byte[0]));
+      }
+    }
+    divideBuffer();
+    saveState();
+  }
+
+  /** Returns whether the index is defined and completely built. */
+  public boolean isReady(IndexDefinition definition) {
+    IndexWriter writer = findWriter(definition);
+    return writer != null && writer.getBuildPosition() == null;
+  }
+
+  /**
+   * Does about a millisecond of building. Records may change in any way between steps.
+   *
+   * @return true if all indexes are ready
+   */
+  public boolean buildStep() {
+    IndexWriter writer = findBuildingWriter();
+    if (writer != null) {
+      writer.buildStep();
+      saveState();
+    }
+    return findBuildingWriter() == null;
+  }
+
+  /**
+   * Starts to apply the buffered changes to the stored postings, through {@link #flushStep}.
+   * Queries and checkpoints do not need this; it makes the store drop the terms that records no
+   * longer have.
+   */
+  public void startFlush() {
+    writers.forEach(writer -> writer.getTree().startFlush());
+  }
+
+  /** Does about a millisecond of flushing; returns true if the flush is complete. */
+  public boolean flushStep() {
+    return writers.stream().allMatch(writer -> writer.getTree().flushStep());
+  }
+
+  /**
+   * Prepares a query of the records in {@code partitions}, for use within the current task.
+   *
+   * @throws IllegalStateException if the index is not {@linkplain #isReady ready}
+   * @throws io.curie.protocol.CurieException if the index cannot serve {@code where}
+   */
+  public IndexQuery createQuery(IndexDefinition definition, Where where, BitSet partitions) {
+    IndexWriter writer = getReadyWriter(definition);
+    return new IndexQuery(writer.getLayout(), writer.getTree(), where, partitions);
+  }
+
+  public TermLog getTermLog() {
+    return termLog;
+  }
+
+  /**
+   * Passes on the {@link TermEntry}s of a bounded number of postings, from {@code position}, which
+   * is empty at first. From now on, the {@link TermLog} has the additions to {@code prefix}.
+   *
+   * @return the position of the next step, or null at the end
+   * @throws IllegalStateException if the index is not {@linkplain #isReady ready}
+   */
+  public byte @Nullable [] scanTerms(IndexPrefix prefix, byte[] position, LongConsumer consumer) {
+    return getReadyWriter(prefix.index()).scanTerms(prefix, position, consumer);
+  }
+
+  /** Announces a {@link #createQuery}; see {@link Store#prefetch}. It accepts any arguments. */
+  public void prefetch(IndexDefinition definition, Where where) {
+    IndexWriter writer =
+        store.isReadSlow(StoreTable.POSTING_BLOCKS) ? findWriter(definition) : null;
+    if (writer == null) {
+      return;
+    }
+    try {
+      writer.getLayout().getTerms().createQuery(where).getRanges().stream()
+          .limit(MAX_PREFETCHED_RANGE_COUNT)
+          .forEach(writer.getTree()::prefetch);
+    } catch (CurieException e) {
+      // The query itself reports that the index cannot serve the filter.
+    }
+  }
+
+  /**
+   * Starts to compare the index with a full scan of {@code partitions}, as of this call.
+   *
+   * @throws IllegalStateException if the index is not {@linkplain #isReady ready}
+   */
+  public IndexCheck startCheck(IndexDefinition definition, BitSet partitions) {
+    IndexWriter writer = getReadyWriter(definition);
+    return new IndexCheck(writer.getTree().openSnapshot(), writer.getLayout(), partitions);
+  }
+
+  /**
+   * Like {@link #startCheck}, but for a slow check: it takes smaller steps, and holds no snapshot
+   * that would keep overwritten data on disk. It may step only while it {@link #isCurrent}.
+   */
+  public IndexCheck startLiveCheck(IndexDefinition definition, BitSet partitions) {
+    IndexWriter writer = getReadyWriter(definition);
+    return new IndexCheck(
+        writer.getTree().getView().withoutCache(), writer.getLayout(), partitions);
+  }
+
+  /** Returns whether the index of {@code check} has been neither dropped nor reset since. */
+  public boolean isCurrent(IndexCheck check) {
+    return writers.stream().anyMatch(writer -> writer.getLayout().equals(check.getLayout()));
+  }
+
+  /** Empties the index, if it is defined, so that {@link #buildStep} builds it again. */
+  public void reset(IndexDefinition definition) {
+    List<IndexDefinition> definitions = getDefinitions();
+    setDefinitions(definitions.stream().filter(other -> !other.equals(definition)).toList());
+    setDefinitions(definitions);
+  }
+
+  void update(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
+    for (IndexWriter writer : writers) {
+      writer.update(storeKey, before, after);
+    }
+  }
+
+  private IndexWriter getReadyWriter(IndexDefinition definition) {
+    IndexWriter writer = findWriter(definition);
+    if (writer == null || writer.getBuildPosition() != null) {
+      throw new IllegalStateException(
+          "index=" + definition.name() + " of table=" + definition.table() + " is not ready");
+    }
+    return writer;
+  }
+
+  private @Nullable IndexWriter findWriter(IndexDefinition definition) {
+    for (IndexWriter writer : writers) {
+      if (writer.getLayout().getDefinition().equals(definition)) {
+        return writer;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable IndexWriter findBuildingWriter() {
+    for (IndexWriter writer : writers) {
+      if (writer.getBuildPosition() != null) {
+        return writer;
+      }
+    }
+    return null;
+  }
+
+  private void saveState() {
+    var state = new ByteWriter().writeVarInt(nextIndexId).writeVarInt(writers.size());
+    for (IndexWriter writer : writers) {
+      writer.getLayout().getDefinition().encode(state);
+      state.writeVarInt(writer.getLayout().getId());
+      state.writeNullable(writer.getBuildPosition(), (position, out) -> out.writeBytes(position));
+    }
+    store.put(StoreTable.METADATA, STATE_KEY, state.toByteArray());
+  }
+
+  private IndexWriter readWriter(ByteReader reader) {
+    var layout = new IndexLayout(IndexDefinition.decode(reader), reader.readVarInt());
+    return openWriter(layout, reader.readNullable(ByteReader::readBytes));
+  }
+
+  private IndexWriter openWriter(IndexLayout layout, byte @Nullable [] buildPosition) {
+    byte[] idPrefix = new ByteWriter().writeVarInt(layout.getId()).toByteArray();
+    int blockBytes = Math.clamp(bufferBytes / MIN_BLOCKS_PER_BUFFER, 64, MAX_BLOCK_BYTES);
+    var tree = new PostingTree(store, blockCache, idPrefix, blockBytes);
+    return new IndexWriter(layout, store, tree, termLog, buildPosition);
+  }
+
+  private void divideBuffer() {
+    writers.forEach(writer -> writer.getTree().setMaxLogBytes(bufferBytes / writers.size()));
+  }
+}

@@ -1,0 +1,207 @@
+package io.curie.records;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.storage.StoreCorruptedException;
+import io.curie.storage.StoreKeys;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The in-memory part of one key range of a {@link PostingTree}: a summary of its postings, and the
+ * changes that its stored block lacks. Changes are appended unsorted, and sorted in batches.
+ *
+ * <pre>
+ * header = varlong(log position) varint(block length) varint(flags) varint(n) n * int(count cell)
+ * </pre>
+ */
+final class Leaf {
+  private static final byte[] NO_CHANGES = {};
+  private static final long NO_POSITION = -1;
+
+  /** Above all postings' flags: the lower bound is not a prefix of the block's first key. */
+  private static final int HAS_ORPHAN_BOUND = 1 << 30;
+
+  /** The block contains exactly the changes below this position of the {@link PostingLog}. */
+  private final long blockPosition;
+
+  private final int blockBytes;
+  private int flags;
+  private int[] counts;
+  private int postingCount;
+  private byte[] sortedChanges = NO_CHANGES;
+
+  /** A bare array, which saves a cache miss for each change. It is reused after a sort. */
+  private byte[] unsortedChanges = NO_CHANGES;
+
+  private int unsortedBytes;
+  private long firstChangePosition = NO_POSITION;
+
+  /** The number of snapshots that the tree had opened when it last owned this leaf alone. */
+  private int generation;
+
+  private Leaf(long blockPosition, int blockBytes, int flags, int[] counts) {
+    this.blockPosition = blockPosition;
+    this.blockBytes = blockBytes;
+    this.flags = flags;
+    this.counts = counts;
+    postingCount = PartitionCounts.sum(counts);
+  }
+
+  static Leaf summarize(byte[] lowerBound, byte[] block, long blockPosition) {
+    var leaf = new Leaf(blockPosition, block.length, 0, new int[0]);
+    for (var posting = new BlockReader(block); posting.isValid(); posting.advance()) {
+      if ((posting.getFlags() & Posting.REMOVAL) != 0) {
+        throw new StoreCorruptedException("an index lacks the posting of a stored record", null);
+      }
+      leaf.addToSummary(posting.getPartition(), posting.getFlags());
+    }
+    var first = new BlockReader(block);
+    byte[] boundEnd = StoreKeys.getPrefixEnd(lowerBound);
+    if (lowerBound.length > 0
+        && (!first.isValid() || (boundEnd != null && !first.isBelow(boundEnd)))) {
+      leaf.flags |= HAS_ORPHAN_BOUND;
+    }
+    return leaf;
+  }
+
+  static Leaf decodeHeader(byte[] header) {
+    var reader = new ByteReader(header);
+    long blockPosition = reader.readVarLong();
+    int blockBytes = reader.readVarInt();
+    int flags = reader.readVarInt();
+    int[] counts = new int[reader.readCount()];
+    for (int index = 0; index < counts.length; index++) {
+      counts[index] = reader.readInt();
+    }
+    return new Leaf(blockPosition, blockBytes, flags, counts);
+  }
+
+  /** Encodes a leaf that has no changes yet. */
+  byte[] encodeHeader() {
+    var writer = new ByteWriter().writeVarLong(blockPosition).writeVarInt(blockBytes);
+    writer.writeVarInt(flags).writeVarInt(counts.length);
+    for (int cell : counts) {
+      writer.writeInt(cell);
+    }
+    return writer.toByteArray();
+  }
+
+  long getBlockPosition() {
+    return blockPosition;
+  }
+
+  int getBlockBytes() {
+    return blockBytes;
+  }
+
+  /** Returns the log position of the oldest change that the block lacks, or -1. */
+  long getFirstChangePosition() {
+    return firstChangePosition;
+  }
+
+  /** Returns false only if no posting has any of {@code postingFlags}. */
+  boolean mayHaveFlags(int postingFlags) {
+    return (flags & postingFlags) != 0;
+  }
+
+  /** Returns whether the lower bound is a part of a posting that has been removed. */
+  boolean hasOrphanBound() {
+    return (flags & HAS_ORPHAN_BOUND) != 0;
+  }
+
+  int getPostingCount() {
+    return postingCount;
+  }
+
+  void addPartitionsTo(BitSet partitions) {
+    PartitionCounts.addPartitionsTo(counts, partitions);
+  }
+
+  int countPostings(BitSet partitions) {
+    return PartitionCounts.sum(counts, partitions);
+  }
+
+  /** Returns this leaf, or a copy if a snapshot from before {@code treeGeneration} may share it. */
+  Leaf toWritable(int treeGeneration) {
+    if (generation == treeGeneration) {
+      return this;
+    }
+    var copy = new Leaf(blockPosition, blockBytes, flags, counts.clone());
+    copy.sortedChanges = sortChanges();
+    copy.firstChangePosition = firstChangePosition;
+    copy.generation = treeGeneration;
+    return copy;
+  }
+
+  void addChange(Posting change, long position) {
+    if (firstChangePosition == NO_POSITION) {
+      firstChangePosition = position;
+    }
+    byte[] entry = change.encode();
+    if (entry.length > unsortedChanges.length - unsortedBytes) {
+      unsortedChanges = Arrays.copyOf(unsortedChanges, 2 * (unsortedBytes + entry.length) + 64);
+    }
+    System.arraycopy(entry, 0, unsortedChanges, unsortedBytes, entry.length);
+    unsortedBytes += entry.length;
+    addToSummary(change.getPartition(), change.flags());
+  }
+
+  int getUnsortedBytes() {
+    return unsortedBytes;
+  }
+
+  int getSortedBytes() {
+    return sortedChanges.length;
+  }
+
+  /** Returns the net effect of all changes, as a block. */
+  byte[] sortChanges() {
+    if (unsortedBytes == 0) {
+      return sortedChanges;
+    }
+    byte[] recent = encodeNetEffect();
+    unsortedBytes = 0;
+    sortedChanges =
+        sortedChanges.length == 0
+            ? recent
+            : new BlockWriter(sortedChanges.length + recent.length)
+                .appendAll(new BlockMerger(sortedChanges, recent))
+                .toBytes();
+    return sortedChanges;
+  }
+
+  private void addToSummary(int partition, int postingFlags) {
+    int change = (postingFlags & Posting.REMOVAL) == 0 ? 1 : -1;
+    int[] updated = PartitionCounts.add(counts, partition, change);
+    postingCount += change;
+    if (updated.length != counts.length) {
+      counts = updated; // Conditional, because a reference store into an old object is expensive.
+    }
+    flags |= postingFlags;
+  }
+
+  private byte[] encodeNetEffect() {
+    List<Posting> changes = new ArrayList<>();
+    for (var reader = new BlockReader(unsortedChanges, unsortedBytes);
+        reader.isValid();
+        reader.advance()) {
+      changes.add(reader.toPosting());
+    }
+    // The sort is stable, so the changes of one posting still alternate, and cancel in pairs.
+    changes.sort(null);
+    var block = new BlockWriter(unsortedBytes);
+    int index = 0;
+    while (index < changes.size()) {
+      Posting change = changes.get(index++);
+      if (index < changes.size() && change.compareTo(changes.get(index)) == 0) {
+        index++;
+      } else {
+        block.append(change);
+      }
+    }
+    return block.toBytes();
+  }
+}

@@ -1,0 +1,56 @@
+package io.curie.records;
+
+import io.curie.protocol.ByteWriter;
+import io.curie.storage.StoreKeys;
+import java.util.Arrays;
+
+/**
+ * One record under one term, or the removal of that. Postings sort by key, then by flags without
+ * {@link #REMOVAL}, so a posting and its removal compare as equal.
+ *
+ * @param key the term, the record's partition as two bytes, and its key without the table
+ * @param flags {@link #REMOVAL}, {@link #OVERFLOW}, and two flags per field of the index
+ */
+record Posting(byte[] key, int termLength, int flags) implements Comparable<Posting> {
+  static final int REMOVAL = 1;
+
+  /** The term is {@link io.curie.crdt.IndexTerms#OVERFLOW_TERM}. */
+  static final int OVERFLOW = 2;
+
+  /**
+   * Returns the flag that says that the record has a lower value in the field than this posting's
+   * term, or a higher one if {@code reverse}: one that a scan in that direction meets earlier.
+   */
+  static int getEarlierValueFlag(int fieldIndex, boolean reverse) {
+    return (reverse ? 8 : 4) << (2 * fieldIndex);
+  }
+
+  int getPartition() {
+    return StoreKeys.readPartition(key, termLength);
+  }
+
+  byte[] copyTerm() {
+    return Arrays.copyOf(key, termLength);
+  }
+
+  boolean hasTerm(byte[] term) {
+    return Arrays.equals(key, 0, termLength, term, 0, term.length);
+  }
+
+  Posting toRemoval() {
+    return new Posting(key, termLength, flags | REMOVAL);
+  }
+
+  /** Returns an entry that {@link BlockReader} decodes without its predecessor. */
+  byte[] encode() {
+    var writer = new ByteWriter(key.length + 8);
+    BlockWriter.writeEntry(key, 0, key.length, termLength, flags, writer);
+    return writer.toByteArray();
+  }
+
+  @Override
+  public int compareTo(Posting other) {
+    int order = Arrays.compareUnsigned(key, other.key);
+    return order != 0 ? order : (flags | REMOVAL) - (other.flags | REMOVAL);
+  }
+}

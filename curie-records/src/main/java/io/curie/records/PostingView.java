@@ -1,0 +1,74 @@
+package io.curie.records;
+
+import io.curie.crdt.IndexTerms;
+import io.curie.storage.StoreCorruptedException;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreReader;
+import io.curie.storage.StoreSnapshot;
+import io.curie.storage.StoreTable;
+import io.curie.storage.ValueCache;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Read access to a {@link PostingTree}: to the live one within a task, or to a snapshot.
+ *
+ * @param store has the blocks, and the records that the postings agree with
+ * @param cache holds recently read blocks of the live tree, or is null
+ */
+record PostingView(StoreReader store, @Nullable ValueCache cache, byte[] idPrefix, LeafList leaves)
+    implements AutoCloseable {
+  private static final byte[] EMPTY_BLOCK = {};
+
+  /** Returns this view for reads that should neither use the cache nor fill it. */
+  PostingView withoutCache() {
+    return new PostingView(store, null, idPrefix, leaves);
+  }
+
+  /** Returns the postings of a leaf: its block with its changes. */
+  BlockMerger readLeaf(int leafIndex) {
+    Leaf leaf = leaves.get(leafIndex);
+    byte[] block =
+        leaf.getBlockBytes() == 0
+            ? EMPTY_BLOCK
+            : readBlock(encodeBlockKey(leaves.getLowerBound(leafIndex)));
+    return new BlockMerger(block, leaf.sortChanges());
+  }
+
+  byte[] encodeBlockKey(byte[] lowerBound) {
+    return StoreKeys.concatenate(idPrefix, lowerBound);
+  }
+
+  /** Returns false only if there is no overflow posting. These sort after all others. */
+  boolean mayHaveOverflowPostings() {
+    int lastIndex = leaves.size() - 1;
+    return leaves.get(lastIndex).mayHaveFlags(Posting.OVERFLOW)
+        || !leaves.startsBelow(lastIndex, IndexTerms.OVERFLOW_TERM);
+  }
+
+  boolean isSnapshot() {
+    return store instanceof StoreSnapshot;
+  }
+
+  /** Releases a snapshot; has no effect on the live view. */
+  @Override
+  public void close() {
+    if (store instanceof StoreSnapshot snapshot) {
+      snapshot.close();
+    }
+  }
+
+  private byte[] readBlock(byte[] key) {
+    byte[] block = cache == null ? null : cache.get(key);
+    if (block != null) {
+      return block;
+    }
+    block = store.get(StoreTable.POSTING_BLOCKS, key);
+    if (block == null) {
+      throw new StoreCorruptedException("a block of an index is missing", null);
+    }
+    if (cache != null) {
+      cache.put(key, block);
+    }
+    return block;
+  }
+}

@@ -1,0 +1,32 @@
+package io.curie.records;
+
+/** Bounds one step of a long task on the store's thread to about a millisecond. */
+final class StepBudget {
+  private static final int ROW_COST_BYTES = 8 << 10;
+  private static final int POSTING_COST_BYTES = 128;
+
+  private static final int DEFAULT_BYTES = 1 << 20;
+
+  private long remainingBytes = DEFAULT_BYTES;
+
+  /** Returns a budget of 32 small rows, for work that requests should not notice. */
+  static StepBudget createSmall() {
+    var budget = new StepBudget();
+    budget.remainingBytes = DEFAULT_BYTES / 4;
+    return budget;
+  }
+
+  boolean isExhausted() {
+    return remainingBytes <= 0;
+  }
+
+  /** Accounts for decoding and examining one posting. */
+  void chargePosting() {
+    remainingBytes -= POSTING_COST_BYTES;
+  }
+
+  /** Accounts for processing one row of {@code sizeBytes}. */
+  void chargeRow(int sizeBytes) {
+    remainingBytes -= ROW_COST_BYTES + sizeBytes;
+  }
+}

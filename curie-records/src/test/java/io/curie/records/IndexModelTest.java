@@ -1,0 +1,241 @@
+package io.curie.records;
+
+import static io.curie.records.RecordWriter.TABLE;
+import static io.curie.records.RecordWriter.defineIndex;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.IndexTerms;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.TermQuery;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Update;
+import io.curie.protocol.Where;
+import io.curie.storage.MemoryStorage;
+import io.curie.storage.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares queries with a full scan of a model, while records change, indexes are built and
+ * dropped, partitions are cleared and the store crashes.
+ */
+final class IndexModelTest {
+  private static final int PARTITION_COUNT = 5;
+  private static final int VALUE_COUNT = 4;
+  private static final List<String> TABLES = List.of("a", TABLE, TABLE + "2");
+  private static final List<IndexDefinition> DEFINITIONS =
+      List.of(
+          defineIndex("x"),
+          defineIndex("x", "y"),
+          defineIndex("tags"),
+          defineIndex("y", "tags", "x"),
+          defineIndex("tags", "y"));
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private final RecordWriter writer = new RecordWriter(PARTITION_COUNT);
+  private Store store = storage.openStore(Runnable::run);
+  private RecordStore records = new RecordStore(store, 20_000);
+  private Map<RecordKey, CrdtRecord> model = new TreeMap<>();
+  private Map<RecordKey, CrdtRecord> durableModel = Map.of();
+  private Random random;
+  private boolean hasMultiValuedRecords;
+  private int verifiedHitCount;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 16);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void queriesEqualFullScan(int seed) {
+    random = new Random(seed);
+    hasMultiValuedRecords = seed % 4 != 0;
+    for (int step = 0; step < 8000; step++) {
+      int choice = random.nextInt(2000);
+      if (choice < 1750) {
+        writeRandomly();
+      } else if (choice < 1752) {
+        records.getIndexes().startFlush();
+      } else if (choice < 1900) {
+        records.getIndexes().buildStep();
+        records.getIndexes().flushStep();
+      } else if (choice < 1980) {
+        verifyRandomQuery();
+      } else if (choice < 1990) {
+        store.checkpoint(() -> {});
+        durableModel = new TreeMap<>(model);
+      } else if (choice < 1995) {
+        records
+            .getIndexes()
+            .setDefinitions(DEFINITIONS.stream().filter(_ -> random.nextInt(5) > 0).toList());
+      } else if (choice < 1998) {
+        store = storage.openStore(Runnable::run);
+        records = new RecordStore(store, 5000 << random.nextInt(8));
+        model = new TreeMap<>(durableModel);
+      } else {
+        clearPartition(random.nextInt(PARTITION_COUNT));
+      }
+    }
+    RecordWriter.buildIndexes(records, DEFINITIONS.toArray(IndexDefinition[]::new));
+    for (IndexDefinition definition : DEFINITIONS) {
+      verifyRandomQuery();
+      assertThat(RecordWriter.runCheck(records, definition, pickPartitions()).isConsistent())
+          .isTrue();
+    }
+    verifyConflictLists();
+    assertThat(verifiedHitCount).isPositive();
+  }
+
+  private void writeRandomly() {
+    String table = random.nextInt(4) > 0 ? TABLE : TABLES.get(random.nextInt(TABLES.size()));
+    int number = random.nextInt(700);
+    RecordKey key = RecordKey.of(table, number + "-".repeat(number % 40));
+    int partition = writer.getPartition(key);
+    CrdtRecord before = records.get(partition, key);
+    assertThat(before.toBytes()).isEqualTo(model.getOrDefault(key, CrdtRecord.EMPTY).toBytes());
+    // A write that observed nothing is concurrent with the others, and makes conflicts.
+    CrdtRecord observed = random.nextInt(10) == 0 ? CrdtRecord.EMPTY : before;
+    CrdtRecord after = writer.mutate(before, observed, createMutation());
+    records.put(partition, key, before, after);
+    model.put(key, after);
+  }
+
+  private Mutation createMutation() {
+    if (random.nextInt(12) == 0) {
+      return Mutation.DELETE;
+    }
+    Update.Builder update = Update.builder().set("other", pickValue());
+    for (String field : List.of("x", "y", "tags")) {
+      int choice = random.nextInt(1000);
+      if (choice < 50) {
+        update.unset(field);
+      } else if (choice < 70) {
+        update.set(field, (Object) null);
+      } else if (choice < 400 || (choice < 700 && !field.equals("tags"))) {
+        update.set(field, pickValue());
+      } else if (field.equals("tags") && hasMultiValuedRecords) {
+        List<Integer> overflowingTags = IntStream.range(2, 1100).boxed().toList();
+        update.set(field, choice == 400 ? overflowingTags : List.of(pickValue(), pickValue()));
+      }
+    }
+    return Mutation.of(update.build());
+  }
+
+  private void clearPartition(int partition) {
+    while (!records.clearPartitionStep(partition)) {
+      records.getIndexes().buildStep();
+    }
+    model.keySet().removeIf(key -> writer.getPartition(key) == partition);
+  }
+
+  private void verifyRandomQuery() {
+    IndexDefinition definition = DEFINITIONS.get(random.nextInt(DEFINITIONS.size()));
+    if (!records.getIndexes().isReady(definition)) {
+      return;
+    }
+    Where where = createWhere(definition.fields());
+    BitSet partitions = pickPartitions();
+    HitOrder order = HitOrder.values()[random.nextInt(HitOrder.values().length)];
+    int groupFieldIndex = random.nextInt(definition.fields().size() + 1) - 1;
+    TermQuery filter = new IndexTerms(definition.fields()).createQuery(where);
+
+    List<IndexHit> expectedHits = new ArrayList<>();
+    Map<byte[], Long> expectedGroups = new TreeMap<>(Arrays::compareUnsigned);
+    model.forEach(
+        (key, record) -> {
+          int partition = writer.getPartition(key);
+          byte[] term = filter.findFirstTerm(record, order == HitOrder.DESCENDING);
+          if (term != null && key.getTable().equals(TABLE) && partitions.get(partition)) {
+            expectedHits.add(new IndexHit(term, partition, key));
+            if (groupFieldIndex >= 0) {
+              filter
+                  .listGroups(record, groupFieldIndex)
+                  .forEach(group -> expectedGroups.merge(group, 1L, Long::sum));
+            }
+          }
+        });
+    expectedHits.sort(order);
+
+    Supplier<IndexQuery> query =
+        () -> records.getIndexes().createQuery(definition, where, partitions);
+    String description = definition + " " + where + " " + order + " group=" + groupFieldIndex;
+    assertThat(readAllKeys(query, order))
+        .as(description)
+        .isEqualTo(expectedHits.stream().map(IndexHit::key).toList());
+    IndexCount count = RecordWriter.runCount(query.get(), groupFieldIndex);
+    assertThat(count.getTotal()).as(description).isEqualTo(expectedHits.size());
+    assertThat(count.getGroups()).as(description).isEqualTo(expectedGroups);
+    verifiedHitCount += expectedHits.size();
+  }
+
+  private List<RecordKey> readAllKeys(Supplier<IndexQuery> query, HitOrder order) {
+    List<IndexHit> hits = new ArrayList<>();
+    while (true) {
+      int limit = 1 + random.nextInt(60);
+      List<IndexHit> page =
+          RecordWriter.readPage(query.get(), order, hits.isEmpty() ? null : hits.getLast(), limit);
+      assertThat(page).hasSizeLessThanOrEqualTo(limit);
+      hits.addAll(page);
+      if (page.size() < limit) {
+        return hits.stream().map(IndexHit::key).toList();
+      }
+    }
+  }
+
+  private void verifyConflictLists() {
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      List<RecordKey> expected = new ArrayList<>();
+      for (RecordKey key : model.keySet()) {
+        if (writer.getPartition(key) == partition
+            && key.getTable().equals(TABLE)
+            && model.get(key).hasConflicts()) {
+          expected.add(key);
+        }
+      }
+      List<RecordKey> actual = new ArrayList<>(records.listConflictKeys(partition, TABLE, null, 2));
+      if (!actual.isEmpty()) {
+        actual.addAll(records.listConflictKeys(partition, TABLE, actual.getLast(), 1000));
+      }
+      assertThat(actual).isEqualTo(expected);
+    }
+  }
+
+  private Where createWhere(List<FieldPath> fields) {
+    Where where = Where.ALL;
+    int conditionCount = random.nextInt(fields.size() + 1);
+    for (int index = 0; index < conditionCount; index++) {
+      String field = fields.get(index).toString();
+      where =
+          switch (index == conditionCount - 1 ? random.nextInt(4) : -1) {
+            case 0 -> where.andIn(field, List.of(pickValue(), pickValue()));
+            case 1 -> where.andRange(field, pickValue(), random.nextBoolean() ? 3 : null);
+            default -> where.andEqual(field, pickValue());
+          };
+    }
+    return where;
+  }
+
+  /** Skewed, so that some terms span several leaves and others share one. */
+  private int pickValue() {
+    return random.nextInt(1 + random.nextInt(VALUE_COUNT));
+  }
+
+  private BitSet pickPartitions() {
+    BitSet partitions = writer.getAllPartitions();
+    for (int removedCount = random.nextInt(3); removedCount > 0; removedCount--) {
+      partitions.clear(random.nextInt(PARTITION_COUNT));
+    }
+    return partitions;
+  }
+}

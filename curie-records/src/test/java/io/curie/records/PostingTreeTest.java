@@ -1,0 +1,109 @@
+package io.curie.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.TermRange;
+import io.curie.storage.MemoryStorage;
+import io.curie.storage.Store;
+import io.curie.storage.ValueCache;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Compares a tree and its snapshots with a sorted set, while it grows, shrinks and crashes. */
+final class PostingTreeTest {
+  private static final int PARTITION_COUNT = 4;
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private final Random random = new Random(1);
+  private NavigableSet<Posting> model = new TreeSet<>();
+  private Store store;
+  private PostingTree tree;
+  private int maxTermLength;
+
+  @ParameterizedTest(name = "blockBytes={0} logBytes={1} maxTermLength={2}")
+  @CsvSource({"64, 500, 3", "256, 100000, 3", "256, 20000, 600", "4096, 40000, 12"})
+  void treeEqualsModel(int blockBytes, int logBytes, int termLength) {
+    maxTermLength = termLength;
+    openTree(blockBytes, logBytes);
+    NavigableSet<Posting> durableModel = new TreeSet<>();
+    NavigableSet<Posting> snapshotModel = new TreeSet<>();
+    PostingView snapshot = tree.openSnapshot();
+    int maxLeafCount = 0;
+    for (int round = 0; round < 120; round++) {
+      int additionPercent = round < 50 ? 85 : 15;
+      for (int step = 0; step < 150; step++) {
+        applyRandomChange(additionPercent);
+      }
+      maxLeafCount = Math.max(maxLeafCount, tree.getView().leaves().size());
+      verifyRandomRange(tree.getView(), model);
+      verifyRandomRange(snapshot, snapshotModel);
+      if (random.nextInt(8) == 0) {
+        snapshot.close();
+        if (random.nextBoolean()) {
+          openTree(blockBytes, logBytes);
+          model = new TreeSet<>(durableModel);
+        }
+        snapshot = tree.openSnapshot();
+        snapshotModel = new TreeSet<>(model);
+      } else if (random.nextBoolean()) {
+        store.checkpoint(() -> {});
+        durableModel = new TreeSet<>(model);
+      }
+    }
+    assertThat(tree.getView().leaves().size()).isLessThan(maxLeafCount / 2);
+  }
+
+  private void openTree(int blockBytes, int logBytes) {
+    store = storage.openStore(Runnable::run);
+    tree = new PostingTree(store, new ValueCache(1 << 16, 64), new byte[] {16}, blockBytes);
+    tree.setMaxLogBytes(logBytes);
+    store.setCheckpointListener(tree::flushLog);
+  }
+
+  private void applyRandomChange(int additionPercent) {
+    Posting posting = createPosting();
+    Posting present = model.ceiling(posting);
+    if (random.nextInt(100) < additionPercent) {
+      if (model.add(posting)) {
+        tree.applyChange(posting);
+      }
+    } else if (!model.isEmpty()) {
+      Posting removed = present == null ? model.first() : present;
+      model.remove(removed);
+      tree.applyChange(removed.toRemoval());
+    }
+  }
+
+  private void verifyRandomRange(PostingView view, NavigableSet<Posting> expectedPostings) {
+    var bounds = new TreeSet<>(List.of(createPosting(), createPosting()));
+    var range = new TermRange(bounds.first().key(), bounds.last().key());
+    List<Posting> expected = List.copyOf(expectedPostings.subSet(bounds.first(), bounds.last()));
+    for (boolean reverse : new boolean[] {false, true}) {
+      PostingCursor cursor = PostingCursor.open(view, range, reverse, new StepBudget());
+      List<Posting> actual = new ArrayList<>();
+      for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
+        actual.add(posting);
+      }
+      assertThat(reverse ? actual.reversed() : actual)
+          .usingElementComparator(Posting::compareTo)
+          .isEqualTo(expected);
+    }
+    var partitions = BitSet.valueOf(new long[] {random.nextInt(1 << PARTITION_COUNT)});
+    var cursor = new AscendingCursor(view, range, new StepBudget());
+    assertThat(cursor.countBelow(range.toExclusive(), 0, partitions))
+        .isEqualTo(expected.stream().filter(each -> partitions.get(each.getPartition())).count());
+  }
+
+  private Posting createPosting() {
+    String term = random.nextInt(9) + "x".repeat(random.nextInt(maxTermLength)) + ";";
+    String key = term + "\0" + (char) random.nextInt(PARTITION_COUNT) + random.nextInt(2000);
+    return new Posting(key.getBytes(UTF_8), term.length(), 0);
+  }
+}

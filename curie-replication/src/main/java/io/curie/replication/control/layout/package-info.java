@@ -1,5 +1,0 @@
-/** Site creation, replica placement, and each shard's reconciliation with the layout. */
-@NullMarked
-package io.curie.replication.control.layout;
-
-import org.jspecify.annotations.NullMarked;

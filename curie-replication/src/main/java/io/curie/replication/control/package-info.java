@@ -1,5 +1,0 @@
-/** A site's control plane: bootstrap, layout, epochs and their exchange between sites. */
-@NullMarked
-package io.curie.replication.control;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The max-register that holds a site's published epoch on a majority of the control members. */
-@NullMarked
-package io.curie.replication.control.register;
-
-import org.jspecify.annotations.NullMarked;

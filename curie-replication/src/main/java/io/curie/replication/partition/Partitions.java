@@ -1,9 +1,0 @@
-package io.curie.replication.partition;
-
-import org.jspecify.annotations.Nullable;
-
-/** The partition replicas of one shard. */
-public interface Partitions {
-  /** Returns the local replica of {@code partition}, or null if the shard has none. */
-  @Nullable Partition get(int partition);
-}

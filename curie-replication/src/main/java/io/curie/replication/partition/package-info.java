@@ -1,5 +1,0 @@
-/** One replica of a partition: its state machine, and the reads and writes that it serves. */
-@NullMarked
-package io.curie.replication.partition;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Changes of the catalog, backup and restore, erasure checks, and the verification of replicas. */
-@NullMarked
-package io.curie.replication.request.admin;
-
-import org.jspecify.annotations.NullMarked;

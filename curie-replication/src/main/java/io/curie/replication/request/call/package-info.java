@@ -1,8 +1,0 @@
-/**
- * Calls between the shards of one site: their messages, at-most-once delivery, the choice of
- * replicas, and retries.
- */
-@NullMarked
-package io.curie.replication.request.call;
-
-import org.jspecify.annotations.NullMarked;

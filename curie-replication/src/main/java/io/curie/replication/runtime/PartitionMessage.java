@@ -1,6 +1,0 @@
-package io.curie.replication.runtime;
-
-/** A message from a partition's leader to the same partition's leader in another site. */
-public interface PartitionMessage extends Message {
-  int partition();
-}

@@ -1,5 +1,0 @@
-/** What the protocol code needs from its host, which is the server or the simulator. */
-@NullMarked
-package io.curie.replication.runtime;
-
-import org.jspecify.annotations.NullMarked;

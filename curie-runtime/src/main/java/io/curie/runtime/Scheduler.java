@@ -1,0 +1,98 @@
+package io.curie.runtime;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/**
+ * The timers and deferred tasks of one shard. It has no thread: the host calls {@link #runTasks}
+ * after each batch of events and when the returned deadline passes.
+ */
+public final class Scheduler {
+  private record Timer(long deadlineNanos, long order, Runnable task) implements Comparable<Timer> {
+    @Override
+    public int compareTo(Timer other) {
+      int comparison = Long.compare(deadlineNanos, other.deadlineNanos);
+      return comparison != 0 ? comparison : Long.compare(order, other.order);
+    }
+  }
+
+  private final Clock clock;
+  private final Queue<Timer> timers = new PriorityQueue<>();
+  private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private long timerCount;
+
+  public Scheduler(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Runs {@code task} at the end of the current batch of events. */
+  public void defer(Runnable task) {
+    deferredTasks.add(task);
+  }
+
+  /** Returns a trigger that defers {@code task} unless it is already deferred. */
+  public Runnable createTrigger(Runnable task) {
+    return new Runnable() {
+      private boolean isDeferred;
+
+      @Override
+      public void run() {
+        if (!isDeferred) {
+          isDeferred = true;
+          defer(
+              () -> {
+                isDeferred = false;
+                task.run();
+              });
+        }
+      }
+    };
+  }
+
+  /** Runs {@code task} once, in a later batch, after {@code delay}. Timers cannot be canceled. */
+  public void schedule(Duration delay, Runnable task) {
+    addTimer(clock.getMonotonicNanos() + Math.max(1, delay.toNanos()), task);
+  }
+
+  /**
+   * Runs {@code task} at each multiple of {@code period}, so that tasks with related periods share
+   * one wake-up. Missed runs are skipped.
+   */
+  public void repeat(Duration period, Runnable task) {
+    scheduleAligned(
+        period,
+        () -> {
+          repeat(period, task);
+          task.run();
+        });
+  }
+
+  /** Runs {@code task} once, at the next multiple of {@code period}. */
+  public void scheduleAligned(Duration period, Runnable task) {
+    long periodNanos = period.toNanos();
+    addTimer((clock.getMonotonicNanos() / periodNanos + 1) * periodNanos, task);
+  }
+
+  /** Runs the due timers, then the deferred tasks, and returns the next timer's deadline. */
+  public long runTasks() {
+    long nowNanos = clock.getMonotonicNanos();
+    while (getNextDeadlineNanos() <= nowNanos) {
+      timers.remove().task().run();
+    }
+    while (!deferredTasks.isEmpty()) {
+      deferredTasks.remove().run();
+    }
+    return getNextDeadlineNanos();
+  }
+
+  private long getNextDeadlineNanos() {
+    Timer next = timers.peek();
+    return next == null ? Long.MAX_VALUE : next.deadlineNanos();
+  }
+
+  private void addTimer(long deadlineNanos, Runnable task) {
+    timers.add(new Timer(deadlineNanos, timerCount++, task));
+  }
+}

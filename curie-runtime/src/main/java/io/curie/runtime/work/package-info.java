@@ -1,0 +1,5 @@
+/** The division of a shard's time between requests and background work. */
+@NullMarked
+package io.curie.runtime.work;
+
+import org.jspecify.annotations.NullMarked;

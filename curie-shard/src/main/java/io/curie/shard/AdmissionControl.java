@@ -1,0 +1,63 @@
+package io.curie.shard;
+
+import java.time.Duration;
+
+/**
+ * Bounds a gateway's requests in flight by count, by bytes and by queueing delay.
+ *
+ * <p>As in CoDel, the least latency in an interval tells a standing queue from a burst or from a
+ * few slow requests. While it exceeds the target the count limit shrinks, and otherwise it grows
+ * back.
+ */
+final class AdmissionControl {
+  static final int MIN_COUNT_LIMIT = 256;
+  static final int MAX_COUNT_LIMIT = 16_384;
+
+  private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** Requests that wait for an unavailable partition must not shrink the limit by themselves. */
+  private static final int MIN_SAMPLE_COUNT = 32;
+
+  private final long maxBytes;
+  private int count;
+  private long bytes;
+  private int countLimit = MAX_COUNT_LIMIT;
+  private long intervalEndNanos;
+  private long leastLatencyNanos = Long.MAX_VALUE;
+  private int sampleCount;
+
+  AdmissionControl(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** Admits a request that holds about {@code requestBytes}, unless the gateway is overloaded. */
+  boolean tryAcquire(long requestBytes) {
+    if (count >= countLimit || (count > 0 && bytes + requestBytes > maxBytes)) {
+      return false;
+    }
+    count++;
+    bytes += requestBytes;
+    return true;
+  }
+
+  void release(long requestBytes) {
+    count--;
+    bytes -= requestBytes;
+  }
+
+  /** Records the latency of a successful request whose work does not depend on its arguments. */
+  void recordLatency(long startNanos, long endNanos) {
+    if (endNanos >= intervalEndNanos) {
+      boolean hasStandingQueue =
+          sampleCount >= MIN_SAMPLE_COUNT && leastLatencyNanos > TARGET_LATENCY_NANOS;
+      int nextLimit = hasStandingQueue ? Math.min(count, countLimit) * 3 / 4 : countLimit * 5 / 4;
+      countLimit = Math.clamp(nextLimit, MIN_COUNT_LIMIT, MAX_COUNT_LIMIT);
+      intervalEndNanos = endNanos + INTERVAL_NANOS;
+      leastLatencyNanos = Long.MAX_VALUE;
+      sampleCount = 0;
+    }
+    leastLatencyNanos = Math.min(leastLatencyNanos, endNanos - startNanos);
+    sampleCount++;
+  }
+}

@@ -1,0 +1,55 @@
+package io.curie.shard;
+
+import io.curie.shard.admin.MaintenanceExecutor;
+import io.curie.shard.admin.ShardVerifier;
+import io.curie.shard.query.SiteCounter;
+import io.curie.shard.replica.CatalogExecutor;
+import io.curie.shard.replica.ChangeExecutor;
+import io.curie.shard.replica.QueryExecutor;
+import io.curie.shard.replica.ReadBatcher;
+import io.curie.shard.replica.RecordExecutor;
+import io.curie.shard.routing.TermDirectory;
+import io.curie.shard.routing.TermExecutor;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import java.util.function.Consumer;
+
+/** Hands each {@link ReplicaRequest} to the part of this shard that executes it. */
+record ReplicaExecutor(
+    ReadBatcher readBatcher,
+    RecordExecutor records,
+    QueryExecutor queries,
+    SiteCounter counter,
+    TermDirectory termDirectory,
+    TermExecutor terms,
+    ChangeExecutor changes,
+    CatalogExecutor catalog,
+    ShardVerifier verifier,
+    MaintenanceExecutor maintenance) {
+  void execute(ReplicaRequest request, Consumer<ReplicaReply> callback) {
+    switch (request) {
+      case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);
+      case ReplicaRequest.GetRecord get -> records.getRecord(get, callback);
+      case ReplicaRequest.ReadRecords read ->
+          records.readRecords(read, readBatcher.meter(callback));
+      case ReplicaRequest.CheckRecords check -> records.checkRecords(check, callback);
+      case ReplicaRequest.ReadPage read -> queries.readPage(read, readBatcher.meter(callback));
+      case ReplicaRequest.CountMatches count -> queries.countMatches(count, callback);
+      case ReplicaRequest.CountSite count -> counter.countSite(count, callback);
+      case ReplicaRequest.FindRoute find -> callback.accept(termDirectory.findRoute(find));
+      case ReplicaRequest.ReadTerms read -> terms.readTerms(read, callback);
+      case ReplicaRequest.ReadChanges read ->
+          changes.readChanges(read, readBatcher.meter(callback));
+      case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, callback);
+      case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, callback);
+      case ReplicaRequest.VerifyShard verify -> verifier.verifyShard(verify, callback);
+      case ReplicaRequest.ReadBackupPage read -> maintenance.readBackupPage(read, callback);
+      case ReplicaRequest.StageRestoredChunk stage -> maintenance.stageChunk(stage, callback);
+      case ReplicaRequest.FindErasedKeys find -> maintenance.findErasedKeys(find, callback);
+      case ReplicaRequest.StopReplicas _ -> callback.accept(maintenance.stopReplicas());
+      case ReplicaRequest.ReadSalvagePage read ->
+          callback.accept(maintenance.readSalvagePage(read));
+      case ReplicaRequest.CheckPurge check -> maintenance.checkPurge(check, callback);
+    }
+  }
+}

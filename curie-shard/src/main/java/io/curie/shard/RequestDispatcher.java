@@ -1,0 +1,185 @@
+package io.curie.shard;
+
+import io.curie.control.api.AdminArguments;
+import io.curie.control.api.EpochService;
+import io.curie.control.api.SiteDirectory;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.records.IndexDefinition;
+import io.curie.shard.admin.CatalogService;
+import io.curie.shard.admin.CredentialService;
+import io.curie.shard.admin.MaintenanceService;
+import io.curie.shard.admin.SiteVerification;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.query.ChangeFeedRead;
+import io.curie.shard.query.QueryService;
+import io.curie.shard.record.GetService;
+import io.curie.shard.record.MultiGet;
+import io.curie.shard.record.WriteService;
+import io.curie.shard.replica.RecordRenderer;
+import io.curie.shard.replica.Tokens;
+import io.curie.shard.rpc.SiteClient;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Resolves an admitted request's names in the catalog, and starts the operation that serves it. */
+final class RequestDispatcher {
+  private final SiteClient siteClient;
+  private final EpochService epochs;
+  private final SiteDirectory directory;
+  private final Tokens tokens;
+  private final CatalogCache catalogs;
+  private final GetService gets;
+  private final WriteService writes;
+  private final QueryService queries;
+  private final CatalogService catalogService;
+  private final CredentialService credentials;
+  private final MaintenanceService maintenance;
+
+  RequestDispatcher(
+      SiteClient siteClient,
+      EpochService epochs,
+      SiteDirectory directory,
+      RecordRenderer renderer,
+      CatalogCache catalogs,
+      ReplicaExecutor localExecutor) {
+    this.siteClient = siteClient;
+    this.epochs = epochs;
+    this.directory = directory;
+    this.catalogs = catalogs;
+    tokens = renderer.tokens();
+    gets = new GetService(siteClient, localExecutor.records());
+    writes = new WriteService(siteClient, renderer.contextAuthenticator());
+    queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
+    catalogService = new CatalogService(siteClient, catalogs, writes);
+    credentials = new CredentialService(catalogService);
+    maintenance = new MaintenanceService(siteClient, directory);
+  }
+
+  /** Returns whether {@link #dispatch} serves {@code request}, rather than the control plane. */
+  static boolean serves(Request.Admin request) {
+    return request.operation().startsWith("credential.")
+        || request.operation().equals("verify")
+        || MaintenanceService.serves(request.operation());
+  }
+
+  /** A query or count may miss the last second's changes if it {@code allowsStaleness}. */
+  void dispatch(Request request, boolean allowsStaleness, Consumer<Response> callback) {
+    try {
+      switch (request) {
+        case Request.PutTable put -> catalogService.putTable(put, callback);
+        case Request.TableRequest tableRequest ->
+            resolveTable(tableRequest, allowsStaleness, callback);
+        case Request.ListTables _ ->
+            catalogService.withCurrentCatalog(
+                callback, catalog -> callback.accept(describeTables(catalog)));
+        case Request.Admin admin -> executeAdmin(admin, callback);
+        case Request.After _, Request.GetTopology _ ->
+            throw new IllegalArgumentException("the router serves " + request.getClass());
+      }
+    } catch (CurieException e) {
+      callback.accept(Response.Failure.of(e));
+    }
+  }
+
+  private void executeAdmin(Request.Admin request, Consumer<Response> callback) {
+    switch (request.operation()) {
+      case "credential.create" -> credentials.createCredential(request.arguments(), callback);
+      case "credential.list" -> credentials.listCredentials(callback);
+      case "credential.revoke" -> credentials.revokeCredential(request.arguments(), callback);
+      case "verify" -> SiteVerification.start(siteClient, callback);
+      default ->
+          maintenance.execute(
+              request.operation(), new AdminArguments(request.arguments()), callback);
+    }
+  }
+
+  private void resolveTable(
+      Request.TableRequest request, boolean allowsStaleness, Consumer<Response> callback) {
+    if (request.table().equals(Limits.SYSTEM_TABLE)) {
+      throw CurieException.invalidRequest("table " + Limits.SYSTEM_TABLE + " is reserved");
+    }
+    Catalog cached = catalogs.get();
+    if (canUseCached(cached, request)) {
+      execute(cached, request, allowsStaleness, callback);
+    } else {
+      catalogService.withCurrentCatalog(
+          callback, catalog -> execute(catalog, request, allowsStaleness, callback));
+    }
+  }
+
+  /** A name that the cached catalog lacks may be new, and reads of definitions are never stale. */
+  private static boolean canUseCached(Catalog catalog, Request.TableRequest request) {
+    return switch (request) {
+      case Request.Query query -> catalog.findIndex(query.table(), query.index()) != null;
+      case Request.Count count -> catalog.findIndex(count.table(), count.index()) != null;
+      case Request.GetTable _, Request.GetIndex _, Request.DropIndex _, Request.ListIndexes _ ->
+          false;
+      default -> catalog.findTable(request.table()) != null;
+    };
+  }
+
+  private void execute(
+      Catalog catalog,
+      Request.TableRequest request,
+      boolean allowsStaleness,
+      Consumer<Response> callback) {
+    Catalog.Table table = catalog.findTable(request.table());
+    if (table == null) {
+      throw new CurieException(
+          ErrorCode.UNKNOWN_TABLE, "table " + request.table() + " is not declared");
+    }
+    switch (request) {
+      case Request.Get get -> gets.getRecord(get, callback);
+      case Request.RecordWrite write -> writes.write(table, write, callback);
+      case Request.Query query ->
+          queries.query(getIndex(catalog, table, query.index()), query, allowsStaleness, callback);
+      case Request.Count count ->
+          queries.count(getIndex(catalog, table, count.index()), count, allowsStaleness, callback);
+      case Request.Bulk bulk -> writes.writeBulk(table, bulk, callback);
+      case Request.MultiGet get -> new MultiGet(siteClient, epochs, get, callback).startAttempt();
+      case Request.Scan scan -> queries.scan(scan, callback);
+      case Request.ListConflicts list -> queries.listConflicts(list, callback);
+      case Request.ReadChanges read ->
+          new ChangeFeedRead(siteClient, tokens, directory.getLayout().actor(), read, callback)
+              .startRound();
+      case Request.PutTable put -> catalogService.putTable(put, callback);
+      case Request.GetTable _ -> callback.accept(describeTable(table));
+      case Request.PutIndex put -> catalogService.putIndex(put, callback);
+      case Request.DropIndex drop ->
+          catalogService.dropIndex(getIndex(catalog, table, drop.index()), callback);
+      case Request.GetIndex get ->
+          catalogService.describeIndexes(
+              List.of(getIndex(catalog, table, get.index())),
+              indexes -> callback.accept(indexes.getFirst()));
+      case Request.ListIndexes _ ->
+          catalogService.describeIndexes(
+              catalog.getIndexes().stream()
+                  .filter(index -> index.table().equals(table.name()))
+                  .toList(),
+              indexes -> callback.accept(new Response.Indexes(indexes)));
+    }
+  }
+
+  private static IndexDefinition getIndex(Catalog catalog, Catalog.Table table, String name) {
+    IndexDefinition index = catalog.findIndex(table.name(), name);
+    if (index == null) {
+      throw new CurieException(
+          ErrorCode.UNKNOWN_INDEX, "table " + table.name() + " has no index " + name);
+    }
+    return index;
+  }
+
+  private static Response.TableInfo describeTable(Catalog.Table table) {
+    return new Response.TableInfo(table.name(), table.requiresContext());
+  }
+
+  private static Response describeTables(Catalog catalog) {
+    return new Response.Tables(
+        catalog.getTables().stream().map(RequestDispatcher::describeTable).toList());
+  }
+}

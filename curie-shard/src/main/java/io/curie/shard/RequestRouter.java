@@ -1,0 +1,260 @@
+package io.curie.shard;
+
+import io.curie.control.api.EpochService;
+import io.curie.control.api.SiteDirectory;
+import io.curie.crdt.ContextAuthenticator;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.Maintenance;
+import io.curie.partition.Partitions;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
+import io.curie.records.IndexDefinition;
+import io.curie.records.RecordStore;
+import io.curie.runtime.Address;
+import io.curie.runtime.ClusterConfig;
+import io.curie.runtime.Environment;
+import io.curie.runtime.Scheduler;
+import io.curie.shard.admin.MaintenanceExecutor;
+import io.curie.shard.admin.ShardVerifier;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.catalog.cache.IndexBuilder;
+import io.curie.shard.query.SiteCounter;
+import io.curie.shard.replica.CatalogExecutor;
+import io.curie.shard.replica.ChangeExecutor;
+import io.curie.shard.replica.QueryExecutor;
+import io.curie.shard.replica.ReadBatcher;
+import io.curie.shard.replica.RecordExecutor;
+import io.curie.shard.replica.RecordRenderer;
+import io.curie.shard.replica.ReplicaMonitor;
+import io.curie.shard.replica.Tokens;
+import io.curie.shard.routing.TermDirectory;
+import io.curie.shard.routing.TermExecutor;
+import io.curie.shard.rpc.CallClient;
+import io.curie.shard.rpc.CallServer;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplicaSelector;
+import io.curie.shard.rpc.ReplyBudget;
+import io.curie.shard.rpc.ReplyLimits;
+import io.curie.shard.rpc.RequestMessage;
+import io.curie.shard.rpc.SiteClient;
+import io.curie.storage.Store;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * One shard's entry point for client requests and for other shards' calls. It does no
+ * authorization. Only {@link #getCatalog} may be called from another thread.
+ */
+public final class RequestRouter {
+  private static final int MAX_LONG_POLL_COUNT = 1024;
+
+  private static final Failure OVERLOADED =
+      new Failure(ErrorCode.OVERLOADED, "the node has too many requests in flight");
+  private static final Failure NO_LAYOUT =
+      new Failure(ErrorCode.NO_QUORUM, "the node has not joined its site yet");
+  private static final Failure NOT_OPEN =
+      new Failure(
+          ErrorCode.SITE_BEHIND,
+          "this site started with empty disks and awaits its first sync from another site; to serve without that data, run `curie site open`");
+  private static final Failure SITE_BEHIND =
+      new Failure(ErrorCode.SITE_BEHIND, "this site does not have everything that the version saw");
+
+  private final Environment environment;
+  private final SiteDirectory directory;
+  private final BiConsumer<Request.Admin, Consumer<Response>> controlHandler;
+  private final AdmissionControl admission;
+  private final Tokens tokens;
+  private final VersionWaiter versionWaiter;
+  private final SiteClient siteClient;
+  private final IndexBuilder indexBuilder;
+  private final CatalogCache catalogs;
+  private final ReplicaExecutor executor;
+  private final CallServer callServer;
+  private final RequestDispatcher dispatcher;
+  private int longPollCount;
+
+  /**
+   * Loads the stored catalog and defines its indexes, so it must run before any log is replayed.
+   *
+   * @param controlHandler serves the administrative operations that are not about requests
+   */
+  public RequestRouter(
+      Environment environment,
+      Store store,
+      RecordStore records,
+      Partitions partitions,
+      Maintenance maintenance,
+      EpochService epochs,
+      SiteDirectory directory,
+      BiConsumer<Request.Admin, Consumer<Response>> controlHandler) {
+    this.environment = environment;
+    this.directory = directory;
+    this.controlHandler = controlHandler;
+    ClusterConfig cluster = environment.cluster();
+    Scheduler scheduler = environment.scheduler();
+    admission = new AdmissionControl(environment.tuning().requestBytes());
+    tokens = new Tokens(cluster.secret());
+    versionWaiter = new VersionWaiter(scheduler, epochs);
+
+    ReplyLimits limits = ReplyLimits.of(environment);
+    var calls = new CallClient(environment, this::execute);
+    siteClient =
+        new SiteClient(
+            environment,
+            calls,
+            new ReplicaSelector(environment, directory, partitions, calls),
+            new ReplyBudget(limits));
+    indexBuilder = new IndexBuilder(scheduler, records.getIndexes());
+    catalogs = new CatalogCache(siteClient, directory, store, indexBuilder);
+
+    List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
+    var renderer =
+        new RecordRenderer(siteNames, new ContextAuthenticator(cluster.secret()), tokens);
+    var monitor = new ReplicaMonitor(scheduler, partitions);
+    var readBatcher = new ReadBatcher(scheduler, monitor, cluster.partitionCount());
+    executor =
+        new ReplicaExecutor(
+            readBatcher,
+            new RecordExecutor(partitions, monitor, readBatcher, renderer, limits),
+            new QueryExecutor(scheduler, readBatcher, renderer, records, catalogs, limits),
+            new SiteCounter(siteClient, epochs),
+            new TermDirectory(siteClient, epochs),
+            new TermExecutor(environment, readBatcher, records.getIndexes()),
+            new ChangeExecutor(readBatcher, renderer, limits, environment.random()),
+            new CatalogExecutor(readBatcher, siteNames, catalogs, indexBuilder),
+            new ShardVerifier(scheduler, readBatcher, store, records.getIndexes()),
+            new MaintenanceExecutor(maintenance, readBatcher));
+    callServer = new CallServer(environment, this::execute);
+    dispatcher = new RequestDispatcher(siteClient, epochs, directory, renderer, catalogs, executor);
+  }
+
+  /** Starts the periodic refresh of the catalog. */
+  public void start() {
+    catalogs.start();
+  }
+
+  /** Returns this shard's copy of the catalog, which lags the site by about a second at most. */
+  public Catalog getCatalog() {
+    return catalogs.get();
+  }
+
+  /** Runs {@code callback} after an attempt to bring {@link #getCatalog} up to date. */
+  public void refreshCatalog(Runnable callback) {
+    catalogs.refresh(_ -> callback.run());
+  }
+
+  /** Builds this shard's copy of {@code index} again. Meanwhile queries use other replicas. */
+  public void rebuildIndex(IndexDefinition index) {
+    indexBuilder.rebuild(index);
+  }
+
+  public void receive(Address source, RequestMessage message) {
+    if (source.site() != environment.address().site()) {
+      return;
+    }
+    switch (message) {
+      case RequestMessage.Call call -> callServer.onCall(source, call);
+      case RequestMessage.Reply reply -> siteClient.calls().onReply(reply);
+      case RequestMessage.Running running -> siteClient.calls().onRunning(running.callId());
+      case RequestMessage.Open open -> callServer.onOpen(source, open.clientId());
+      case RequestMessage.Opened opened -> siteClient.calls().onOpened(source, opened);
+    }
+  }
+
+  /** Moves the calls to {@code shard} to other replicas. */
+  public void suspectShard(Address shard) {
+    siteClient.calls().suspectShard(shard);
+  }
+
+  /** Serves {@code request}. {@code callback} runs exactly once, possibly during this call. */
+  public void submit(Request request, Consumer<Response> callback) {
+    Request operation = request.unwrap();
+    if (operation instanceof Request.Admin admin && !RequestDispatcher.serves(admin)) {
+      controlHandler.accept(admin, callback); // Operators need the status most during an overload.
+    } else if (!directory.hasLayout()) {
+      callback.accept(NO_LAYOUT);
+    } else if (operation instanceof Request.GetTopology) {
+      callback.accept(siteClient.selector().getTopology());
+    } else if (!directory.getLayout().isOpen() && !isRestoreStep(operation)) {
+      callback.accept(NOT_OPEN);
+    } else if (operation instanceof Request.ReadChanges read && read.waitMillis() > 0) {
+      admitLongPoll(request, callback);
+    } else {
+      admit(request, callback);
+    }
+  }
+
+  private static boolean isRestoreStep(Request operation) {
+    return operation instanceof Request.Admin admin && admin.operation().startsWith("backup.");
+  }
+
+  private void admit(Request request, Consumer<Response> callback) {
+    long sizeBytes = RequestSizes.estimateBytes(request.unwrap());
+    if (!admission.tryAcquire(sizeBytes)) {
+      callback.accept(OVERLOADED);
+      return;
+    }
+    long startNanos = environment.clock().getMonotonicNanos();
+    boolean isSampled =
+        request instanceof Request.RecordRequest || request instanceof Request.Query;
+    dispatch(
+        request,
+        response -> {
+          admission.release(sizeBytes);
+          if (isSampled && !(response instanceof Failure)) {
+            admission.recordLatency(startNanos, environment.clock().getMonotonicNanos());
+          }
+          callback.accept(response);
+        });
+  }
+
+  /** Long polls mostly wait, so they have their own bound and take no slot from other requests. */
+  private void admitLongPoll(Request request, Consumer<Response> callback) {
+    if (longPollCount == MAX_LONG_POLL_COUNT) {
+      callback.accept(OVERLOADED);
+      return;
+    }
+    longPollCount++;
+    dispatch(
+        request,
+        response -> {
+          longPollCount--;
+          callback.accept(response);
+        });
+  }
+
+  private void dispatch(Request request, Consumer<Response> callback) {
+    if (!(request instanceof Request.After(List<byte[]> versions, Request operation))) {
+      dispatcher.dispatch(request, /* allowsStaleness= */ true, callback);
+      return;
+    }
+    VersionVector required = VersionVector.EMPTY;
+    try {
+      for (byte[] version : versions) {
+        required = required.max(tokens.verifyVersion(version));
+      }
+    } catch (CurieException e) {
+      callback.accept(Failure.of(e));
+      return;
+    }
+    versionWaiter.awaitVersion(
+        required,
+        isCovered -> {
+          if (isCovered) {
+            dispatcher.dispatch(operation, /* allowsStaleness= */ false, callback);
+          } else {
+            callback.accept(SITE_BEHIND);
+          }
+        });
+  }
+
+  private void execute(ReplicaRequest request, Consumer<ReplicaReply> callback) {
+    executor.execute(request, callback);
+  }
+}

@@ -1,0 +1,168 @@
+package io.curie.shard;
+
+import io.curie.control.ControlPlane;
+import io.curie.control.api.ControlMessage;
+import io.curie.control.api.EpochService;
+import io.curie.control.api.SiteDirectory;
+import io.curie.multiraft.Group;
+import io.curie.multiraft.GroupHost;
+import io.curie.multiraft.GroupMessage;
+import io.curie.multiraft.StateMachine;
+import io.curie.multiraft.StoppedReplica;
+import io.curie.partition.PartitionReplicas;
+import io.curie.partition.PurgeQueue;
+import io.curie.partition.Purger;
+import io.curie.partition.ScrubDigest;
+import io.curie.partition.ScrubFindings;
+import io.curie.partition.Scrubber;
+import io.curie.partition.ShardServices;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.records.RecordStore;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import io.curie.runtime.Message;
+import io.curie.runtime.PartitionMessage;
+import io.curie.runtime.Scheduler;
+import io.curie.runtime.work.BackgroundQueue;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.rpc.RequestMessage;
+import io.curie.storage.Store;
+import io.curie.storage.wal.WriteAheadLog;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * All protocol logic of one shard, as a deterministic function of its inputs. The host confines it
+ * to one thread, and calls {@link Scheduler#runTasks} after each batch of calls. An exception that
+ * escapes means a broken invariant, and must stop the node.
+ */
+public final class Shard {
+  private final Address address;
+  private final ControlPlane control;
+  private final PartitionReplicas replicas;
+  private final RequestRouter router;
+  private final GroupHost groups;
+  private final Scrubber scrubber;
+  private final Purger purger;
+
+  /** Creates a shard on its log and store; {@code recordCacheBytes} bounds its cached records. */
+  public Shard(Environment environment, WriteAheadLog log, Store store, long recordCacheBytes) {
+    var records = new RecordStore(store, recordCacheBytes);
+    address = environment.address();
+    control = new ControlPlane(environment, store);
+    EpochService epochs = control.getEpochService();
+    SiteDirectory directory = control.getDirectory();
+    var services =
+        new ShardServices(
+            environment,
+            store,
+            records,
+            epochs,
+            directory,
+            new BackgroundQueue(environment, this::isStoreBehind),
+            new ScrubForwarder(),
+            new PurgeQueue(store));
+    replicas = new PartitionReplicas(services, this::stopGroups);
+    router =
+        new RequestRouter(
+            environment,
+            store,
+            records,
+            replicas,
+            replicas,
+            epochs,
+            directory,
+            (request, callback) ->
+                control.handleAdmin(request.operation(), request.arguments(), callback));
+    groups =
+        new GroupHost(
+            environment, log, store, services.background()::submit, this::createStateMachine);
+    scrubber =
+        new Scrubber(environment, replicas, groups, records.getIndexes(), router::rebuildIndex);
+    purger = new Purger(services, replicas, groups, log);
+  }
+
+  /** Recovers from the log and the store, and starts the timers. */
+  public void start() {
+    replicas.start();
+    groups.start();
+    control.start(groups);
+    router.start();
+    scrubber.start(control::reportScrub);
+    purger.start();
+  }
+
+  /** Handles a message from the authenticated shard {@code sender}. */
+  public void receive(Address sender, Message message) {
+    switch (message) {
+      case GroupMessage groupMessage -> groups.receive(sender, groupMessage);
+      case ControlMessage controlMessage -> control.receive(sender, controlMessage);
+      case RequestMessage requestMessage -> router.receive(sender, requestMessage);
+      case PartitionMessage partitionMessage -> replicas.receive(sender, partitionMessage);
+      case ScrubDigest digest -> replicas.receive(sender, digest);
+      default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
+    }
+  }
+
+  /** Reports that a connection to {@code peer} failed. It only shortens timeouts. */
+  public void onUnreachable(Address peer) {
+    if (peer.site() == address.site()) {
+      if (peer.shard() == address.shard()) {
+        groups.suspectNode(peer.node());
+      }
+      router.suspectShard(peer);
+    }
+  }
+
+  /** Serves an authorized request for any key of the site, and calls {@code callback} once. */
+  public void submit(Request request, Consumer<Response> callback) {
+    router.submit(request, callback);
+  }
+
+  /** Returns whether the shard has joined its site and can serve requests. */
+  public boolean isReady() {
+    return control.isReady();
+  }
+
+  public Catalog getCatalog() {
+    return router.getCatalog();
+  }
+
+  /** Runs {@code onRefreshed} once the catalog has been read again, or that has failed. */
+  public void refreshCatalog(Runnable onRefreshed) {
+    router.refreshCatalog(onRefreshed);
+  }
+
+  /** Gives up this shard's leaderships before a stop, and runs {@code onDone} within about 2 s. */
+  public void handOffLeaderships(Runnable onDone) {
+    control.handOffLeaderships(onDone);
+  }
+
+  private boolean isStoreBehind() {
+    return groups.isStoreBehind();
+  }
+
+  private List<StoppedReplica> stopGroups() {
+    return groups.stop();
+  }
+
+  private StateMachine<?> createStateMachine(Group<?> group) {
+    return group.getId() == GroupHost.CONTROL_GROUP
+        ? control.createStateMachine(group)
+        : replicas.createStateMachine(group);
+  }
+
+  /** Lets the replicas reach the scrubber, which is created after them. */
+  private final class ScrubForwarder implements ScrubFindings {
+    @Override
+    public void onWrongReplica(Group<?> replica) {
+      scrubber.repairReplica(replica);
+    }
+
+    @Override
+    public void onUnresolvedMismatch(int partition) {
+      scrubber.reportMismatch(partition);
+    }
+  }
+}

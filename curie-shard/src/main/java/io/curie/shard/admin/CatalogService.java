@@ -1,0 +1,166 @@
+package io.curie.shard.admin;
+
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.records.IndexDefinition;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.record.WriteService;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.Scatter;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Reads and changes the definitions in the catalog. */
+public final class CatalogService {
+  private static final Catalog.Table SYSTEM_TABLE = new Catalog.Table(Limits.SYSTEM_TABLE, false);
+  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(2);
+
+  private final SiteClient siteClient;
+  private final CatalogCache catalogs;
+  private final WriteService writes;
+
+  public CatalogService(SiteClient siteClient, CatalogCache catalogs, WriteService writes) {
+    this.siteClient = siteClient;
+    this.catalogs = catalogs;
+    this.writes = writes;
+  }
+
+  /**
+   * Runs {@code action} with every definition that the site had before this call. {@code callback}
+   * receives the failure if there is no such catalog, or if the action throws one.
+   */
+  public void withCurrentCatalog(Consumer<Response> callback, Consumer<Catalog> action) {
+    catalogs.refresh(
+        isCurrent -> {
+          if (!isCurrent) {
+            callback.accept(Scatter.createNoQuorumFailure(CatalogCache.SYSTEM_PARTITION));
+            return;
+          }
+          try {
+            action.accept(catalogs.get());
+          } catch (CurieException e) {
+            callback.accept(Failure.of(e));
+          }
+        });
+  }
+
+  public void putTable(Request.PutTable request, Consumer<Response> callback) {
+    var table = new Catalog.Table(request.table(), Boolean.TRUE.equals(request.requireContext()));
+    boolean isDefault = request.requireContext() == null;
+    withCurrentCatalog(
+        callback,
+        catalog -> {
+          if (isDefault && catalog.findTable(table.name()) != null) {
+            // Writing the setting again could overwrite a concurrent change from another site.
+            syncAndRespond(callback);
+          } else {
+            declareTable(table, isDefault, callback);
+          }
+        });
+  }
+
+  /**
+   * A default setting is written only if no other declaration has arrived since the catalog's read.
+   */
+  private void declareTable(Catalog.Table table, boolean isDefault, Consumer<Response> callback) {
+    putDefinition(
+        Catalog.getTableKey(table.name()),
+        Catalog.toDefinition(table),
+        isDefault ? Requirement.ABSENT : Requirement.NONE,
+        response -> {
+          if (response instanceof Failure failure
+              && failure.code() == ErrorCode.PRECONDITION_FAILED) {
+            syncAndRespond(callback);
+          } else {
+            callback.accept(response);
+          }
+        });
+  }
+
+  public void putIndex(Request.PutIndex request, Consumer<Response> callback) {
+    var index = new IndexDefinition(request.table(), request.index(), request.fields());
+    String key = Catalog.getIndexKey(index.table(), index.name());
+    putDefinition(key, Catalog.toDefinition(index.fields()), Requirement.NONE, callback);
+  }
+
+  public void dropIndex(IndexDefinition index, Consumer<Response> callback) {
+    deleteDefinition(Catalog.getIndexKey(index.table(), index.name()), callback);
+  }
+
+  /** Describes {@code indexes}. One is ready if all shards that answer have built it. */
+  public void describeIndexes(
+      List<IndexDefinition> indexes, Consumer<List<Response.IndexInfo>> callback) {
+    syncAllShards(
+        /* awaitsBuild= */ false,
+        building ->
+            callback.accept(
+                indexes.stream()
+                    .map(
+                        index ->
+                            new Response.IndexInfo(
+                                index.name(), index.fields(), !building.contains(index)))
+                    .toList()));
+  }
+
+  /** Writes a definition, and responds once every reachable shard of the site uses it. */
+  void putDefinition(
+      String key, Value definition, Requirement require, Consumer<Response> callback) {
+    writeAndSync(createPut(key, definition, require), callback);
+  }
+
+  void deleteDefinition(String key, Consumer<Response> callback) {
+    writeAndSync(new Request.DeleteRecord(Limits.SYSTEM_TABLE, key, null, null), callback);
+  }
+
+  private static Request.RecordWrite createPut(String key, Value definition, Requirement require) {
+    Update.Builder update = Update.builder().set(Catalog.DEFINITION_FIELD, definition);
+    return new Request.UpdateRecord(
+        Limits.SYSTEM_TABLE, key, update.require(require).build(), null);
+  }
+
+  private void writeAndSync(Request.RecordWrite request, Consumer<Response> callback) {
+    writes.write(
+        SYSTEM_TABLE,
+        request,
+        result -> {
+          if (result instanceof Failure) {
+            callback.accept(result);
+          } else {
+            syncAndRespond(callback);
+          }
+        });
+  }
+
+  private void syncAndRespond(Consumer<Response> callback) {
+    syncAllShards(/* awaitsBuild= */ true, _ -> callback.accept(new Response.Done()));
+  }
+
+  /** Calls back with the indexes that some shard is building. Shards that fail are left out. */
+  private void syncAllShards(boolean awaitsBuild, Consumer<Set<IndexDefinition>> callback) {
+    siteClient.broadcast(
+        _ -> new ReplicaRequest.SyncCatalog(awaitsBuild),
+        SYNC_TIMEOUT,
+        replies -> {
+          Set<IndexDefinition> building = new HashSet<>();
+          for (ReplicaReply reply : replies.values()) {
+            if (reply instanceof ReplicaReply.CatalogSynced synced) {
+              building.addAll(synced.buildingIndexes());
+            }
+          }
+          callback.accept(building);
+        });
+  }
+}

@@ -1,0 +1,179 @@
+package io.curie.shard.admin;
+
+import io.curie.control.api.AdminArguments;
+import io.curie.control.api.SiteDirectory;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.Row;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.Limits;
+import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import io.curie.shard.replica.RecordExecutor;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
+import io.curie.shard.rpc.Scatter;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/** The administrative operations that move the rows of backups and report on erasures. */
+public record MaintenanceService(SiteClient siteClient, SiteDirectory directory) {
+  private static final Duration PURGE_CHECK_TIMEOUT = Duration.ofSeconds(2);
+
+  public static boolean serves(String operation) {
+    return operation.equals("backup.read")
+        || operation.equals("backup.write")
+        || operation.startsWith("salvage.")
+        || operation.startsWith("erasure.");
+  }
+
+  public void execute(String operation, AdminArguments arguments, Consumer<Response> callback) {
+    switch (operation) {
+      case "backup.read" -> readBackupPage(arguments, callback);
+      case "backup.write" -> stageRestoredChunk(arguments, callback);
+      case "salvage.stop" -> new SalvageService(siteClient, directory).stopSite(callback);
+      case "salvage.read" ->
+          new SalvageService(siteClient, directory).readPage(arguments, callback);
+      case "erasure.filter" ->
+          findErasedKeys(
+              resolveKeys(arguments.getString("table"), arguments.getStrings("keys")),
+              callback,
+              keys -> respond(Map.of("keys", keys), callback));
+      case "erasure.status" -> describeErasure(arguments, callback);
+      default -> throw CurieException.invalidRequest("unknown operation " + operation);
+    }
+  }
+
+  private void readBackupPage(AdminArguments arguments, Consumer<Response> callback) {
+    int partition = (int) arguments.getLong("partition", 0, getPartitionCount() - 1);
+    var request =
+        new ReplicaRequest.ReadBackupPage(
+            partition,
+            arguments.getLong("id", 1, Long.MAX_VALUE),
+            arguments.decode("known_sequences", VersionVector::decode),
+            arguments.contains("after") ? arguments.decode("after", RecordKey::decode) : null);
+    Scatter.start(
+        siteClient,
+        partition,
+        ReplicaReply.BackedUp.class,
+        request,
+        reply -> respond(Map.of("page", AdminArguments.encode(reply.page()::encode)), callback),
+        callback);
+  }
+
+  private void stageRestoredChunk(AdminArguments arguments, Consumer<Response> callback) {
+    RowChunk chunk = arguments.decode("chunk", this::decodeChunk);
+    Scatter.start(
+        siteClient,
+        chunk.partition(),
+        ReplicaReply.Confirmed.class,
+        new ReplicaRequest.StageRestoredChunk(chunk),
+        _ -> respond(Map.of(), callback),
+        callback);
+  }
+
+  /** A row that cannot be joined would stop every replica, so each one is joined here first. */
+  private RowChunk decodeChunk(ByteReader reader) {
+    var chunk = RowChunk.decode(reader);
+    RecordKey lastKey = chunk.afterKey();
+    boolean isValid =
+        chunk.partition() >= 0
+            && chunk.partition() < getPartitionCount()
+            && (lastKey == null) == (chunk.pinSequences() != null);
+    for (Row row : Row.decodeAll(chunk.rows())) {
+      isValid &=
+          (lastKey == null || lastKey.compareTo(row.key()) < 0)
+              && siteClient.getPartition(row.key().getTable(), row.key().getKey())
+                  == chunk.partition()
+              && !(CrdtRecord.EMPTY
+                      .join(VersionVector.EMPTY, row.diff(), VersionVector.EMPTY)
+                      .isEmpty()
+                  && chunk.end().isFullSync());
+      lastKey = row.key();
+    }
+    if (!isValid || !Objects.equals(lastKey, chunk.end().lastKey())) {
+      throw new MalformedDataException("chunk is not part of a catch-up of its partition");
+    }
+    return chunk;
+  }
+
+  private void describeErasure(AdminArguments arguments, Consumer<Response> callback) {
+    List<PartitionKey> keys =
+        resolveKeys(arguments.getString("table"), List.of(arguments.getString("key")));
+    findErasedKeys(
+        keys,
+        callback,
+        erasedKeys -> {
+          if (erasedKeys.isEmpty()) {
+            respond(Map.of("state", "not_erased", "pending_nodes", List.of()), callback);
+          } else {
+            checkPurge(keys.getFirst(), callback);
+          }
+        });
+  }
+
+  /** Asks every node, because one that has no replica now may have had one. */
+  private void checkPurge(PartitionKey key, Consumer<Response> callback) {
+    int shardIndex = siteClient.environment().cluster().getShardIndex(key.partition());
+    siteClient.broadcast(
+        _ -> new ReplicaRequest.CheckPurge(key),
+        PURGE_CHECK_TIMEOUT,
+        replies -> {
+          Set<Integer> pendingNodeIds = new TreeSet<>();
+          directory.getLayout().nodes().forEach(node -> pendingNodeIds.add(node.id()));
+          replies.forEach(
+              (shard, reply) -> {
+                if (shard.shard() == shardIndex && reply instanceof ReplicaReply.Confirmed) {
+                  pendingNodeIds.remove(shard.node());
+                }
+              });
+          String state = pendingNodeIds.isEmpty() ? "purged" : "purging";
+          respond(Map.of("state", state, "pending_nodes", pendingNodeIds), callback);
+        });
+  }
+
+  private void findErasedKeys(
+      List<PartitionKey> keys, Consumer<Response> onFailure, Consumer<List<String>> onSuccess) {
+    Scatter.start(
+        siteClient,
+        /* reservation= */ null,
+        RecordExecutor.getPartitions(keys),
+        ReplicaReply.ErasedKeys.class,
+        partitions ->
+            new ReplicaRequest.FindErasedKeys(
+                keys.stream().filter(key -> partitions.get(key.partition())).toList()),
+        parts ->
+            onSuccess.accept(
+                parts.stream()
+                    .flatMap(part -> part.reply().keys().stream())
+                    .map(RecordKey::getKey)
+                    .toList()),
+        onFailure);
+  }
+
+  private List<PartitionKey> resolveKeys(String table, List<String> keys) {
+    Limits.checkName("table", table);
+    Limits.checkItemCount("keys", keys.size());
+    keys.forEach(Limits::checkKey);
+    return keys.stream().map(key -> siteClient.getPartitionKey(table, key)).toList();
+  }
+
+  private int getPartitionCount() {
+    return siteClient.environment().cluster().partitionCount();
+  }
+
+  private static void respond(Map<String, ?> result, Consumer<Response> callback) {
+    callback.accept(new Response.Admin(Value.from(result)));
+  }
+}

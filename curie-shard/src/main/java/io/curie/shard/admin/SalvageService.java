@@ -1,0 +1,101 @@
+package io.curie.shard.admin;
+
+import io.curie.control.api.AdminArguments;
+import io.curie.control.api.SiteDirectory;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.multiraft.StoppedReplica;
+import io.curie.partition.catchup.BackupPage;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import io.curie.runtime.Address;
+import io.curie.runtime.ClusterConfig;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Reads what a damaged site still holds. It needs no quorum: it stops every replica, and reads each
+ * partition from the one with the most recent log.
+ */
+record SalvageService(SiteClient siteClient, SiteDirectory directory) {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(4);
+
+  /** Answers with the node to read each partition from, which is -1 if none has a state. */
+  void stopSite(Consumer<Response> callback) {
+    siteClient.broadcast(
+        _ -> new ReplicaRequest.StopReplicas(),
+        CALL_TIMEOUT,
+        replies -> callback.accept(new Response.Admin(Value.from(describeReplicas(replies)))));
+  }
+
+  void readPage(AdminArguments arguments, Consumer<Response> callback) {
+    ClusterConfig cluster = siteClient.environment().cluster();
+    int partition = (int) arguments.getLong("partition", 0, cluster.partitionCount() - 1);
+    int nodeId = (int) arguments.getLong("node", 0, Integer.MAX_VALUE);
+    if (directory.getLayout().findNode(nodeId) == null) {
+      throw CurieException.invalidRequest("the site has no node " + nodeId);
+    }
+    siteClient
+        .calls()
+        .call(
+            new Address(
+                siteClient.environment().address().site(),
+                nodeId,
+                cluster.getShardIndex(partition)),
+            new ReplicaRequest.ReadSalvagePage(
+                partition,
+                arguments.contains("after") ? arguments.decode("after", RecordKey::decode) : null),
+            siteClient.getDeadlineNanos(CALL_TIMEOUT),
+            reply ->
+                callback.accept(
+                    reply instanceof ReplicaReply.BackedUp(BackupPage page)
+                        ? new Response.Admin(
+                            Value.from(Map.of("page", AdminArguments.encode(page::encode))))
+                        : new Response.Failure(
+                            ErrorCode.NO_QUORUM,
+                            "node %d has no stopped replica of partition %d"
+                                .formatted(nodeId, partition))));
+  }
+
+  private Map<String, ?> describeReplicas(Map<Address, ReplicaReply> replies) {
+    ClusterConfig cluster = siteClient.environment().cluster();
+    List<Integer> sourceNodeIds =
+        new ArrayList<>(Collections.nCopies(cluster.partitionCount(), -1));
+    Map<Integer, StoppedReplica> newestReplicas = new HashMap<>();
+    Set<Integer> silentNodeIds = new TreeSet<>();
+    VersionVector vector = VersionVector.EMPTY;
+    for (Map.Entry<Address, ReplicaReply> reply : replies.entrySet()) {
+      if (reply.getValue() instanceof ReplicaReply.Stopped stopped) {
+        vector = vector.max(stopped.version());
+        for (StoppedReplica replica : stopped.replicas()) {
+          StoppedReplica newest = newestReplicas.get(replica.groupId());
+          if (newest == null || StoppedReplica.BY_LOG_POSITION.compare(replica, newest) > 0) {
+            newestReplicas.put(replica.groupId(), replica);
+            sourceNodeIds.set(replica.groupId(), reply.getKey().node());
+          }
+        }
+      } else {
+        silentNodeIds.add(reply.getKey().node());
+      }
+    }
+    return Map.of(
+        "site", cluster.sites().get(siteClient.environment().address().site()).name(),
+        "cluster", cluster.getFingerprint(),
+        "actor", directory.getLayout().actor(),
+        "vector", AdminArguments.encode(vector::encode),
+        "source_nodes", sourceNodeIds,
+        "silent_nodes", silentNodeIds);
+  }
+}

@@ -1,0 +1,139 @@
+package io.curie.shard.admin;
+
+import io.curie.crdt.RecordKey;
+import io.curie.partition.Partition;
+import io.curie.partition.RangeDigest;
+import io.curie.protocol.ErrorCode;
+import io.curie.records.IndexCheck;
+import io.curie.records.IndexDefinition;
+import io.curie.records.IndexStore;
+import io.curie.runtime.Scheduler;
+import io.curie.shard.replica.ReadBatcher;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ShardReport;
+import io.curie.shard.rpc.ShardReport.IndexMismatch;
+import io.curie.shard.rpc.ShardReport.ReplicaDigest;
+import io.curie.storage.Store;
+import io.curie.storage.StoreSnapshot;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes this shard's replicas and compares its indexes with a full scan, on a snapshot. */
+public final class ShardVerifier {
+  private static final int STEP_BYTES = 512 << 10;
+
+  private final Scheduler scheduler;
+  private final ReadBatcher readBatcher;
+  private final Store store;
+  private final IndexStore indexes;
+
+  /** Each does a bounded amount of work, and returns true when it has finished. */
+  private final Queue<BooleanSupplier> tasks = new ArrayDeque<>();
+
+  public ShardVerifier(
+      Scheduler scheduler, ReadBatcher readBatcher, Store store, IndexStore indexes) {
+    this.scheduler = scheduler;
+    this.readBatcher = readBatcher;
+    this.store = store;
+    this.indexes = indexes;
+  }
+
+  public void verifyShard(ReplicaRequest.VerifyShard request, Consumer<ReplicaReply> callback) {
+    readBatcher.await(
+        request.partitions(),
+        callback,
+        replicas -> {
+          if (tasks.isEmpty()) {
+            start(request.partitions(), replicas, callback);
+          } else {
+            callback.accept(new ReplicaReply.Failed(ErrorCode.OVERLOADED, "a verify is running"));
+          }
+        });
+  }
+
+  private void start(
+      BitSet partitions, ReadBatcher.Replicas replicas, Consumer<ReplicaReply> callback) {
+    var report = new ShardReport(new ArrayList<>(), new ArrayList<>());
+    StoreSnapshot snapshot = store.openSnapshot();
+    for (int partition : partitions.stream().toArray()) {
+      Partition replica = replicas.get(partition);
+      if (!replica.isIndexing()) {
+        tasks.add(
+            new DigestTask(snapshot, partition, replica.getChangePosition(), report.digests()));
+      }
+    }
+    for (IndexDefinition index : indexes.getDefinitions()) {
+      if (indexes.isReady(index)) {
+        IndexCheck check = indexes.startCheck(index, partitions);
+        tasks.add(() -> continueCheck(index, check, report.mismatches()));
+      }
+    }
+    tasks.add(
+        () -> {
+          snapshot.close();
+          callback.accept(report);
+          return true;
+        });
+    runStep();
+  }
+
+  private void runStep() {
+    if (tasks.element().getAsBoolean()) {
+      tasks.remove();
+    }
+    if (!tasks.isEmpty()) {
+      scheduler.schedule(Duration.ZERO, this::runStep);
+    }
+  }
+
+  private static boolean continueCheck(
+      IndexDefinition index, IndexCheck check, List<IndexMismatch> mismatches) {
+    if (!check.step()) {
+      return false;
+    }
+    if (!check.isConsistent()) {
+      mismatches.add(new IndexMismatch(index, check.getMismatchedKeys()));
+    }
+    check.close();
+    return true;
+  }
+
+  private static final class DigestTask implements BooleanSupplier {
+    final StoreSnapshot snapshot;
+    final int partition;
+    final long changePosition;
+    final List<ReplicaDigest> results;
+    @Nullable RecordKey lastKey;
+    long digest;
+    long tombstoneCount;
+
+    DigestTask(
+        StoreSnapshot snapshot, int partition, long changePosition, List<ReplicaDigest> results) {
+      this.snapshot = snapshot;
+      this.partition = partition;
+      this.changePosition = changePosition;
+      this.results = results;
+    }
+
+    @Override
+    public boolean getAsBoolean() {
+      RangeDigest range = RangeDigest.compute(snapshot, partition, lastKey, STEP_BYTES);
+      digest += range.digest();
+      tombstoneCount += range.tombstoneCount();
+      lastKey = range.lastKey();
+      if (lastKey != null) {
+        return false;
+      }
+      results.add(new ReplicaDigest(partition, changePosition, digest, tombstoneCount));
+      return true;
+    }
+  }
+}

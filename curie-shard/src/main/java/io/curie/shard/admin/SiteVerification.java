@@ -1,0 +1,88 @@
+package io.curie.shard.admin;
+
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import io.curie.runtime.Address;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ShardReport;
+import io.curie.shard.rpc.ShardReport.IndexMismatch;
+import io.curie.shard.rpc.ShardReport.ReplicaDigest;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The {@code verify} operation: checks every replica in the site, not just those that reads use.
+ */
+public final class SiteVerification {
+  private static final Duration TIMEOUT = Duration.ofHours(12);
+
+  private SiteVerification() {}
+
+  public static void start(SiteClient siteClient, Consumer<Response> callback) {
+    siteClient.broadcast(
+        shard -> new ReplicaRequest.VerifyShard(siteClient.selector().getPartitions(shard)),
+        TIMEOUT,
+        replies -> callback.accept(new Response.Admin(summarize(siteClient, replies))));
+  }
+
+  private static Value summarize(SiteClient siteClient, Map<Address, ReplicaReply> replies) {
+    int partitionCount = siteClient.environment().cluster().partitionCount();
+    List<List<ReplicaDigest>> digestsByPartition = new ArrayList<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      digestsByPartition.add(new ArrayList<>());
+    }
+    List<Object> indexMismatches = new ArrayList<>();
+    replies.forEach(
+        (shard, reply) -> {
+          if (reply instanceof ShardReport report) {
+            report.digests().forEach(each -> digestsByPartition.get(each.partition()).add(each));
+            report.mismatches().forEach(each -> indexMismatches.add(describe(shard, each)));
+          }
+        });
+    List<Integer> diverged = new ArrayList<>();
+    List<Integer> unverified = new ArrayList<>();
+    long tombstoneCount = 0;
+    for (int partition = 0; partition < partitionCount; partition++) {
+      List<ReplicaDigest> digests = digestsByPartition.get(partition);
+      long positionCount = digests.stream().map(ReplicaDigest::changePosition).distinct().count();
+      long stateCount =
+          digests.stream()
+              .map(each -> List.of(each.changePosition(), each.digest()))
+              .distinct()
+              .count();
+      tombstoneCount += digests.stream().mapToLong(ReplicaDigest::tombstoneCount).max().orElse(0);
+      if (stateCount > positionCount) {
+        diverged.add(partition);
+      } else if (positionCount > 1
+          || digests.size() < siteClient.selector().countReplicas(partition)) {
+        unverified.add(partition);
+      }
+    }
+    return Value.from(
+        Map.of(
+            "consistent",
+            indexMismatches.isEmpty() && diverged.isEmpty(),
+            "index_mismatches",
+            indexMismatches,
+            "diverged_partitions",
+            diverged,
+            "unverified_partitions",
+            unverified,
+            "tombstone_count",
+            tombstoneCount));
+  }
+
+  private static Map<String, Object> describe(Address shard, IndexMismatch mismatch) {
+    return Map.of(
+        "node", shard.node(),
+        "table", mismatch.index().table(),
+        "index", mismatch.index().name(),
+        "keys", mismatch.keys().stream().map(RecordKey::getKey).toList());
+  }
+}

@@ -1,0 +1,30 @@
+package io.curie.shard.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bearer token's permissions. The token itself is stored nowhere.
+ *
+ * @param tables the tables that the credential is limited to; empty for all
+ * @param tokenHash the result of {@link #hashToken}
+ */
+public record Credential(String name, Role role, List<String> tables, String tokenHash) {
+  /** Returns the hexadecimal SHA-256 of {@code token}. Tokens are random, so it needs no salt. */
+  public static String hashToken(String token) {
+    return Hashing.sha256().hashString(token, UTF_8).toString();
+  }
+
+  /**
+   * Returns whether this credential permits an operation that needs {@code requiredRole}.
+   *
+   * @param table null for an operation on the whole cluster, which no table scope permits
+   */
+  public boolean allows(Role requiredRole, @Nullable String table) {
+    return role.compareTo(requiredRole) >= 0
+        && (tables.isEmpty() || (table != null && tables.contains(table)));
+  }
+}

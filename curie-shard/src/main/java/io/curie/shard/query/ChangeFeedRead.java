@@ -1,0 +1,181 @@
+package io.curie.shard.query;
+
+import io.curie.crdt.Actor;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Change;
+import io.curie.shard.replica.ChangeExecutor;
+import io.curie.shard.replica.Tokens;
+import io.curie.shard.rpc.CallCodecs;
+import io.curie.shard.rpc.PageSource;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplyBudget.Reservation;
+import io.curie.shard.rpc.Scatter;
+import io.curie.shard.rpc.Scatter.Part;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects one page of a table's change feed.
+ *
+ * <p>A feed starts by noting each partition's change position and then scans the table, so a change
+ * is in the scan, after the position, or both. Pages of the scan carry changes too, which keeps the
+ * positions from expiring during a long scan.
+ *
+ * <pre>
+ * cursor payload = int32(actor) list(varint position) nullable(PageCursor of the scan)
+ * </pre>
+ */
+public final class ChangeFeedRead {
+  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(250);
+
+  private final SiteClient siteClient;
+  private final Tokens tokens;
+  private final int actor;
+  private final Request.ReadChanges request;
+  private final Consumer<Response> callback;
+  private final Reservation reservation;
+  private final long deadlineNanos;
+  private final Map<String, Change> changesByKey = new LinkedHashMap<>();
+  private List<Long> positions = List.of();
+  private @Nullable PageCursor scanCursor;
+  private Duration pollInterval = MIN_POLL_INTERVAL;
+
+  /**
+   * Prepares a read in the site incarnation {@code actor}.
+   *
+   * @throws CurieException if the request's cursor is invalid here
+   */
+  public ChangeFeedRead(
+      SiteClient siteClient,
+      Tokens tokens,
+      int actor,
+      Request.ReadChanges request,
+      Consumer<Response> callback) {
+    this.siteClient = siteClient;
+    this.tokens = tokens;
+    this.actor = actor;
+    this.request = request;
+    reservation = siteClient.replies().createReservation();
+    this.callback = reservation.releaseBefore(callback);
+    deadlineNanos = siteClient.getDeadlineNanos(Duration.ofMillis(request.waitMillis()));
+    byte[] cursor = request.cursor();
+    if (cursor == null) {
+      scanCursor = PageCursor.createInitial(siteClient.getAllPartitions());
+      return;
+    }
+    ByteReader payload =
+        tokens.verify(getScope(), cursor, "cursor is malformed or belongs to another feed");
+    int cursorActor = payload.readInt();
+    if (Actor.getSite(cursorActor) != Actor.getSite(actor)) {
+      throw CurieException.invalidRequest("cursor belongs to another site");
+    } else if (cursorActor != actor) {
+      throw ChangeExecutor.CURSOR_EXPIRED.toException();
+    }
+    positions = CallCodecs.readPositions(payload);
+    scanCursor = payload.readNullable(PageCursor::decode);
+  }
+
+  public void startRound() {
+    int limit = scanCursor == null ? request.limit() : Math.ceilDiv(request.limit(), 2);
+    Scatter.start(
+        siteClient,
+        reservation,
+        siteClient.getAllPartitions(),
+        ReplicaReply.Changes.class,
+        subset -> createRequest(subset, limit),
+        parts -> mergeParts(parts, limit),
+        callback);
+  }
+
+  private ReplicaRequest createRequest(BitSet subset, int limit) {
+    int share = Math.max(1, limit * subset.cardinality() / getPartitionCount());
+    List<Long> subsetPositions =
+        positions.isEmpty() ? List.of() : subset.stream().mapToObj(positions::get).toList();
+    return new ReplicaRequest.ReadChanges(subset, request.table(), subsetPositions, share);
+  }
+
+  private void mergeParts(List<Part<ReplicaReply.Changes>> parts, int limit) {
+    if (positions.isEmpty()) {
+      positions = new ArrayList<>(Collections.nCopies(getPartitionCount(), 0L));
+    }
+    Collections.shuffle(parts, siteClient.environment().random());
+    boolean hasMore = false;
+    long sizeBytes = 0;
+    long maxBytes = siteClient.replies().getLimits().maxResponseBytes() / 2;
+    for (Part<ReplicaReply.Changes> part : parts) {
+      ReplicaReply.Changes reply = part.reply();
+      if (changesByKey.size() + reply.changes().size() > limit || sizeBytes > maxBytes) {
+        continue; // Its positions stay, so a later page has these changes.
+      }
+      hasMore |= reply.hasMore();
+      for (Change change : reply.changes()) {
+        changesByKey.put(change.key(), change);
+      }
+      sizeBytes += reply.getSizeBytes();
+      var newPositions = reply.positions().iterator();
+      part.partitions().stream().forEach(id -> positions.set(id, newPositions.next()));
+    }
+
+    reservation.shrinkTo(sizeBytes);
+    if (scanCursor != null && changesByKey.size() < request.limit()) {
+      continueScan(scanCursor, sizeBytes);
+    } else {
+      respondOrPoll(hasMore);
+    }
+  }
+
+  private void continueScan(PageCursor cursor, long changeBytes) {
+    var source = new PageSource.AllRecords(request.table());
+    int limit = request.limit() - changesByKey.size();
+    Consumer<PageRead.Result> onPage =
+        page -> {
+          for (RecordData record : QueryService.getRecords(page)) {
+            changesByKey.put(record.key(), new Change(record.key(), record));
+          }
+          scanCursor = page.cursor();
+          respondOrPoll(/* hasMore= */ true);
+        };
+    var parameters = new PageRead.Parameters(source, limit, true, null);
+    new PageRead(siteClient, reservation, changeBytes, parameters, cursor, onPage, callback)
+        .startRound();
+  }
+
+  /** An empty page means that the feed is drained, so changes of other tables are skipped first. */
+  private void respondOrPoll(boolean hasMore) {
+    if (!changesByKey.isEmpty() || (!hasMore && siteClient.hasPassed(deadlineNanos))) {
+      ByteWriter payload = CallCodecs.writePositions(positions, new ByteWriter().writeInt(actor));
+      byte[] cursor =
+          tokens.sign(getScope(), payload.writeNullable(scanCursor, PageCursor::encode));
+      callback.accept(new Response.ChangePage(List.copyOf(changesByKey.values()), cursor));
+    } else if (hasMore) {
+      siteClient.schedule(Duration.ZERO, this::startRound);
+    } else {
+      siteClient.schedule(pollInterval, this::startRound);
+      pollInterval = Collections.min(List.of(pollInterval.multipliedBy(2), MAX_POLL_INTERVAL));
+    }
+  }
+
+  /** The first byte is no {@link PageSource}'s tag, so no other cursor has this scope. */
+  private byte[] getScope() {
+    return new ByteWriter().writeByte(0xFF).writeString(request.table()).toByteArray();
+  }
+
+  private int getPartitionCount() {
+    return siteClient.environment().cluster().partitionCount();
+  }
+}

@@ -1,0 +1,199 @@
+package io.curie.shard.query;
+
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Response.Failure;
+import io.curie.records.HitOrder;
+import io.curie.records.IndexHit;
+import io.curie.shard.rpc.PageSource;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaReply.Row;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplyBudget.Reservation;
+import io.curie.shard.rpc.Scatter;
+import io.curie.shard.rpc.Scatter.Part;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects one page of a query, scan or conflict list.
+ *
+ * <p>Partitions are visited in groups, and the hits of a group are merged in the source's order. An
+ * ordered read has one group of all partitions. An unordered one starts with the partitions of one
+ * shard, and then adds as many shards as the hits so far suggest it needs.
+ */
+final class PageRead {
+  /** What to read. Rows have the {@code fields} of their records if {@code includesRecords}. */
+  record Parameters(
+      PageSource source, int limit, boolean includesRecords, @Nullable List<FieldPath> fields) {}
+
+  /**
+   * A page, which is short only at the end or at the size limit of a response.
+   *
+   * @param cursor null if no row follows
+   */
+  record Result(List<Row> rows, @Nullable PageCursor cursor, boolean isIndexing) {}
+
+  /** So few partitions, as after a directory lookup, are not worth a second round. */
+  private static final int MAX_SINGLE_GROUP_PARTITION_COUNT = 4;
+
+  private static final int SPARE_DEVIATION_COUNT = 3;
+
+  private final SiteClient siteClient;
+  private final Reservation reservation;
+  private final Parameters parameters;
+  private final HitOrder order;
+  private final Consumer<Result> onSuccess;
+  private final Consumer<? super Failure> onFailure;
+  private final List<Row> rows = new ArrayList<>();
+  private final BitSet unvisited;
+  private BitSet current;
+  private @Nullable IndexHit position;
+  private long sizeBytes;
+  private int visitedShardCount;
+  private boolean isIndexing;
+
+  /** {@code heldBytes} is the size of what the response holds besides this page. */
+  PageRead(
+      SiteClient siteClient,
+      Reservation reservation,
+      long heldBytes,
+      Parameters parameters,
+      PageCursor cursor,
+      Consumer<Result> onSuccess,
+      Consumer<? super Failure> onFailure) {
+    this.siteClient = siteClient;
+    this.reservation = reservation;
+    sizeBytes = heldBytes;
+    this.parameters = parameters;
+    this.onSuccess = onSuccess;
+    this.onFailure =
+        failure -> {
+          rows.clear(); // Pending calls still refer to this object.
+          onFailure.accept(failure);
+        };
+    order = parameters.source().order();
+    unvisited = (BitSet) cursor.unvisited().clone();
+    current = cursor.current();
+    position = cursor.position();
+  }
+
+  void startRound() {
+    if (current.isEmpty()) {
+      current = selectGroup();
+      unvisited.andNot(current);
+    } else if (position != null && !(parameters.source() instanceof PageSource.Matches)) {
+      narrowGroup(position.partition());
+    }
+    // One row beyond the limit shows whether the page is the last.
+    int rowCount = parameters.limit() + 1 - rows.size();
+    IndexHit after = position;
+    Scatter.start(
+        siteClient,
+        reservation,
+        current,
+        ReplicaReply.Page.class,
+        subset ->
+            new ReplicaRequest.ReadPage(
+                subset,
+                parameters.source(),
+                after,
+                getPartRowCount(rowCount, subset),
+                parameters.includesRecords(),
+                parameters.fields()),
+        this::mergeParts,
+        onFailure);
+  }
+
+  /**
+   * Keys are hashed to partitions, so a shard's share of the next {@code rowCount} rows of an
+   * ordered read is binomial. A shard that has more than it was asked for costs another round.
+   */
+  private int getPartRowCount(int rowCount, BitSet subset) {
+    if (order == HitOrder.UNORDERED) {
+      return rowCount;
+    }
+    double mean = (double) rowCount * subset.cardinality() / current.cardinality();
+    return Math.min(rowCount, (int) (mean + SPARE_DEVIATION_COUNT * Math.sqrt(mean)) + 3);
+  }
+
+  /**
+   * A scan's rows are ordered by partition, so those of later partitions would be read and dropped
+   * in every round until {@code partition} ends.
+   */
+  private void narrowGroup(int partition) {
+    current.stream().filter(other -> other > partition).forEach(unvisited::set);
+    current = new BitSet();
+    current.set(partition);
+  }
+
+  private BitSet selectGroup() {
+    if (order != HitOrder.UNORDERED
+        || unvisited.cardinality() <= MAX_SINGLE_GROUP_PARTITION_COUNT) {
+      return (BitSet) unvisited.clone();
+    }
+    var group = new BitSet();
+    for (var assignment :
+        siteClient.selector().selectReplicas(unvisited, Map.of(), estimateFanOut())) {
+      group.or(assignment.partitions());
+      visitedShardCount++;
+    }
+    return group;
+  }
+
+  /** Returns the number of shards that probably hold the missing rows. */
+  private int estimateFanOut() {
+    if (visitedShardCount == 0) {
+      return 1;
+    }
+    int missingCount = parameters.limit() + 1 - rows.size();
+    return Math.ceilDiv(missingCount * visitedShardCount, Math.max(1, rows.size()));
+  }
+
+  private void mergeParts(List<Part<ReplicaReply.Page>> parts) {
+    IndexHit end = null;
+    List<Row> candidates = new ArrayList<>();
+    for (Part<ReplicaReply.Page> part : parts) {
+      IndexHit partEnd = part.reply().end();
+      if (partEnd != null && (end == null || order.compare(partEnd, end) < 0)) {
+        end = partEnd;
+      }
+      candidates.addAll(part.reply().rows());
+      isIndexing |= part.reply().isIndexing();
+    }
+    if (parts.size() > 1) {
+      candidates.sort(Comparator.comparing(Row::hit, order));
+    }
+    long maxBytes = siteClient.replies().getLimits().maxResponseBytes();
+    for (Row row : candidates) {
+      if (end != null && order.compare(row.hit(), end) > 0) {
+        break; // Another shard may have rows before this one.
+      }
+      if (rows.size() == parameters.limit()
+          || (!rows.isEmpty() && sizeBytes + row.getSizeBytes() > maxBytes)) {
+        onSuccess.accept(
+            new Result(rows, new PageCursor(unvisited, current, position), isIndexing));
+        return;
+      }
+      rows.add(row);
+      sizeBytes += row.getSizeBytes();
+      position = row.hit();
+    }
+    position = end;
+    reservation.shrinkTo(sizeBytes);
+    if (end != null) {
+      siteClient.schedule(Duration.ZERO, this::startRound); // Other events run between the slices.
+    } else if (unvisited.isEmpty()) {
+      onSuccess.accept(new Result(rows, null, isIndexing));
+    } else {
+      current = new BitSet();
+      startRound();
+    }
+  }
+}

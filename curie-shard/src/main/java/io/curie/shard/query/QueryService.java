@@ -1,0 +1,248 @@
+package io.curie.shard.query;
+
+import io.curie.control.api.EpochService;
+import io.curie.crdt.IndexTerms;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.records.HitOrder;
+import io.curie.records.IndexDefinition;
+import io.curie.runtime.ClusterConfig;
+import io.curie.shard.replica.Tokens;
+import io.curie.shard.routing.TermRouter;
+import io.curie.shard.rpc.CountQuery;
+import io.curie.shard.rpc.PageSource;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaReply.Route;
+import io.curie.shard.rpc.ReplicaReply.Row;
+import io.curie.shard.rpc.ReplyBudget.Reservation;
+import io.curie.shard.rpc.SiteClient;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway side of queries, counts, scans and conflict lists. Its methods throw {@link
+ * CurieException} for an invalid request, before they start anything.
+ */
+public final class QueryService {
+  /** A smaller site covers all partitions with two nodes, so routing would save no call. */
+  private static final int MIN_ROUTING_NODE_COUNT = 7;
+
+  private interface ResponseFactory {
+    Response create(PageRead.Result page, byte @Nullable [] cursor);
+  }
+
+  private final SiteClient siteClient;
+  private final EpochService epochs;
+  private final Tokens tokens;
+  private final SiteCounter counter;
+  private final TermRouter router;
+  private @Nullable List<Long> namedTimes;
+  private Map<String, Long> timesBySiteName = Map.of();
+
+  public QueryService(
+      SiteClient siteClient, EpochService epochs, Tokens tokens, SiteCounter counter) {
+    this.siteClient = siteClient;
+    this.epochs = epochs;
+    this.tokens = tokens;
+    this.counter = counter;
+    router = new TermRouter(siteClient);
+  }
+
+  public void query(
+      IndexDefinition index,
+      Request.Query request,
+      boolean allowsStaleness,
+      Consumer<Response> callback) {
+    request.where().resolve(index.fields());
+    if (request.cursor() == null
+        && allowsStaleness
+        && isLargeSite()
+        && router.isSelective(index, request.where())) {
+      router.findRoute(
+          index, request.where(), route -> readMatches(index, request, route, callback), callback);
+    } else {
+      readMatches(index, request, createFullRoute(), callback);
+    }
+  }
+
+  private void readMatches(
+      IndexDefinition index, Request.Query request, Route route, Consumer<Response> callback) {
+    HitOrder order =
+        switch (request.order()) {
+          case ANY -> HitOrder.UNORDERED;
+          case ASCENDING -> HitOrder.ASCENDING;
+          case DESCENDING -> HitOrder.DESCENDING;
+        };
+    boolean includesRecords = request.fields() != null;
+    var source = new PageSource.Matches(index, request.where(), order);
+    readPage(
+        new PageRead.Parameters(source, request.limit(), includesRecords, request.fields()),
+        openCursor(source, request.cursor(), route.partitions()),
+        callback,
+        (page, cursor) -> {
+          if (cursor != null && page.rows().size() < request.limit()) {
+            // A query's page may be short only at the end.
+            return siteClient.replies().getLimits().createTooLargeFailure();
+          }
+          if (request.cursor() == null && isLargeSite()) {
+            router.recordResult(
+                index, request.where(), cursor == null ? page.rows().size() : Long.MAX_VALUE);
+          }
+          return new Response.QueryPage(
+              getKeys(page),
+              includesRecords ? getRecords(page) : null,
+              cursor,
+              page.isIndexing() || route.isIndexing(),
+              nameSites(route.asOfMillis()));
+        });
+  }
+
+  public void scan(Request.Scan request, Consumer<Response> callback) {
+    var source = new PageSource.AllRecords(request.table());
+    var partitions = new BitSet();
+    siteClient.getAllPartitions().stream()
+        .filter(request.segment()::containsPartition)
+        .forEach(partitions::set);
+    readPage(
+        new PageRead.Parameters(source, request.limit(), true, request.fields()),
+        openCursor(source, request.cursor(), partitions),
+        callback,
+        (page, cursor) -> new Response.RecordPage(getRecords(page), cursor));
+  }
+
+  public void listConflicts(Request.ListConflicts request, Consumer<Response> callback) {
+    var source = new PageSource.Conflicts(request.table());
+    readPage(
+        new PageRead.Parameters(source, request.limit(), false, null),
+        openCursor(source, request.cursor(), siteClient.getAllPartitions()),
+        callback,
+        (page, cursor) -> new Response.KeyPage(getKeys(page), cursor));
+  }
+
+  public void count(
+      IndexDefinition index,
+      Request.Count request,
+      boolean allowsStaleness,
+      Consumer<Response> callback) {
+    request.where().resolve(index.fields());
+    FieldPath groupBy = request.groupBy();
+    int groupFieldIndex = groupBy == null ? -1 : index.fields().indexOf(groupBy);
+    if (groupBy != null && groupFieldIndex < 0) {
+      throw CurieException.invalidRequest(
+          "group_by must be one of the index's fields " + index.fields());
+    }
+    var query = new CountQuery(index, request.where(), groupFieldIndex);
+    Consumer<ReplicaReply> onReply = reply -> callback.accept(createResponse(query, reply));
+    if (!allowsStaleness || !isLargeSite()) {
+      counter.count(query, createFullRoute(), onReply);
+    } else if (router.isSelective(index, request.where())) {
+      router.findRoute(
+          index, request.where(), route -> counter.count(query, route, onReply), callback);
+    } else {
+      counter.countShared(query, onReply);
+    }
+  }
+
+  private Response createResponse(CountQuery query, ReplicaReply reply) {
+    if (!(reply instanceof ReplicaReply.SiteCounts(var counts, List<Long> asOfMillis, _))) {
+      return ((ReplicaReply.Failed) reply).failure();
+    }
+    if (isLargeSite()) {
+      router.recordResult(query.index(), query.where(), counts.total());
+    }
+    List<Response.Group> groups = new ArrayList<>(counts.groups().size());
+    for (ReplicaReply.Group group : counts.groups()) {
+      groups.add(new Response.Group(IndexTerms.decodeGroup(group.term()), group.count()));
+    }
+    return new Response.Counts(counts.total(), groups, counts.isIndexing(), nameSites(asOfMillis));
+  }
+
+  private boolean isLargeSite() {
+    return siteClient.selector().getNodeCount() >= MIN_ROUTING_NODE_COUNT;
+  }
+
+  private Route createFullRoute() {
+    return new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis(), false);
+  }
+
+  private void readPage(
+      PageRead.Parameters parameters,
+      PageCursor cursor,
+      Consumer<Response> callback,
+      ResponseFactory responseFactory) {
+    PageSource source = parameters.source();
+    Reservation reservation = siteClient.replies().createReservation();
+    Consumer<Response> respond = reservation.releaseBefore(callback);
+    Consumer<PageRead.Result> onPage =
+        page -> respond.accept(responseFactory.create(page, signCursor(source, page.cursor())));
+    new PageRead(siteClient, reservation, /* heldBytes= */ 0, parameters, cursor, onPage, respond)
+        .startRound();
+  }
+
+  /** Continues at {@code token}, or if that is null, starts to read {@code partitions}. */
+  private PageCursor openCursor(PageSource source, byte @Nullable [] token, BitSet partitions) {
+    return token == null
+        ? PageCursor.createInitial(partitions)
+        : PageCursor.decode(
+            tokens.verify(
+                getScope(source), token, "cursor is malformed or belongs to another query"));
+  }
+
+  private byte @Nullable [] signCursor(PageSource source, @Nullable PageCursor cursor) {
+    if (cursor == null) {
+      return null;
+    }
+    var payload = new ByteWriter(128);
+    cursor.encode(payload);
+    return tokens.sign(getScope(source), payload);
+  }
+
+  private static byte[] getScope(PageSource source) {
+    var scope = new ByteWriter(128);
+    source.encode(scope);
+    return scope.toByteArray();
+  }
+
+  /** Returns the times of the other sites by name. Consecutive calls mostly have equal times. */
+  private Map<String, Long> nameSites(List<Long> times) {
+    if (!times.equals(namedTimes)) {
+      List<ClusterConfig.Site> sites = siteClient.environment().cluster().sites();
+      Map<String, Long> timesByName = new LinkedHashMap<>();
+      for (int site = 0; site < sites.size(); site++) {
+        if (site != siteClient.environment().address().site()) {
+          timesByName.put(sites.get(site).name(), site < times.size() ? times.get(site) : 0L);
+        }
+      }
+      namedTimes = times;
+      timesBySiteName = Collections.unmodifiableMap(timesByName);
+    }
+    return timesBySiteName;
+  }
+
+  private static List<String> getKeys(PageRead.Result page) {
+    List<String> keys = new ArrayList<>(page.rows().size());
+    for (Row row : page.rows()) {
+      keys.add(row.hit().key().getKey());
+    }
+    return keys;
+  }
+
+  static List<RecordData> getRecords(PageRead.Result page) {
+    List<RecordData> records = new ArrayList<>(page.rows().size());
+    for (Row row : page.rows()) {
+      records.add(Objects.requireNonNull(row.record()));
+    }
+    return records;
+  }
+}

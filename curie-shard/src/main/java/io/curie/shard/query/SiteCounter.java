@@ -1,0 +1,195 @@
+package io.curie.shard.query;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import io.curie.control.api.EpochService;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ErrorCode;
+import io.curie.shard.rpc.CountQuery;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaReply.Counts;
+import io.curie.shard.rpc.ReplicaReply.Route;
+import io.curie.shard.rpc.ReplicaReply.SiteCounts;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplyBudget.Reservation;
+import io.curie.shard.rpc.Scatter;
+import io.curie.shard.rpc.Scatter.Part;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums the shards' counts. In a large site, gateways share the result of each count for up to
+ * {@link SiteClient#MAX_STALENESS}: one shard, chosen by the count's hash, asks the others, and it
+ * and the gateways cache the sum.
+ */
+public final class SiteCounter {
+  private static final int MAX_GROUP_COUNT = 100_000;
+  private static final int MAX_ENTRY_COUNT = 1024;
+  private static final int MAX_ENTRY_BYTES = 8192;
+
+  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+
+  /** A count that serves the requests that arrive before {@code expiryNanos}. */
+  private static final class Entry {
+    final long expiryNanos;
+    final List<Consumer<ReplicaReply>> waiters = new ArrayList<>();
+    @Nullable SiteCounts result;
+
+    Entry(long expiryNanos) {
+      this.expiryNanos = expiryNanos;
+    }
+  }
+
+  private final SiteClient siteClient;
+  private final EpochService epochs;
+
+  /** Roughly in the order of expiry. */
+  private final SequencedMap<HashCode, Entry> entries = new LinkedHashMap<>();
+
+  public SiteCounter(SiteClient siteClient, EpochService epochs) {
+    this.siteClient = siteClient;
+    this.epochs = epochs;
+  }
+
+  /** Counts in the partitions of {@code route}; calls back with {@link SiteCounts} or a failure. */
+  void count(CountQuery query, Route route, Consumer<ReplicaReply> callback) {
+    Reservation reservation = siteClient.replies().createReservation();
+    Consumer<ReplicaReply> respond = reservation.releaseBefore(callback);
+    Scatter.start(
+        siteClient,
+        reservation,
+        route.partitions(),
+        Counts.class,
+        subset -> new ReplicaRequest.CountMatches(subset, query),
+        parts -> respond.accept(sumCounts(parts, route)),
+        failure -> respond.accept(new ReplicaReply.Failed(failure)));
+  }
+
+  /** Like {@link #count} in all partitions, but may share the result with other requests. */
+  void countShared(CountQuery query, Consumer<ReplicaReply> callback) {
+    HashCode key = computeKey(query);
+    if (joinEntry(key, callback)) {
+      return;
+    }
+    int partition =
+        Math.floorMod(key.asLong(), siteClient.environment().cluster().partitionCount());
+    long startNanos = getNowNanos();
+    siteClient
+        .calls()
+        .call(
+            siteClient.selector().selectLeader(partition),
+            new ReplicaRequest.CountSite(query),
+            siteClient.getDeadlineNanos(CALL_TIMEOUT),
+            reply -> {
+              switch (reply) {
+                case SiteCounts counts -> {
+                  storeResult(key, counts, startNanos + counts.validNanos());
+                  callback.accept(counts);
+                }
+                case ReplicaReply.Failed _ -> callback.accept(reply);
+                default -> startOrJoin(key, query, callback);
+              }
+            });
+  }
+
+  public void countSite(ReplicaRequest.CountSite request, Consumer<ReplicaReply> callback) {
+    if (siteClient.selector().hasLayout()) {
+      startOrJoin(computeKey(request.query()), request.query(), callback);
+    } else {
+      callback.accept(new ReplicaReply.Unreadable(siteClient.getAllPartitions()));
+    }
+  }
+
+  private void startOrJoin(HashCode key, CountQuery query, Consumer<ReplicaReply> callback) {
+    if (joinEntry(key, callback)) {
+      return;
+    }
+    var entry = new Entry(siteClient.getDeadlineNanos(SiteClient.MAX_STALENESS));
+    entry.waiters.add(callback);
+    putEntry(key, entry);
+    count(
+        query,
+        new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis(), false),
+        reply -> {
+          entries.remove(key, entry);
+          ReplicaReply result = reply;
+          if (reply instanceof SiteCounts counts) {
+            storeResult(key, counts, entry.expiryNanos);
+            result = counts.withValidNanos(entry.expiryNanos - getNowNanos());
+          }
+          for (Consumer<ReplicaReply> waiter : entry.waiters) {
+            waiter.accept(result);
+          }
+        });
+  }
+
+  /** Returns false if no entry can serve a request that arrives now. */
+  private boolean joinEntry(HashCode key, Consumer<ReplicaReply> callback) {
+    Entry entry = entries.get(key);
+    if (entry == null || siteClient.hasPassed(entry.expiryNanos)) {
+      return false;
+    }
+    if (entry.result == null) {
+      entry.waiters.add(callback);
+    } else {
+      callback.accept(entry.result.withValidNanos(entry.expiryNanos - getNowNanos()));
+    }
+    return true;
+  }
+
+  private void storeResult(HashCode key, SiteCounts result, long expiryNanos) {
+    Entry existing = entries.get(key);
+    if (result.getSizeBytes() <= MAX_ENTRY_BYTES
+        && (existing == null || existing.expiryNanos < expiryNanos)) {
+      var entry = new Entry(expiryNanos);
+      entry.result = result;
+      putEntry(key, entry);
+    }
+  }
+
+  private void putEntry(HashCode key, Entry entry) {
+    entries.putLast(key, entry);
+    while (entries.size() > MAX_ENTRY_COUNT
+        || (entries.size() > 1
+            && siteClient.hasPassed(entries.firstEntry().getValue().expiryNanos))) {
+      entries.pollFirstEntry();
+    }
+  }
+
+  private static ReplicaReply sumCounts(List<Part<Counts>> parts, Route route) {
+    long total = 0;
+    boolean isIndexing = route.isIndexing();
+    Map<byte[], Long> countsByTerm = new TreeMap<>(Arrays::compareUnsigned);
+    for (Part<Counts> part : parts) {
+      total += part.reply().total();
+      isIndexing |= part.reply().isIndexing();
+      part.reply()
+          .groups()
+          .forEach(each -> countsByTerm.merge(each.term(), each.count(), Long::sum));
+    }
+    if (countsByTerm.size() > MAX_GROUP_COUNT) {
+      return new ReplicaReply.Failed(
+          ErrorCode.TOO_LARGE, "group_by gives more than " + MAX_GROUP_COUNT + " groups");
+    }
+    return new SiteCounts(Counts.of(total, countsByTerm, isIndexing), route.asOfMillis(), 0);
+  }
+
+  private static HashCode computeKey(CountQuery query) {
+    var writer = new ByteWriter(128);
+    query.encode(writer);
+    return Hashing.sha256().hashBytes(writer.array(), 0, writer.size());
+  }
+
+  private long getNowNanos() {
+    return siteClient.environment().clock().getMonotonicNanos();
+  }
+}

@@ -1,0 +1,136 @@
+package io.curie.shard.record;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Response.WriteResult;
+import io.curie.shard.rpc.LeaderWrite;
+import io.curie.shard.rpc.Scatter;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Runs the operations of one bulk: those on different keys concurrently, those on one key in order.
+ *
+ * <p>After a transient failure the key's later operations are not attempted, because the failed one
+ * may still be applied, by the log or by the client's retry of the bulk.
+ */
+final class BulkWrite {
+  /** Starts the operation at {@code index}. */
+  interface OperationWriter {
+    void write(int index, Consumer<WriteResult> callback);
+  }
+
+  private static final int MAX_CONCURRENT_OPERATION_COUNT = 1024;
+  private static final int NO_SUCCESSOR = 0;
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  private final SiteClient siteClient;
+  private final Request.Bulk bulk;
+  private final OperationWriter writer;
+  private final Consumer<Response> callback;
+  private final long deadlineNanos;
+  private final Runnable startTrigger;
+  private final WriteResult[] results;
+
+  /** For each operation, the index of the next one on the same key. */
+  private final int[] successors;
+
+  private final Queue<Integer> readyIndexes = new ArrayDeque<>();
+
+  /** Spares the other operations of an unavailable partition a timeout each. */
+  private final Map<Integer, Failure> failuresByPartition = new HashMap<>();
+
+  private int runningCount;
+
+  BulkWrite(
+      SiteClient siteClient,
+      Request.Bulk bulk,
+      OperationWriter writer,
+      Consumer<Response> callback) {
+    this.siteClient = siteClient;
+    this.bulk = bulk;
+    this.writer = writer;
+    this.callback = callback;
+    deadlineNanos = siteClient.getDeadlineNanos(TIMEOUT);
+    startTrigger = siteClient.environment().scheduler().createTrigger(this::startOperations);
+    results = new WriteResult[bulk.operations().size()];
+    successors = new int[results.length];
+    Map<String, Integer> lastIndexByKey = HashMap.newHashMap(results.length);
+    for (int index = 0; index < results.length; index++) {
+      Integer predecessor = lastIndexByKey.put(bulk.operations().get(index).key(), index);
+      if (predecessor == null) {
+        readyIndexes.add(index);
+      } else {
+        successors[predecessor] = index;
+      }
+    }
+  }
+
+  void startOperations() {
+    if (runningCount == 0 && readyIndexes.isEmpty()) {
+      callback.accept(createResponse());
+      return;
+    }
+    while (runningCount < MAX_CONCURRENT_OPERATION_COUNT && !readyIndexes.isEmpty()) {
+      int index = readyIndexes.remove();
+      runningCount++;
+      Failure failure =
+          failuresByPartition.isEmpty() ? null : failuresByPartition.get(getPartition(index));
+      if (failure != null) {
+        onResult(index, failure);
+      } else if (siteClient.hasPassed(deadlineNanos)) {
+        onResult(index, new Failure(ErrorCode.OVERLOADED, "the bulk timed out before this write"));
+      } else {
+        writer.write(index, result -> onResult(index, result));
+      }
+    }
+  }
+
+  private void onResult(int index, WriteResult result) {
+    runningCount--;
+    results[index] = result;
+    if (result instanceof Failure failure && LeaderWrite.isTransient(failure.code())) {
+      skipSuccessors(index, failure.code());
+    } else if (successors[index] != NO_SUCCESSOR) {
+      readyIndexes.add(successors[index]);
+    }
+    startTrigger.run();
+  }
+
+  private void skipSuccessors(int failedIndex, ErrorCode code) {
+    ErrorCode skippedCode = code.isOutcomeUnknown() ? ErrorCode.NO_QUORUM : code;
+    if (skippedCode == ErrorCode.NO_QUORUM) {
+      failuresByPartition.computeIfAbsent(
+          getPartition(failedIndex), Scatter::createNoQuorumFailure);
+    }
+    var skipped =
+        new Failure(skippedCode, "not attempted: operation " + failedIndex + " on its key failed");
+    for (int index = successors[failedIndex]; index != NO_SUCCESSOR; index = successors[index]) {
+      results[index] = skipped;
+    }
+  }
+
+  private int getPartition(int index) {
+    return siteClient.getPartition(bulk.table(), bulk.operations().get(index).key());
+  }
+
+  private Response createResponse() {
+    List<WriteResult> resultList = Arrays.asList(results);
+    return results.length > 0 && resultList.stream().allMatch(BulkWrite::isKeyReuse)
+        ? results[0]
+        : new Response.BulkResults(resultList);
+  }
+
+  private static boolean isKeyReuse(WriteResult result) {
+    return result instanceof Failure failure && failure.code() == ErrorCode.IDEMPOTENCY_KEY_REUSED;
+  }
+}

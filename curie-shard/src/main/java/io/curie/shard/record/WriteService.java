@@ -1,0 +1,135 @@
+package io.curie.shard.record;
+
+import io.curie.crdt.ContextAuthenticator;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.ReadContext;
+import io.curie.crdt.RecordKey;
+import io.curie.partition.WriteCommand;
+import io.curie.partition.WriteId;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.IdempotencyKey;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.rpc.LeaderWrite;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.SiteClient;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Turns write requests into commands and sends them to their partitions' leaders. */
+public final class WriteService {
+  /** Gives each operation of one request its id. */
+  private interface WriteIds {
+    WriteId get(int operationIndex, RecordKey key);
+  }
+
+  private final SiteClient siteClient;
+  private final ContextAuthenticator contextAuthenticator;
+  private final UUID keySource;
+  private long nextKeyNumber;
+
+  public WriteService(SiteClient siteClient, ContextAuthenticator contextAuthenticator) {
+    this.siteClient = siteClient;
+    this.contextAuthenticator = contextAuthenticator;
+    RandomGenerator random = siteClient.environment().random();
+    keySource = new UUID(random.nextLong(), random.nextLong());
+  }
+
+  public void write(
+      Catalog.Table table,
+      Request.RecordWrite request,
+      Consumer<? super Response.WriteResult> callback) {
+    writeOperation(table, request, identify(request, 1), 0, callback);
+  }
+
+  public void writeBulk(Catalog.Table table, Request.Bulk bulk, Consumer<Response> callback) {
+    WriteIds ids = identify(bulk, bulk.operations().size());
+    BulkWrite.OperationWriter writer =
+        (index, onResult) ->
+            writeOperation(table, bulk.operations().get(index), ids, index, onResult);
+    new BulkWrite(siteClient, bulk, writer, callback).startOperations();
+  }
+
+  private void writeOperation(
+      Catalog.Table table,
+      Request.RecordWrite operation,
+      WriteIds ids,
+      int operationIndex,
+      Consumer<? super Response.WriteResult> callback) {
+    var key = RecordKey.of(table.name(), operation.key());
+    ReadContext context;
+    try {
+      context = authenticateContext(table, key, operation);
+    } catch (CurieException e) {
+      callback.accept(Response.Failure.of(e));
+      return;
+    }
+    var command =
+        new WriteCommand(key, toMutation(operation), context, ids.get(operationIndex, key));
+    int partition = siteClient.getPartition(table.name(), operation.key());
+    var request = new ReplicaRequest.WriteRecord(partition, command);
+    new LeaderWrite(siteClient, request, callback).startAttempt();
+  }
+
+  private @Nullable ReadContext authenticateContext(
+      Catalog.Table table, RecordKey key, Request.RecordWrite operation) {
+    byte[] token =
+        switch (operation) {
+          case Request.UpdateRecord update -> update.update().context();
+          case Request.DeleteRecord delete -> delete.context();
+          case Request.EraseRecord _ -> null;
+        };
+    if (token != null) {
+      return contextAuthenticator.verify(key, token);
+    }
+    if (table.requiresContext() && needsContext(operation)) {
+      throw new CurieException(
+          ErrorCode.CONTEXT_REQUIRED,
+          "table " + table.name() + " requires a context, or require=absent to create a record");
+    }
+    return null;
+  }
+
+  /** A creation has no earlier read and replaces nothing, and an erasure ignores all contexts. */
+  private static boolean needsContext(Request.RecordWrite operation) {
+    return operation instanceof Request.UpdateRecord update
+        ? update.update().require() != Requirement.ABSENT && !replacesNothing(update.update())
+        : operation instanceof Request.DeleteRecord;
+  }
+
+  private static boolean replacesNothing(Update update) {
+    return !update.keep() && FieldEdit.Put.areAllConcurrent(update.edits());
+  }
+
+  private static Mutation toMutation(Request.RecordWrite operation) {
+    return switch (operation) {
+      case Request.UpdateRecord update -> Mutation.of(update.update());
+      case Request.DeleteRecord _ -> Mutation.DELETE;
+      case Request.EraseRecord _ -> Mutation.ERASE;
+    };
+  }
+
+  /** A request without a key gets one here, because this service retries it too. */
+  private WriteIds identify(Request.Write request, int operationCount) {
+    return switch (request.idempotencyKey()) {
+      case IdempotencyKey.Named named -> {
+        long bodyDigest = new ByteReader(request.computeDigest()).readLong();
+        yield (index, key) -> WriteId.of(named, index, key, bodyDigest);
+      }
+      case IdempotencyKey.Serial serial -> (index, _) -> WriteId.of(serial, index);
+      case null -> {
+        var serial = new IdempotencyKey.Serial(keySource, nextKeyNumber);
+        nextKeyNumber += operationCount;
+        yield (index, _) -> WriteId.of(serial, index);
+      }
+    };
+  }
+}

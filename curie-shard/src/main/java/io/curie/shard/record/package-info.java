@@ -1,0 +1,5 @@
+/** Reads and writes of records by key. */
+@NullMarked
+package io.curie.shard.record;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,121 @@
+package io.curie.shard.replica;
+
+import io.curie.crdt.RecordKey;
+import io.curie.partition.Partition;
+import io.curie.protocol.Limits;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Value;
+import io.curie.records.KeyedRecord;
+import io.curie.records.RecordBatch;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.catalog.cache.IndexBuilder;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the system table to other shards' caches, and refreshes this shard's on demand. */
+public final class CatalogExecutor {
+  private static final int SCAN_STEP_RECORD_COUNT = 256;
+  private static final int MAX_CHECKED_CHANGE_COUNT = 1024;
+  private static final Duration BUILD_TIMEOUT = Duration.ofMillis(500);
+
+  private record Snapshot(Partition source, Value definitions, long digest) {}
+
+  private final ReadBatcher readBatcher;
+  private final List<String> siteNames;
+  private final CatalogCache catalogs;
+  private final IndexBuilder indexBuilder;
+  private @Nullable Snapshot snapshot;
+
+  /** The position in the change feed up to which {@link #snapshot} is current. */
+  private long checkedPosition;
+
+  public CatalogExecutor(
+      ReadBatcher readBatcher,
+      List<String> siteNames,
+      CatalogCache catalogs,
+      IndexBuilder indexBuilder) {
+    this.readBatcher = readBatcher;
+    this.siteNames = siteNames;
+    this.catalogs = catalogs;
+    this.indexBuilder = indexBuilder;
+  }
+
+  public void readCatalog(ReplicaRequest.ReadCatalog request, Consumer<ReplicaReply> callback) {
+    var partitions = new BitSet();
+    partitions.set(CatalogCache.SYSTEM_PARTITION);
+    readBatcher.read(
+        partitions,
+        callback,
+        replicas -> {
+          Snapshot current = getSnapshot(replicas.get(CatalogCache.SYSTEM_PARTITION));
+          boolean isKnown = current.digest() == request.knownDigest();
+          return new ReplicaReply.Definitions(isKnown ? null : current.definitions());
+        });
+  }
+
+  /** Every shard of the site polls, so the table is read again only after it has changed. */
+  private Snapshot getSnapshot(Partition replica) {
+    Snapshot current = snapshot;
+    if (current == null || !isUnchanged(current, replica)) {
+      Value definitions = readDefinitions(replica);
+      current = new Snapshot(replica, definitions, Catalog.computeDigest(definitions));
+    }
+    // The change feed lacks the rows of a catch-up until they are applied.
+    snapshot = replica.isIndexing() ? null : current;
+    checkedPosition = replica.getChangePosition();
+    return current;
+  }
+
+  private boolean isUnchanged(Snapshot cached, Partition replica) {
+    if (!cached.source().equals(replica) || replica.isIndexing()) {
+      return false;
+    }
+    List<RecordKey> changes = replica.readChanges(checkedPosition, MAX_CHECKED_CHANGE_COUNT);
+    return changes != null
+        && checkedPosition + changes.size() == replica.getChangePosition()
+        && changes.stream().noneMatch(key -> key.getTable().equals(Limits.SYSTEM_TABLE));
+  }
+
+  private Value readDefinitions(Partition replica) {
+    Map<String, Value> definitions = new HashMap<>();
+    RecordKey after = null;
+    RecordBatch step;
+    do {
+      step = replica.scanRecords(Limits.SYSTEM_TABLE, after, SCAN_STEP_RECORD_COUNT);
+      for (KeyedRecord keyed : step.records()) {
+        after = keyed.key();
+        if (keyed.record().isPresent()) {
+          RecordBody body = RecordBody.fromBytes(keyed.record().render(null, siteNames));
+          Value definition = Catalog.chooseDefinition(after.getKey(), body);
+          if (definition != null) {
+            definitions.put(after.getKey(), definition);
+          }
+        }
+      }
+    } while (!step.isLast());
+    return new Value.ObjectValue(definitions);
+  }
+
+  public void syncCatalog(ReplicaRequest.SyncCatalog request, Consumer<ReplicaReply> callback) {
+    Runnable reply =
+        () -> callback.accept(new ReplicaReply.CatalogSynced(indexBuilder.listBuildingIndexes()));
+    catalogs.refresh(
+        isCurrent -> {
+          if (!isCurrent) {
+            callback.accept(new ReplicaReply.Unknown());
+          } else if (request.awaitsBuild()) {
+            indexBuilder.awaitBuild(BUILD_TIMEOUT, reply);
+          } else {
+            reply.run();
+          }
+        });
+  }
+}

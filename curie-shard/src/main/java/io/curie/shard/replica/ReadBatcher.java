@@ -1,0 +1,148 @@
+package io.curie.shard.replica;
+
+import io.curie.partition.Partition;
+import io.curie.runtime.Scheduler;
+import io.curie.shard.rpc.ReplicaReply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs reads of whole partitions once all of them are readable. The reads that arrive in one batch
+ * of events share one barrier per partition.
+ */
+public final class ReadBatcher {
+  /** After this much, the other reads of a round wait until the shard has polled its network. */
+  private static final long MAX_TASK_REPLY_BYTES = 4 << 20;
+
+  /** The local replicas that one barrier round has found readable. */
+  public static final class Replicas {
+    private final @Nullable Partition[] replicas;
+    private final BitSet indexing = new BitSet();
+
+    private Replicas(int partitionCount) {
+      replicas = new Partition[partitionCount];
+    }
+
+    public Partition get(int partition) {
+      return Objects.requireNonNull(replicas[partition]);
+    }
+
+    /** Returns whether the postings of any of {@code partitions} lag behind the records. */
+    public boolean isIndexing(BitSet partitions) {
+      return indexing.intersects(partitions);
+    }
+
+    /** Returns those of {@code partitions} that cannot be read, and updates {@link #isIndexing}. */
+    public BitSet findUnreadable(BitSet partitions) {
+      var unreadable = new BitSet();
+      for (int id = partitions.nextSetBit(0); id >= 0; id = partitions.nextSetBit(id + 1)) {
+        Partition replica = replicas[id];
+        if (replica == null || !replica.isIntact()) {
+          unreadable.set(id);
+        } else if (replica.isIndexing()) {
+          indexing.set(id);
+        }
+      }
+      return unreadable;
+    }
+  }
+
+  private record Read(
+      BitSet partitions, Consumer<ReplicaReply> callback, Consumer<Replicas> action) {}
+
+  /** One barrier on each partition that any of {@code reads} needs. */
+  private final class Round {
+    final Replicas replicas = new Replicas(partitionCount);
+    final BitSet pending = new BitSet();
+    final Runnable finishTrigger = scheduler.createTrigger(this::finishReads);
+    List<Read> reads = new ArrayList<>();
+
+    void start() {
+      finishTrigger.run(); // A read of no partitions gets no barrier callback.
+
+      for (int id = pending.nextSetBit(0); id >= 0; id = pending.nextSetBit(id + 1)) {
+        int partition = id;
+        monitor.awaitReplica(partition, null, replica -> onBarrier(partition, replica));
+      }
+    }
+
+    void onBarrier(int partition, @Nullable Partition replica) {
+      replicas.replicas[partition] = replica;
+      pending.clear(partition);
+      finishTrigger.run();
+    }
+
+    void finishReads() {
+      List<Read> candidates = reads;
+      reads = new ArrayList<>();
+      long endBytes = replyBytes + MAX_TASK_REPLY_BYTES;
+      for (Read read : candidates) {
+        if (replyBytes >= endBytes || read.partitions().intersects(pending)) {
+          reads.add(read);
+          continue;
+        }
+        BitSet unreadable = replicas.findUnreadable(read.partitions());
+        if (unreadable.isEmpty()) {
+          read.action().accept(replicas);
+        } else {
+          read.callback().accept(new ReplicaReply.Unreadable(unreadable));
+        }
+      }
+      if (replyBytes >= endBytes) {
+        scheduler.schedule(Duration.ZERO, finishTrigger);
+      }
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final ReplicaMonitor monitor;
+  private final int partitionCount;
+  private @Nullable Round nextRound;
+
+  /** The total size of the metered replies. */
+  private long replyBytes;
+
+  public ReadBatcher(Scheduler scheduler, ReplicaMonitor monitor, int partitionCount) {
+    this.scheduler = scheduler;
+    this.monitor = monitor;
+    this.partitionCount = partitionCount;
+  }
+
+  /** Returns {@code callback} for a read whose reply may be large. */
+  public Consumer<ReplicaReply> meter(Consumer<ReplicaReply> callback) {
+    return reply -> {
+      replyBytes += reply.getSizeBytes();
+      callback.accept(reply);
+    };
+  }
+
+  /** Replies with the result of {@code reader}, or with the reason why it cannot run. */
+  public void read(
+      BitSet partitions, Consumer<ReplicaReply> callback, Function<Replicas, ReplicaReply> reader) {
+    await(partitions, callback, replicas -> callback.accept(reader.apply(replicas)));
+  }
+
+  /** Runs {@code action} in a later task, or else tells {@code callback} why it cannot run. */
+  public void await(BitSet partitions, Consumer<ReplicaReply> callback, Consumer<Replicas> action) {
+    Round round = nextRound;
+    if (round == null) {
+      round = new Round();
+      nextRound = round;
+      scheduler.defer(this::startRound);
+    }
+    round.pending.or(partitions);
+    round.reads.add(new Read(partitions, callback, action));
+  }
+
+  private void startRound() {
+    Round round = Objects.requireNonNull(nextRound);
+    nextRound = null;
+    round.start();
+  }
+}

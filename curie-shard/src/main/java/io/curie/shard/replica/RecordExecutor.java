@@ -1,0 +1,156 @@
+package io.curie.shard.replica;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.Partition;
+import io.curie.partition.Partitions;
+import io.curie.partition.WriteResult;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.RecordData;
+import io.curie.protocol.Response.Failure;
+import io.curie.shard.rpc.RecordStamp;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaReply.StampedRecord;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
+import io.curie.shard.rpc.ReplyLimits;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/** Executes writes and reads of named records on this shard's replicas. */
+public final class RecordExecutor {
+  public static final Failure NOT_FOUND =
+      new Failure(ErrorCode.NOT_FOUND, "the record does not exist");
+
+  private final Partitions partitions;
+  private final ReplicaMonitor monitor;
+  private final ReadBatcher readBatcher;
+  private final RecordRenderer renderer;
+  private final ReplyLimits limits;
+
+  public RecordExecutor(
+      Partitions partitions,
+      ReplicaMonitor monitor,
+      ReadBatcher readBatcher,
+      RecordRenderer renderer,
+      ReplyLimits limits) {
+    this.monitor = monitor;
+    this.partitions = partitions;
+    this.readBatcher = readBatcher;
+    this.renderer = renderer;
+    this.limits = limits;
+  }
+
+  public void writeRecord(ReplicaRequest.WriteRecord request, Consumer<ReplicaReply> callback) {
+    Partition replica = partitions.get(request.partition());
+    if (replica == null) {
+      callback.accept(new ReplicaReply.NotLeader(-1));
+    } else {
+      replica.write(request.command(), result -> callback.accept(toReply(replica, result)));
+    }
+  }
+
+  private ReplicaReply toReply(Partition replica, WriteResult result) {
+    return switch (result) {
+      case WriteResult.Applied(VersionVector version) ->
+          new ReplicaReply.Written(renderer.tokens().signVersion(version));
+      case WriteResult.Rejected(CurieException error) -> new ReplicaReply.Failed(Failure.of(error));
+      case WriteResult.NotLeader _, WriteResult.NoQuorum _ ->
+          new ReplicaReply.NotLeader(replica.getLeaderNode());
+      case WriteResult.Unknown _ -> new ReplicaReply.Unknown();
+    };
+  }
+
+  public void getRecord(ReplicaRequest.GetRecord request, Consumer<ReplicaReply> callback) {
+    RecordKey key = request.key().key();
+    monitor.awaitReplica(
+        request.key().partition(),
+        key,
+        replica -> {
+          if (replica == null) {
+            callback.accept(createUnreadable(request.key()));
+            return;
+          }
+          RecordData data = renderer.render(replica, key, replica.getRecord(key), request.fields());
+          callback.accept(
+              data == null ? new ReplicaReply.Failed(NOT_FOUND) : new ReplicaReply.Found(data));
+        });
+  }
+
+  public void readRecords(ReplicaRequest.ReadRecords request, Consumer<ReplicaReply> callback) {
+    request.keys().forEach(this::prefetchRecord);
+    if (request.epoch() == ReplicaRequest.ReadRecords.NOW) {
+      readBatcher.read(
+          getPartitions(request.keys()), callback, replicas -> render(request, replicas::get));
+      return;
+    }
+    Partition replica = partitions.get(request.keys().getFirst().partition());
+    if (replica == null) {
+      callback.accept(new ReplicaReply.NotLeader(-1));
+      return;
+    }
+    replica.runAtEndOfEpoch(
+        request.epoch(),
+        isAtEnd ->
+            callback.accept(
+                isAtEnd
+                    ? render(request, _ -> replica)
+                    : new ReplicaReply.NotLeader(replica.getLeaderNode())));
+  }
+
+  private void prefetchRecord(PartitionKey key) {
+    Partition replica = partitions.get(key.partition());
+    if (replica != null) {
+      replica.prefetchRecord(key.key());
+    }
+  }
+
+  private ReplicaReply render(ReplicaRequest.ReadRecords request, IntFunction<Partition> replicas) {
+    List<StampedRecord> records = new ArrayList<>(request.keys().size());
+    long sizeBytes = 0;
+    for (PartitionKey key : request.keys()) {
+      Partition replica = replicas.apply(key.partition());
+      CrdtRecord record = replica.getRecord(key.key());
+      RecordData data = renderer.render(replica, key.key(), record, request.fields());
+      records.add(new StampedRecord(data, RecordStamp.of(replica, record)));
+      sizeBytes += ReplicaReply.estimateRowBytes(data);
+      if (sizeBytes > limits.maxResponseBytes()) {
+        return new ReplicaReply.Failed(limits.createTooLargeFailure());
+      }
+    }
+    return new ReplicaReply.Records(records);
+  }
+
+  public void checkRecords(ReplicaRequest.CheckRecords request, Consumer<ReplicaReply> callback) {
+    readBatcher.read(
+        getPartitions(request.keys()),
+        callback,
+        replicas -> new ReplicaReply.Checked(areUnchanged(request, replicas)));
+  }
+
+  private static boolean areUnchanged(
+      ReplicaRequest.CheckRecords request, ReadBatcher.Replicas replicas) {
+    for (int index = 0; index < request.keys().size(); index++) {
+      PartitionKey key = request.keys().get(index);
+      if (!request.stamps().get(index).isCurrent(replicas.get(key.partition()), key.key())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public static BitSet getPartitions(List<PartitionKey> keys) {
+    var partitions = new BitSet();
+    keys.forEach(key -> partitions.set(key.partition()));
+    return partitions;
+  }
+
+  private static ReplicaReply createUnreadable(PartitionKey key) {
+    return new ReplicaReply.Unreadable(getPartitions(List.of(key)));
+  }
+}

@@ -1,0 +1,71 @@
+package io.curie.shard.replica;
+
+import io.curie.crdt.RecordKey;
+import io.curie.partition.Partition;
+import io.curie.partition.Partitions;
+import io.curie.runtime.Scheduler;
+import io.curie.shard.rpc.SiteClient;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A circuit breaker on the read barriers of this shard's replicas. A barrier fails only after a
+ * timeout, so once one has, reads are refused at once and go to other replicas, until a probe
+ * passes.
+ */
+public final class ReplicaMonitor {
+  private final Scheduler scheduler;
+  private final Partitions partitions;
+  private final BitSet failing = new BitSet();
+
+  public ReplicaMonitor(Scheduler scheduler, Partitions partitions) {
+    this.scheduler = scheduler;
+    this.partitions = partitions;
+  }
+
+  /**
+   * Calls back with the local replica of {@code partition} once it is readable, or else with null.
+   *
+   * @param key the key to be read, or null for all keys
+   */
+  public void awaitReplica(
+      int partition, @Nullable RecordKey key, Consumer<@Nullable Partition> callback) {
+    Partition replica = partitions.get(partition);
+    if (replica == null || failing.get(partition)) {
+      callback.accept(null);
+      return;
+    }
+    replica.awaitReadable(
+        key,
+        isReadable -> {
+          if (!isReadable && !failing.get(partition)) {
+            failing.set(partition);
+            scheduleProbe(partition);
+          }
+          callback.accept(isReadable ? replica : null);
+        });
+  }
+
+  private void scheduleProbe(int partition) {
+    scheduler.schedule(SiteClient.RETRY_DELAY, () -> probe(partition));
+  }
+
+  private void probe(int partition) {
+    Partition replica = partitions.get(partition);
+    if (replica == null) {
+      failing.clear(partition);
+      return;
+    }
+    // The barrier of one key needs no control majority, and point reads must not wait for one.
+    replica.awaitReadable(
+        RecordKey.of("", ""),
+        isReadable -> {
+          if (isReadable) {
+            failing.clear(partition);
+          } else {
+            scheduleProbe(partition);
+          }
+        });
+  }
+}

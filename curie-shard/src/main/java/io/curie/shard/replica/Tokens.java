@@ -1,0 +1,98 @@
+package io.curie.shard.replica;
+
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues and verifies the opaque versions and cursors that clients hold. Not thread-safe.
+ *
+ * <pre>
+ * token   = FORMAT payload mac     mac: 12 bytes of HMAC-SHA-256(scope, FORMAT, payload)
+ * version = token with the payload int64(sum of the epochs) VersionVector
+ * </pre>
+ *
+ * <p>The sum makes one site's versions order by their bytes, which clients rely on.
+ */
+public final class Tokens {
+  private static final int FORMAT = 1;
+  private static final int MAC_BYTES = 12;
+  private static final String ALGORITHM = "HmacSHA256";
+  private static final byte[] VERSION_SCOPE = {};
+  private static final int VERSION_CACHE_SIZE = 1024;
+
+  private record CachedVersion(VersionVector vector, byte[] token) {}
+
+  private final Mac mac;
+
+  /** Direct-mapped. All reads of a partition in one epoch share a version. */
+  private final @Nullable CachedVersion[] versionCache = new CachedVersion[VERSION_CACHE_SIZE];
+
+  public Tokens(byte[] clusterSecret) {
+    try {
+      mac = Mac.getInstance(ALGORITHM);
+      mac.init(new SecretKeySpec(clusterSecret, ALGORITHM));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot initialize " + ALGORITHM, e);
+    }
+  }
+
+  /** Returns a token that {@link #verify} accepts only with the same {@code scope}. */
+  public byte[] sign(byte[] scope, ByteWriter payload) {
+    var token = new ByteWriter(payload.size() + 1 + MAC_BYTES).writeByte(FORMAT);
+    token.writeRaw(payload.array(), 0, payload.size());
+    return token.writeRaw(computeMac(scope, token.array(), token.size())).toByteArray();
+  }
+
+  /**
+   * Returns the payload of {@code token}.
+   *
+   * @throws CurieException with {@code errorMessage} unless it was signed for {@code scope}
+   */
+  public ByteReader verify(byte[] scope, byte[] token, String errorMessage) {
+    int signedLength = token.length - MAC_BYTES;
+    if (signedLength < 1
+        || token[0] != FORMAT
+        || !MessageDigest.isEqual(
+            computeMac(scope, token, signedLength),
+            Arrays.copyOfRange(token, signedLength, token.length))) {
+      throw CurieException.invalidRequest(errorMessage);
+    }
+    return new ByteReader(token, 1, signedLength - 1);
+  }
+
+  /** Returns the version of {@code vector}, which the caller must not modify. */
+  public byte[] signVersion(VersionVector vector) {
+    int slot = vector.hashCode() & (VERSION_CACHE_SIZE - 1);
+    CachedVersion cached = versionCache[slot];
+    if (cached == null || !cached.vector().equals(vector)) {
+      var payload = new ByteWriter().writeLong(vector.getSum());
+      vector.encode(payload);
+      cached = new CachedVersion(vector, sign(VERSION_SCOPE, payload));
+      versionCache[slot] = cached;
+    }
+    return cached.token();
+  }
+
+  public VersionVector verifyVersion(byte[] version) {
+    ByteReader payload =
+        verify(VERSION_SCOPE, version, "version is malformed or belongs to another cluster");
+    payload.skip(Long.BYTES);
+    return VersionVector.decode(payload);
+  }
+
+  /** Returns the MAC of the first {@code length} of {@code bytes}. */
+  public byte[] computeMac(byte[] scope, byte[] bytes, int length) {
+    mac.update(new ByteWriter(Integer.BYTES).writeInt(scope.length).array());
+    mac.update(scope);
+    mac.update(bytes, 0, length);
+    return Arrays.copyOf(mac.doFinal(), MAC_BYTES);
+  }
+}

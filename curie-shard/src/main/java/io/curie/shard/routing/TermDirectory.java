@@ -1,0 +1,233 @@
+package io.curie.shard.routing;
+
+import io.curie.control.api.EpochService;
+import io.curie.records.IndexPrefix;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaReply.Route;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.ReplicaRequest.ReadTerms;
+import io.curie.shard.rpc.ReplicaRequest.ReadTerms.Scan;
+import io.curie.shard.rpc.ReplicaSelector;
+import io.curie.shard.rpc.ReplicaSelector.Assignment;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This shard's slices of the site's terms. It subscribes to one replica of every partition: a
+ * subscription scans each prefix once, and follows the source's {@link TermLog} from before the
+ * scan. Only lookups drive the polls, so an unused directory costs nothing.
+ */
+public final class TermDirectory {
+  private static final Duration POLL_INTERVAL =
+      SiteClient.MAX_STALENESS.multipliedBy(2).dividedBy(3);
+
+  /**
+   * A step of a scan takes its source about 0.5 ms, and a source has as many subscribers as a
+   * directory has sources. So scans take a sixth of a shard's time at most.
+   */
+  private static final Duration SCAN_INTERVAL_PER_SOURCE = Duration.ofMillis(3);
+
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Another source needs a new scan, so a short outage is waited out. */
+  private static final int MAX_FAILED_POLL_COUNT = 5;
+
+  /** The filter forgets removed terms only by a rebuild, which is useless if it is too small. */
+  private static final Duration MIN_REBUILD_INTERVAL = Duration.ofHours(1);
+
+  private static final int MAX_PREFIX_COUNT = 1024;
+
+  private static final class Subscription {
+    final Assignment source;
+
+    /** The prefixes whose postings in the source's partitions are all in the filter. */
+    final BitSet scannedPrefixIds = new BitSet();
+
+    /** The next step, or that of the poll in flight, until whose reply it must not change. */
+    @Nullable Scan scan;
+
+    long logPosition;
+    long nextPollNanos;
+    long nextScanNanos;
+    boolean isPolling;
+    int failedPollCount;
+    long freshUntilNanos = Long.MIN_VALUE;
+    List<Long> asOfMillis = List.of();
+    boolean isIndexing;
+
+    Subscription(Assignment source, long nowNanos) {
+      this.source = source;
+      nextPollNanos = nowNanos;
+      nextScanNanos = nowNanos;
+    }
+  }
+
+  /** All that depends on one filter, so that a late reply cannot affect the next filter. */
+  private final class Generation {
+    final BitSet slices;
+    final TermFilter filter;
+    final long minRebuildNanos = siteClient.getDeadlineNanos(MIN_REBUILD_INTERVAL);
+    final Map<IndexPrefix, Integer> prefixIds = new HashMap<>();
+    final List<Subscription> subscriptions = new ArrayList<>();
+    final BitSet unsubscribed = siteClient.getAllPartitions();
+
+    Generation(BitSet slices) {
+      this.slices = (BitSet) slices.clone();
+      Environment environment = siteClient.environment();
+      filter =
+          new TermFilter(
+              environment.cluster().partitionCount(), environment.tuning().getTermFilterBytes());
+    }
+
+    boolean canServe(int slice) {
+      return slices.get(slice)
+          && prefixIds.size() < MAX_PREFIX_COUNT
+          && !(filter.isSaturated() && siteClient.hasPassed(minRebuildNanos));
+    }
+
+    int getPrefixId(IndexPrefix prefix) {
+      return prefixIds.computeIfAbsent(prefix, _ -> prefixIds.size());
+    }
+
+    Route findRoute(IndexPrefix prefix, long hash) {
+      subscribe(Map.of());
+      int prefixId = getPrefixId(prefix);
+      long nowNanos = getNowNanos();
+      BitSet partitions = filter.findPartitions(hash);
+      partitions.or(unsubscribed);
+      Subscription oldest = null;
+      boolean isIndexing = false;
+      for (Subscription subscription : subscriptions) {
+        if (subscription.scannedPrefixIds.get(prefixId)
+            && nowNanos < subscription.freshUntilNanos) {
+          isIndexing |= subscription.isIndexing;
+          if (oldest == null || subscription.freshUntilNanos < oldest.freshUntilNanos) {
+            oldest = subscription;
+          }
+        } else {
+          partitions.or(subscription.source.partitions());
+        }
+      }
+      var route =
+          new Route(
+              partitions, oldest == null ? epochs.getAsOfMillis() : oldest.asOfMillis, isIndexing);
+      // A local poll may end during the call, and change the list.
+      List.copyOf(subscriptions)
+          .forEach(subscription -> pollIfDue(subscription, prefix, prefixId, nowNanos));
+      return route;
+    }
+
+    void subscribe(Map<Address, BitSet> excluded) {
+      if (!unsubscribed.isEmpty()) {
+        for (Assignment source :
+            siteClient.selector().selectReplicas(unsubscribed, excluded, Integer.MAX_VALUE)) {
+          subscriptions.add(new Subscription(source, getNowNanos()));
+          unsubscribed.andNot(source.partitions());
+        }
+      }
+    }
+
+    void pollIfDue(Subscription subscription, IndexPrefix prefix, int prefixId, long nowNanos) {
+      if (subscription.isPolling) {
+        return;
+      }
+      if (subscription.scan == null && !subscription.scannedPrefixIds.get(prefixId)) {
+        subscription.scan = new Scan(prefix, new byte[0]);
+      }
+      long dueNanos =
+          subscription.scan == null ? subscription.nextPollNanos : subscription.nextScanNanos;
+      if (nowNanos < dueNanos) {
+        return;
+      }
+      subscription.isPolling = true;
+      subscription.nextPollNanos = nowNanos + POLL_INTERVAL.toNanos();
+      subscription.nextScanNanos =
+          nowNanos + SCAN_INTERVAL_PER_SOURCE.toNanos() * subscriptions.size();
+      Assignment source = subscription.source;
+      List<Long> asOfMillis = epochs.getAsOfMillis();
+      siteClient
+          .calls()
+          .call(
+              source.shard(),
+              new ReadTerms(
+                  source.partitions(), slices, subscription.logPosition, subscription.scan),
+              siteClient.getDeadlineNanos(POLL_TIMEOUT),
+              reply -> {
+                subscription.isPolling = false;
+                if (reply instanceof ReplicaReply.Terms terms) {
+                  addTerms(subscription, terms);
+                  subscription.freshUntilNanos = nowNanos + SiteClient.MAX_STALENESS.toNanos();
+                  subscription.asOfMillis = asOfMillis;
+                } else {
+                  recordFailure(subscription);
+                }
+              });
+    }
+
+    void addTerms(Subscription subscription, ReplicaReply.Terms terms) {
+      subscription.failedPollCount = 0;
+      subscription.logPosition = terms.logPosition();
+      subscription.isIndexing = terms.isIndexing();
+      terms.entries().forEach(filter::add);
+      Scan scan = subscription.scan;
+      byte[] scanPosition = terms.scanPosition();
+      subscription.scan = null;
+      if (terms.hasGap()) {
+        subscription.scannedPrefixIds.clear();
+      } else if (scan != null && scanPosition != null) {
+        subscription.scan = new Scan(scan.prefix(), scanPosition);
+      } else if (scan != null) {
+        subscription.scannedPrefixIds.set(getPrefixId(scan.prefix()));
+      }
+    }
+
+    void recordFailure(Subscription subscription) {
+      subscription.nextScanNanos = subscription.nextPollNanos;
+      if (++subscription.failedPollCount == MAX_FAILED_POLL_COUNT) {
+        Assignment source = subscription.source;
+        subscriptions.remove(subscription);
+        unsubscribed.or(source.partitions());
+        subscribe(Map.of(source.shard(), source.partitions()));
+      }
+    }
+  }
+
+  private final SiteClient siteClient;
+  private final EpochService epochs;
+  private @Nullable Generation generation;
+
+  public TermDirectory(SiteClient siteClient, EpochService epochs) {
+    this.siteClient = siteClient;
+    this.epochs = epochs;
+  }
+
+  /**
+   * Returns a {@link Route} that covers every match older than {@link SiteClient#MAX_STALENESS}.
+   */
+  public ReplicaReply findRoute(ReplicaRequest.FindRoute request) {
+    Environment environment = siteClient.environment();
+    int slice = TermFilter.getSlice(request.hash(), environment.cluster().partitionCount());
+    if (generation == null || !generation.canServe(slice)) {
+      ReplicaSelector selector = siteClient.selector();
+      BitSet slices =
+          selector.hasLayout() ? selector.getPartitions(environment.address()) : new BitSet();
+      if (!slices.get(slice)) {
+        return new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis(), false);
+      }
+      generation = new Generation(slices);
+    }
+    return generation.findRoute(request.prefix(), request.hash());
+  }
+
+  private long getNowNanos() {
+    return siteClient.environment().clock().getMonotonicNanos();
+  }
+}

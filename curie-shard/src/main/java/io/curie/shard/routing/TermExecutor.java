@@ -1,0 +1,64 @@
+package io.curie.shard.routing;
+
+import io.curie.records.IndexStore;
+import io.curie.records.TermEntry;
+import io.curie.records.TermLog;
+import io.curie.runtime.Environment;
+import io.curie.shard.replica.ReadBatcher;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest.ReadTerms;
+import io.curie.shard.rpc.ReplicaRequest.ReadTerms.Scan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Serves the polls of the {@link TermDirectory}s that subscribe to this shard. */
+public final class TermExecutor {
+  private final ReadBatcher readBatcher;
+  private final IndexStore indexes;
+  private final int partitionCount;
+
+  /** Added to log positions, so that those of an earlier process count as expired. */
+  private final long positionOffset;
+
+  public TermExecutor(Environment environment, ReadBatcher readBatcher, IndexStore indexes) {
+    this.readBatcher = readBatcher;
+    this.indexes = indexes;
+    partitionCount = environment.cluster().partitionCount();
+    positionOffset = environment.random().nextLong(1, 1L << 62);
+  }
+
+  public void readTerms(ReadTerms request, Consumer<ReplicaReply> callback) {
+    readBatcher.read(
+        request.partitions(),
+        callback,
+        replicas -> readTerms(request, replicas.isIndexing(request.partitions())));
+  }
+
+  private ReplicaReply readTerms(ReadTerms request, boolean isIndexing) {
+    List<Long> entries = new ArrayList<>();
+    LongConsumer collector =
+        entry -> {
+          long hash = TermEntry.getHash(entry);
+          if (request.partitions().get(TermEntry.getPartition(entry))
+              && (hash == TermEntry.ANY_TERM_HASH
+                  || request.slices().get(TermFilter.getSlice(hash, partitionCount)))) {
+            entries.add(entry);
+          }
+        };
+    TermLog log = indexes.getTermLog();
+    boolean hasGap = !log.read(request.logPosition() - positionOffset, collector);
+    Scan scan = request.scan();
+    byte[] scanPosition = null;
+    if (scan != null && !hasGap) {
+      if (indexes.isReady(scan.prefix().index())) {
+        scanPosition = indexes.scanTerms(scan.prefix(), scan.position(), collector);
+      } else {
+        hasGap = true; // The index was dropped or is being built, so the scan cannot go on.
+      }
+    }
+    return new ReplicaReply.Terms(
+        entries, log.getEndPosition() + positionOffset, hasGap, scanPosition, isIndexing);
+  }
+}

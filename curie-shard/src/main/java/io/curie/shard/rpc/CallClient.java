@@ -1,0 +1,279 @@
+package io.curie.shard.rpc;
+
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Calls shards of the local site, this one included. Each call runs at most once and ends with
+ * exactly one reply.
+ *
+ * <p>A call leaves only on a channel that the server has confirmed, and a timeout closes the
+ * channel. So once a server is unreachable, calls to it end with {@link ReplicaReply.NotSent},
+ * which lets a gateway say for certain that a write was not applied.
+ */
+public final class CallClient {
+  /** Executes a request on this shard. It may reply during the call. */
+  public interface Handler extends BiConsumer<ReplicaRequest, Consumer<ReplicaReply>> {}
+
+  static final Duration TICK = Duration.ofMillis(100);
+
+  /** Silence is counted in ticks, so that a pause of this process times out no call. */
+  private static final int MAX_SILENT_TICK_COUNT = 6;
+
+  /** A server that has calls sends something within two ticks. */
+  private static final int MAX_PEER_SILENT_TICK_COUNT = 3;
+
+  /** A write first confirms a channel that was idle for longer, since its server may be down. */
+  private static final long MAX_IDLE_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final long NO_CHANNEL = 0;
+
+  private static final class Peer {
+    final Address address;
+    long channelId = NO_CHANNEL;
+    long nextOpenNanos;
+    long lastReceiveNanos;
+    boolean isSuspected;
+
+    /** The ticks since its last message during which a call was pending. */
+    int silentTickCount;
+
+    long lastCountedTick;
+
+    Peer(Address address) {
+      this.address = address;
+    }
+
+    void suspect() {
+      channelId = NO_CHANNEL;
+      isSuspected = true;
+    }
+  }
+
+  private static final class PendingCall {
+    final long id;
+    final Peer peer;
+    final ReplicaRequest request;
+    final long deadlineNanos;
+    final Consumer<ReplicaReply> callback;
+    boolean isSent;
+    boolean isReroutable;
+    int silentTickCount;
+
+    PendingCall(
+        long id,
+        Peer peer,
+        ReplicaRequest request,
+        long deadlineNanos,
+        Consumer<ReplicaReply> callback) {
+      this.id = id;
+      this.peer = peer;
+      this.request = request;
+      this.deadlineNanos = deadlineNanos;
+      this.callback = callback;
+    }
+  }
+
+  private final Environment environment;
+  private final Handler localHandler;
+  private final long clientId;
+  private final Peer localPeer;
+  private final Map<Address, Peer> peers = new HashMap<>();
+  private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+  private long lastCallId;
+  private long tickCount;
+  private boolean isTickScheduled;
+
+  public CallClient(Environment environment, Handler localHandler) {
+    this.environment = environment;
+    this.localHandler = localHandler;
+    clientId = environment.random().nextLong(1L << 62);
+    lastCallId = clientId;
+    localPeer = new Peer(environment.address());
+  }
+
+  /**
+   * Starts a call that another replica could serve, so it ends as soon as {@code destination} is
+   * suspected. If that is this shard, {@code callback} may run at once.
+   */
+  public void call(
+      Address destination,
+      ReplicaRequest request,
+      long deadlineNanos,
+      Consumer<ReplicaReply> callback) {
+    startCall(destination, request, deadlineNanos, /* isReroutable= */ true, callback);
+  }
+
+  /** Starts a call that only {@code destination} can serve, and that outlasts a short stall. */
+  void callFixedShard(
+      Address destination,
+      ReplicaRequest request,
+      long deadlineNanos,
+      Consumer<ReplicaReply> callback) {
+    startCall(destination, request, deadlineNanos, /* isReroutable= */ false, callback);
+  }
+
+  private void startCall(
+      Address destination,
+      ReplicaRequest request,
+      long deadlineNanos,
+      boolean isReroutable,
+      Consumer<ReplicaReply> callback) {
+    boolean isLocal = destination.equals(localPeer.address);
+    Peer peer = isLocal ? localPeer : peers.computeIfAbsent(destination, Peer::new);
+    var call = new PendingCall(++lastCallId, peer, request, deadlineNanos, callback);
+    call.isReroutable = isReroutable;
+    pendingCalls.put(call.id, call);
+    scheduleTick();
+    if (isLocal) {
+      call.isSent = true;
+      localHandler.accept(request, reply -> complete(call.id, reply));
+    } else if (peer.channelId == NO_CHANNEL
+        || (request instanceof ReplicaRequest.WriteRecord
+            && getNowNanos() - peer.lastReceiveNanos > MAX_IDLE_NANOS)) {
+      openChannel(peer);
+    } else {
+      send(call);
+    }
+  }
+
+  /** Returns whether {@code address} has been silent since a timeout, and probes it if so. */
+  boolean isSuspected(Address address) {
+    Peer peer = peers.get(address);
+    if (peer == null || !peer.isSuspected) {
+      return false;
+    }
+    openChannel(peer);
+    return true;
+  }
+
+  public void onOpened(Address source, RequestMessage.Opened opened) {
+    Peer peer = peers.get(source);
+    if (peer == null || opened.clientId() != clientId) {
+      return;
+    }
+    boolean hasServerRestarted =
+        peer.channelId != NO_CHANNEL && peer.channelId != opened.channelId();
+    recordActivity(peer);
+    peer.channelId = opened.channelId();
+    peer.isSuspected = false;
+    for (PendingCall call : new ArrayList<>(pendingCalls.values())) {
+      if (call.peer == peer && !call.isSent) {
+        send(call);
+      } else if (call.peer == peer && hasServerRestarted) {
+        abandon(call);
+      }
+    }
+  }
+
+  /** Avoids {@code address} until it answers, and ends the calls that other replicas can serve. */
+  public void suspectShard(Address address) {
+    Peer peer = peers.computeIfAbsent(address, Peer::new);
+    if (peer.isSuspected) {
+      return;
+    }
+    peer.suspect();
+    for (PendingCall call : new ArrayList<>(pendingCalls.values())) {
+      if (call.peer == peer && call.isReroutable) {
+        abandon(call);
+      }
+    }
+  }
+
+  public void onRunning(long callId) {
+    PendingCall call = pendingCalls.get(callId);
+    if (call != null) {
+      call.silentTickCount = 0;
+      recordActivity(call.peer);
+    }
+  }
+
+  public void onReply(RequestMessage.Reply message) {
+    PendingCall call = pendingCalls.remove(message.callId());
+    if (call != null) {
+      recordActivity(call.peer);
+      call.callback.accept(message.reply());
+    }
+  }
+
+  private void recordActivity(Peer peer) {
+    peer.lastReceiveNanos = getNowNanos();
+    peer.silentTickCount = 0;
+  }
+
+  private long getNowNanos() {
+    return environment.clock().getMonotonicNanos();
+  }
+
+  private void complete(long callId, ReplicaReply reply) {
+    PendingCall call = pendingCalls.remove(callId);
+    if (call != null) {
+      call.callback.accept(reply);
+    }
+  }
+
+  private void send(PendingCall call) {
+    call.isSent = true;
+    call.silentTickCount = 0;
+    var message = new RequestMessage.Call(call.id, clientId, call.peer.channelId, call.request);
+    environment.network().send(call.peer.address, message);
+  }
+
+  private void openChannel(Peer peer) {
+    long nowNanos = getNowNanos();
+    if (nowNanos >= peer.nextOpenNanos) {
+      peer.nextOpenNanos = nowNanos + TICK.toNanos() / 2;
+      environment.network().send(peer.address, new RequestMessage.Open(clientId));
+    }
+  }
+
+  private void abandon(PendingCall call) {
+    complete(call.id, call.isSent ? new ReplicaReply.Unknown() : new ReplicaReply.NotSent());
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled && !pendingCalls.isEmpty()) {
+      isTickScheduled = true;
+      environment.scheduler().schedule(TICK, this::expireCalls);
+    }
+  }
+
+  /** Counts the current tick, and returns whether {@code call} has been silent for too long. */
+  private boolean countSilence(PendingCall call) {
+    Peer peer = call.peer;
+    if (peer.lastCountedTick != tickCount) {
+      peer.silentTickCount = peer.lastCountedTick == tickCount - 1 ? peer.silentTickCount + 1 : 1;
+      peer.lastCountedTick = tickCount;
+    }
+    boolean isPeerSilent =
+        peer.silentTickCount > MAX_PEER_SILENT_TICK_COUNT || (peer.isSuspected && !call.isSent);
+    return ++call.silentTickCount > MAX_SILENT_TICK_COUNT || (call.isReroutable && isPeerSilent);
+  }
+
+  private void expireCalls() {
+    isTickScheduled = false;
+    long nowNanos = getNowNanos();
+    tickCount++;
+    List<PendingCall> expiredCalls = new ArrayList<>();
+    for (PendingCall call : pendingCalls.values()) {
+      if (call.peer != localPeer && countSilence(call)) {
+        call.peer.suspect();
+        expiredCalls.add(call);
+      } else if (nowNanos >= call.deadlineNanos) {
+        expiredCalls.add(call);
+      } else if (!call.isSent) {
+        openChannel(call.peer);
+      }
+    }
+    expiredCalls.forEach(this::abandon);
+    scheduleTick();
+  }
+}

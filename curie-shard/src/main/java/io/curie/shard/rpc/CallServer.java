@@ -1,0 +1,117 @@
+package io.curie.shard.rpc;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * Executes the calls of other shards at most once each, and sends heartbeats for slow ones.
+ *
+ * <p>A channel remembers the call ids that it has seen. Its id is random, so a duplicate that
+ * arrives after a restart or an eviction names a channel that no longer exists, and is not run.
+ */
+public final class CallServer {
+  private static final int MAX_CHANNEL_COUNT = 2048;
+  private static final int MAX_RUNNING_CALL_COUNT = 1 << 16;
+
+  /** Bounds the replies that wait for the end of an iteration. Small ones always pass. */
+  private static final long MAX_ITERATION_REPLY_BYTES = 16 << 20;
+
+  private static final long SMALL_REPLY_BYTES = 16 << 10;
+
+  private record Channel(long id, ReplayWindow seenCallIds) {}
+
+  private record RunningCall(Address client, long callId) {}
+
+  private final Environment environment;
+  private final CallClient.Handler handler;
+  private final SequencedMap<Long, Channel> channelsByClientId =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+  /** The start time of each running call, oldest first. */
+  private final Map<RunningCall, Long> startNanosByCall = new LinkedHashMap<>();
+
+  private boolean isHeartbeatScheduled;
+  private long iterationReplyBytes;
+
+  public CallServer(Environment environment, CallClient.Handler handler) {
+    this.environment = environment;
+    this.handler = handler;
+  }
+
+  public void onOpen(Address client, long clientId) {
+    Channel channel = channelsByClientId.get(clientId);
+    if (channel == null) {
+      channel = new Channel(environment.random().nextLong() | 1, new ReplayWindow(clientId));
+      channelsByClientId.put(clientId, channel);
+      if (channelsByClientId.size() > MAX_CHANNEL_COUNT) {
+        channelsByClientId.pollFirstEntry();
+      }
+    }
+    environment.network().send(client, new RequestMessage.Opened(clientId, channel.id()));
+  }
+
+  public void onCall(Address client, RequestMessage.Call call) {
+    Channel channel = channelsByClientId.get(call.clientId());
+    if (channel == null || channel.id() != call.channelId()) {
+      onOpen(client, call.clientId());
+    } else if (channel.seenCallIds().add(call.callId())) {
+      execute(new RunningCall(client, call.callId()), call.request());
+    }
+  }
+
+  private void execute(RunningCall call, ReplicaRequest request) {
+    if (startNanosByCall.size() >= MAX_RUNNING_CALL_COUNT) {
+      sendReply(call, new ReplicaReply.Failed(ErrorCode.OVERLOADED, "a replica is overloaded"));
+      return;
+    }
+    startNanosByCall.put(call, environment.clock().getMonotonicNanos());
+    handler.accept(request, reply -> sendReply(call, reply));
+    scheduleHeartbeats();
+  }
+
+  private void sendReply(RunningCall call, ReplicaReply reply) {
+    startNanosByCall.remove(call);
+    ReplicaReply sent =
+        tryCharge(reply.getSizeBytes()) ? reply : new ReplicaReply.Failed(ReplyBudget.OVERLOADED);
+    environment.network().send(call.client(), new RequestMessage.Reply(call.callId(), sent));
+  }
+
+  private boolean tryCharge(long replyBytes) {
+    if (replyBytes <= SMALL_REPLY_BYTES) {
+      return true;
+    }
+    if (iterationReplyBytes >= MAX_ITERATION_REPLY_BYTES) {
+      return false;
+    }
+    if (iterationReplyBytes == 0) {
+      environment.scheduler().schedule(Duration.ZERO, () -> iterationReplyBytes = 0);
+    }
+    iterationReplyBytes += replyBytes;
+    return true;
+  }
+
+  private void scheduleHeartbeats() {
+    if (!isHeartbeatScheduled && !startNanosByCall.isEmpty()) {
+      isHeartbeatScheduled = true;
+      environment.scheduler().schedule(CallClient.TICK, this::sendHeartbeats);
+    }
+  }
+
+  private void sendHeartbeats() {
+    isHeartbeatScheduled = false;
+    long slowStartNanos = environment.clock().getMonotonicNanos() - CallClient.TICK.toNanos();
+    for (var entry : startNanosByCall.entrySet()) {
+      if (entry.getValue() > slowStartNanos) {
+        break;
+      }
+      RunningCall call = entry.getKey();
+      environment.network().send(call.client(), new RequestMessage.Running(call.callId()));
+    }
+    scheduleHeartbeats();
+  }
+}

@@ -1,0 +1,75 @@
+package io.curie.shard.rpc;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
+import io.curie.runtime.Address;
+import java.util.function.Consumer;
+
+/**
+ * Delivers one write to its partition's leader, through failovers. The command's idempotency key
+ * makes the attempts apply once. The write is reported as not applied only if that is certain.
+ */
+public final class LeaderWrite {
+  private final SiteClient siteClient;
+  private final ReplicaRequest.WriteRecord request;
+  private final Consumer<? super Response.WriteResult> callback;
+  private final long deadlineNanos;
+  private int attemptCount;
+  private boolean mayBeApplied;
+
+  public LeaderWrite(
+      SiteClient siteClient,
+      ReplicaRequest.WriteRecord request,
+      Consumer<? super Response.WriteResult> callback) {
+    this.siteClient = siteClient;
+    this.request = request;
+    this.callback = callback;
+    deadlineNanos = siteClient.getDeadlineNanos(SiteClient.RETRY_TIMEOUT);
+  }
+
+  /** Returns whether a write that failed with {@code code} may succeed if it is sent again. */
+  public static boolean isTransient(ErrorCode code) {
+    return code == ErrorCode.OVERLOADED || code.getHttpStatus() >= 500;
+  }
+
+  public void startAttempt() {
+    attemptCount++;
+    Address leader = siteClient.selector().selectLeader(request.partition());
+    // A late attempt still gets the time to finish, or its outcome would be needlessly unknown.
+    long callDeadlineNanos = deadlineNanos + SiteClient.RETRY_TIMEOUT.toNanos() / 2;
+    siteClient.calls().call(leader, request, callDeadlineNanos, reply -> onReply(leader, reply));
+  }
+
+  private void onReply(Address leader, ReplicaReply reply) {
+    switch (reply) {
+      case ReplicaReply.Written(byte[] version) -> callback.accept(new Response.Written(version));
+      case ReplicaReply.Failed(Failure failure) -> fail(failure);
+      default -> {
+        mayBeApplied |= reply instanceof ReplicaReply.Unknown;
+        siteClient.selector().reportLeaderMiss(request.partition(), leader, reply);
+        if (siteClient.hasPassed(deadlineNanos)) {
+          fail(Scatter.createNoQuorumFailure(request.partition()));
+        } else if (attemptCount == 1) {
+          startAttempt();
+        } else {
+          siteClient.scheduleRetry(attemptCount - 1, this::startAttempt);
+        }
+      }
+    }
+  }
+
+  /**
+   * A partition remembers a permanent rejection under the idempotency key, so it holds for every
+   * attempt. A transient one says nothing about earlier attempts.
+   */
+  private void fail(Failure failure) {
+    callback.accept(
+        mayBeApplied && isTransient(failure.code())
+            ? new Failure(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the write may or may not be applied; retry it with the same idempotency key: "
+                    + failure.message())
+            : failure);
+  }
+}

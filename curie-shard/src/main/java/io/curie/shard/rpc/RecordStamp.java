@@ -1,0 +1,48 @@
+package io.curie.shard.rpc;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.partition.Partition;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.List;
+
+/**
+ * Lets any replica tell whether a record has changed since it was read, even if it changed back.
+ *
+ * @param digest the digest of a present record, or 0
+ * @param position for a present record, the sum of its frontier, which rises with each change. An
+ *     absent one has no frontier, so this is the partition's change position instead.
+ */
+public record RecordStamp(long digest, long position) {
+  private static final int MAX_CHECKED_CHANGE_COUNT = 256;
+
+  public static RecordStamp of(Partition partition, CrdtRecord record) {
+    return record.isPresent()
+        ? new RecordStamp(record.getDigest(), record.getFrontier().getSum())
+        : new RecordStamp(0, partition.getChangePosition());
+  }
+
+  /** Returns true only if {@code key} has not changed since it had this stamp. */
+  public boolean isCurrent(Partition partition, RecordKey key) {
+    RecordStamp current = of(partition, partition.getRecord(key));
+    if (equals(current)) {
+      return true;
+    }
+    if (digest != 0 || current.digest != 0) {
+      return false;
+    }
+    List<RecordKey> changedKeys = partition.readChanges(position, MAX_CHECKED_CHANGE_COUNT);
+    return changedKeys != null
+        && position + changedKeys.size() >= current.position
+        && !changedKeys.contains(key);
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeLong(digest).writeVarLong(position);
+  }
+
+  static RecordStamp decode(ByteReader reader) {
+    return new RecordStamp(reader.readLong(), reader.readVarLong());
+  }
+}

@@ -1,0 +1,188 @@
+package io.curie.shard.rpc;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response.Failure;
+import io.curie.runtime.Address;
+import io.curie.shard.rpc.ReplicaSelector.Assignment;
+import io.curie.shard.rpc.ReplyBudget.Reservation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One read of a set of partitions, from any of their replicas. It succeeds only with replies that
+ * cover each partition exactly once, and asks other replicas about the part of a failed call.
+ */
+public final class Scatter<R extends ReplicaReply> {
+  /** A shard's reply about {@code partitions}. */
+  public record Part<R>(BitSet partitions, R reply) {}
+
+  /** Ends a call whose replica is alive but makes no progress. */
+  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+
+  private final SiteClient siteClient;
+  private final @Nullable Reservation reservation;
+  private final Class<R> replyType;
+  private final Function<BitSet, ReplicaRequest> requestFactory;
+  private final Consumer<List<Part<R>>> onSuccess;
+  private final Consumer<? super Failure> onFailure;
+  private final long deadlineNanos;
+  private final BitSet unanswered;
+  private final List<Part<R>> parts = new ArrayList<>();
+  private final Map<Address, BitSet> excluded;
+  private final BitSet building = new BitSet();
+  private int retryCount;
+  private boolean hasFailed;
+
+  private Scatter(
+      SiteClient siteClient,
+      @Nullable Reservation reservation,
+      BitSet partitions,
+      Class<R> replyType,
+      Function<BitSet, ReplicaRequest> requestFactory,
+      Consumer<List<Part<R>>> onSuccess,
+      Consumer<? super Failure> onFailure) {
+    this.siteClient = siteClient;
+    this.reservation = reservation;
+    this.replyType = replyType;
+    this.requestFactory = requestFactory;
+    this.onSuccess = onSuccess;
+    this.onFailure = onFailure;
+    deadlineNanos = siteClient.getDeadlineNanos(SiteClient.RETRY_TIMEOUT);
+    // A retry lifts the exclusions, so these replicas are the last resort.
+    excluded = siteClient.selector().listLeavingPartitions();
+    unanswered = (BitSet) partitions.clone();
+  }
+
+  /**
+   * Starts a read of {@code partitions}. One of the callbacks runs, once.
+   *
+   * @param reservation is charged with each reply; null if the replies are few and small
+   * @param requestFactory returns the request for one shard's subset of {@code partitions}
+   */
+  public static <R extends ReplicaReply> void start(
+      SiteClient siteClient,
+      @Nullable Reservation reservation,
+      BitSet partitions,
+      Class<R> replyType,
+      Function<BitSet, ReplicaRequest> requestFactory,
+      Consumer<List<Part<R>>> onSuccess,
+      Consumer<? super Failure> onFailure) {
+    if (partitions.isEmpty()) {
+      onSuccess.accept(List.of());
+    } else {
+      new Scatter<>(
+              siteClient, reservation, partitions, replyType, requestFactory, onSuccess, onFailure)
+          .dispatch(partitions);
+    }
+  }
+
+  /** Starts a read of one partition. */
+  public static <R extends ReplicaReply> void start(
+      SiteClient siteClient,
+      int partition,
+      Class<R> replyType,
+      ReplicaRequest request,
+      Consumer<R> onSuccess,
+      Consumer<? super Failure> onFailure) {
+    var partitions = new BitSet();
+    partitions.set(partition);
+    start(
+        siteClient,
+        /* reservation= */ null,
+        partitions,
+        replyType,
+        _ -> request,
+        parts -> onSuccess.accept(parts.getFirst().reply()),
+        onFailure);
+  }
+
+  private void dispatch(BitSet partitions) {
+    if (hasFailed) {
+      return;
+    }
+    List<Assignment> assignments =
+        siteClient.selector().selectReplicas(partitions, excluded, Integer.MAX_VALUE);
+    BitSet unassigned = (BitSet) partitions.clone();
+    assignments.forEach(assignment -> unassigned.andNot(assignment.partitions()));
+    if (!unassigned.isEmpty()) {
+      retryLater(unassigned);
+    }
+    // The local call is first in the list. It starts last, so that the others overlap with it.
+    for (int index = assignments.size() - 1; index >= 0 && !hasFailed; index--) {
+      Assignment assignment = assignments.get(index);
+      siteClient
+          .calls()
+          .call(
+              assignment.shard(),
+              requestFactory.apply(assignment.partitions()),
+              siteClient.getDeadlineNanos(CALL_TIMEOUT),
+              reply -> onReply(assignment, reply));
+    }
+  }
+
+  /** Handles {@code partitions}, none of whose replicas has served them. */
+  private void retryLater(BitSet partitions) {
+    if (partitions.intersects(building)) {
+      fail(new Failure(ErrorCode.INDEX_BUILDING, "the index is still being built"));
+    } else {
+      excluded.values().forEach(refused -> refused.andNot(partitions));
+      siteClient.scheduleRetry(++retryCount, () -> dispatch(partitions));
+    }
+  }
+
+  private void onReply(Assignment assignment, ReplicaReply reply) {
+    if (hasFailed) {
+      return;
+    }
+    switch (reply) {
+      case ReplicaReply.Failed(Failure failure) -> fail(failure);
+      case ReplicaReply.Unreadable(BitSet refused) -> reassign(assignment, refused);
+      case ReplicaReply.Unknown _, ReplicaReply.NotSent _ ->
+          reassign(assignment, assignment.partitions());
+      case ReplicaReply.IndexBuilding _ -> {
+        building.or(assignment.partitions());
+        reassign(assignment, assignment.partitions());
+      }
+      default -> addPart(new Part<>(assignment.partitions(), replyType.cast(reply)));
+    }
+  }
+
+  private void addPart(Part<R> part) {
+    Failure refusal = reservation == null ? null : reservation.tryAdd(part.reply().getSizeBytes());
+    if (refusal != null) {
+      fail(refusal);
+      return;
+    }
+    parts.add(part);
+    unanswered.andNot(part.partitions());
+    if (unanswered.isEmpty()) {
+      onSuccess.accept(parts);
+    }
+  }
+
+  private void reassign(Assignment assignment, BitSet refused) {
+    excluded.computeIfAbsent(assignment.shard(), _ -> new BitSet()).or(refused);
+    if (siteClient.hasPassed(deadlineNanos)) {
+      fail(createNoQuorumFailure(refused.nextSetBit(0)));
+    } else {
+      dispatch(assignment.partitions());
+    }
+  }
+
+  private void fail(Failure failure) {
+    hasFailed = true;
+    parts.clear(); // Pending calls still refer to this object.
+    onFailure.accept(failure);
+  }
+
+  public static Failure createNoQuorumFailure(int partition) {
+    return new Failure(
+        ErrorCode.NO_QUORUM, "partition " + partition + " has no reachable majority in this site");
+  }
+}

@@ -1,0 +1,98 @@
+package io.curie.shard.rpc;
+
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.Partitioner;
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The means of calling the shards of the local site, which the operations of a gateway share. */
+public record SiteClient(
+    Environment environment, CallClient calls, ReplicaSelector selector, ReplyBudget replies) {
+  /** How long an operation retries. It spans several elections. */
+  static final Duration RETRY_TIMEOUT = Duration.ofSeconds(4);
+
+  public static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+  private static final int MAX_RETRY_DELAY_FACTOR = 5;
+
+  /** The age of a route or a shared count. A query may miss the changes of the last second. */
+  public static final Duration MAX_STALENESS = Duration.ofMillis(900);
+
+  public long getDeadlineNanos(Duration timeout) {
+    return environment.clock().getMonotonicNanos() + timeout.toNanos();
+  }
+
+  public boolean hasPassed(long deadlineNanos) {
+    return environment.clock().getMonotonicNanos() >= deadlineNanos;
+  }
+
+  public void schedule(Duration delay, Runnable task) {
+    environment.scheduler().schedule(delay, task);
+  }
+
+  /** Sends an idempotent request to every shard of the site, and collects the replies. */
+  public void broadcast(
+      Function<Address, ReplicaRequest> requestFactory,
+      Duration timeout,
+      Consumer<Map<Address, ReplicaReply>> callback) {
+    Set<Address> shards = new LinkedHashSet<>(selector.listShards());
+    shards.add(environment.address());
+    Map<Address, ReplicaReply> replies = new LinkedHashMap<>();
+    for (Address shard : shards) {
+      callAcrossRestart(
+          shard,
+          requestFactory.apply(shard),
+          getDeadlineNanos(timeout),
+          reply -> {
+            replies.put(shard, reply);
+            if (replies.size() == shards.size()) {
+              callback.accept(replies);
+            }
+          });
+    }
+  }
+
+  /** Repeats the call if {@code shard} has restarted since the last one, and so did not run it. */
+  private void callAcrossRestart(
+      Address shard, ReplicaRequest request, long deadlineNanos, Consumer<ReplicaReply> callback) {
+    calls.callFixedShard(
+        shard,
+        request,
+        deadlineNanos,
+        reply -> {
+          if (reply instanceof ReplicaReply.Unknown
+              && !calls.isSuspected(shard)
+              && !hasPassed(deadlineNanos)) {
+            calls.callFixedShard(shard, request, deadlineNanos, callback);
+          } else {
+            callback.accept(reply);
+          }
+        });
+  }
+
+  /** Schedules {@code retry} after a delay that grows with {@code failureCount}. */
+  void scheduleRetry(int failureCount, Runnable retry) {
+    schedule(RETRY_DELAY.multipliedBy(Math.min(failureCount, MAX_RETRY_DELAY_FACTOR)), retry);
+  }
+
+  public int getPartition(String table, String key) {
+    return Partitioner.getPartition(table, key, environment.cluster().partitionCount());
+  }
+
+  public PartitionKey getPartitionKey(String table, String key) {
+    return new PartitionKey(getPartition(table, key), RecordKey.of(table, key));
+  }
+
+  public BitSet getAllPartitions() {
+    return selector.getAllPartitions();
+  }
+}

@@ -1,0 +1,164 @@
+package io.curie.shard;
+
+import static io.curie.shard.FakeSite.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.protocol.Where;
+import io.curie.records.RecordStore;
+import io.curie.shard.catalog.Credential;
+import io.curie.shard.catalog.Role;
+import io.curie.shard.replica.RecordExecutor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class CatalogTest {
+  private static final Request COUNT_ALL = new Request.Count(TABLE, "index", Where.ALL, null);
+
+  private final FakeSite site = new FakeSite(5, 1, 10, 1);
+
+  private static Request.Admin createAdmin(String operation, Map<String, Object> arguments) {
+    return new Request.Admin(operation, Value.from(arguments));
+  }
+
+  private Map<String, Value> verifySite() {
+    return site.execute(createAdmin("verify", Map.of()), Response.Admin.class).result().asMap();
+  }
+
+  @Test
+  void unknownAndReservedNamesAreRefused() {
+    assertThat(site.executeFailing(new Request.Get("other", "key", null)))
+        .isEqualTo(ErrorCode.UNKNOWN_TABLE);
+    assertThat(site.executeFailing(COUNT_ALL)).isEqualTo(ErrorCode.UNKNOWN_INDEX);
+    assertThat(site.executeFailing(new Request.Scan(Limits.SYSTEM_TABLE, 9, null, null)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void indexIsUsableOnEveryNodeOnceDefinedAndOnNoneOnceDropped() {
+    site.update("key", Update.builder().set("a", 1));
+    site.putIndex("index", "a");
+    for (int node = 0; node < 5; node++) {
+      assertThat(((Response.Counts) site.execute(node, COUNT_ALL)).count()).isOne();
+    }
+    assertThat(site.execute(new Request.GetIndex(TABLE, "index"), Response.IndexInfo.class).ready())
+        .isTrue();
+
+    site.putIndex("index", "b");
+    assertThat(site.execute(COUNT_ALL, Response.Counts.class).count()).isZero();
+
+    site.execute(new Request.DropIndex(TABLE, "index"), Response.Done.class);
+    assertThat(site.executeFailing(COUNT_ALL)).isEqualTo(ErrorCode.UNKNOWN_INDEX);
+    assertThat(site.execute(new Request.ListIndexes(TABLE), Response.Indexes.class).indexes())
+        .isEmpty();
+  }
+
+  @Test
+  void nodeThatMissedADefinitionFetchesItOnDemand() {
+    site.stoppedNodes.add(4);
+    site.execute(new Request.PutTable("other", false), Response.Done.class);
+    assertThat(site.getRouter(4).getCatalog().findTable("other")).isNull();
+    site.stoppedNodes.clear();
+
+    assertThat(site.execute(4, new Request.Get("other", "key", null)))
+        .isEqualTo(RecordExecutor.NOT_FOUND);
+  }
+
+  @Test
+  void restartedNodeServesKnownTablesWithoutTheSystemPartition() {
+    site.stoppedNodes.addAll(List.of(0, 1));
+    site.startRouters(3);
+    String key =
+        IntStream.range(0, 99)
+            .mapToObj(id -> "key" + id)
+            .filter(each -> site.getPartition(each) == 2)
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(site.execute(3, new Request.Get(TABLE, key, null)))
+        .isEqualTo(RecordExecutor.NOT_FOUND);
+    assertThat(site.executeFailing(new Request.Get("other", key, null)))
+        .isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void credentialsAreScopedAndRevocable() {
+    Request create =
+        createAdmin(
+            "credential.create",
+            Map.of(
+                "name",
+                "lab",
+                "role",
+                "read",
+                "tables",
+                List.of(TABLE),
+                "token_hash",
+                Credential.hashToken("secret")));
+    site.execute(create, Response.Admin.class);
+    assertThat(site.executeFailing(create)).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertThat(site.executeFailing(createAdmin("credential.create", Map.of("name", "x"))))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+
+    Credential credential = site.getRouter(4).getCatalog().findCredential("secret");
+    assertThat(credential.allows(Role.COUNT, TABLE)).isTrue();
+    assertThat(credential.allows(Role.WRITE, TABLE)).isFalse();
+    assertThat(credential.allows(Role.READ, "other")).isFalse();
+    assertThat(credential.allows(Role.READ, null)).isFalse();
+    assertThat(
+            site.execute(createAdmin("credential.list", Map.of()), Response.Admin.class).result())
+        .isEqualTo(
+            Value.from(
+                Map.of(
+                    "credentials",
+                    List.of(Map.of("name", "lab", "role", "read", "tables", List.of(TABLE))))));
+
+    site.stoppedNodes.add(3);
+    site.execute(createAdmin("credential.revoke", Map.of("name", "lab")), Response.Admin.class);
+    assertThat(site.getRouter(4).getCatalog().findCredential("secret")).isNull();
+    site.stoppedNodes.clear();
+    site.runFor(Duration.ofSeconds(2));
+    assertThat(site.getRouter(3).getCatalog().findCredential("secret")).isNull();
+  }
+
+  @Test
+  void verifyFindsDivergedReplicasAndMissingPostings() {
+    site.putIndex("index", "a");
+    IntStream.range(0, 50).forEach(id -> site.update("key" + id, Update.builder().set("a", id)));
+    assertThat(verifySite())
+        .containsEntry("consistent", Value.TRUE)
+        .containsEntry("unverified_partitions", Value.from(List.of()));
+
+    int partition = site.getPartition("key0");
+    RecordStore records = site.getRecords(site.getLeaderNode(partition), partition);
+    var key = RecordKey.of(TABLE, "key0");
+    records.put(partition, key, records.get(partition, key), CrdtRecord.EMPTY);
+    // The second call restores the record but not its posting, because it claims no change.
+    int otherPartition = site.getPartition("key1");
+    int otherNode = site.getLeaderNode(otherPartition);
+    RecordStore otherRecords = site.getRecords(otherNode, otherPartition);
+    var otherKey = RecordKey.of(TABLE, "key1");
+    CrdtRecord record = otherRecords.get(otherPartition, otherKey);
+    otherRecords.put(otherPartition, otherKey, record, CrdtRecord.EMPTY);
+    otherRecords.put(otherPartition, otherKey, record, record);
+
+    Map<String, Value> report = verifySite();
+    assertThat(report)
+        .containsEntry("consistent", Value.FALSE)
+        .containsEntry("diverged_partitions", Value.from(List.of(partition)));
+    assertThat(report.get("index_mismatches").asList())
+        .singleElement()
+        .satisfies(
+            mismatch -> assertThat(mismatch.asMap()).containsEntry("node", Value.of(otherNode)));
+  }
+}

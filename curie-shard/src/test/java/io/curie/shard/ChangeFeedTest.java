@@ -1,0 +1,94 @@
+package io.curie.shard;
+
+import static io.curie.shard.FakeSite.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.ChangePage;
+import io.curie.protocol.Update;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ChangeFeedTest {
+  private final FakeSite site = new FakeSite(5, 2, 16, 1);
+  private final Map<String, Long> expected = new HashMap<>();
+
+  private ChangePage readChanges(int limit, byte[] cursor) {
+    return site.execute(new Request.ReadChanges(TABLE, limit, cursor, 0), ChangePage.class);
+  }
+
+  private void changeRandomRecord() {
+    String key = "key" + site.random.nextInt(150);
+    if (site.random.nextInt(4) == 0) {
+      site.execute(new Request.DeleteRecord(TABLE, key, null, null), Response.Written.class);
+      expected.remove(key);
+    } else {
+      expected.put(key, site.random.nextLong());
+      site.update(key, Update.builder().set("value", expected.get(key)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 1000})
+  void consumerEndsWithACopyOfTheTable(int limit) {
+    for (int index = 0; index < 200; index++) {
+      changeRandomRecord();
+    }
+    Map<String, Long> copy = new HashMap<>();
+    ChangePage page = null;
+    for (int pageCount = 0; pageCount <= 40 || !page.changes().isEmpty(); pageCount++) {
+      if (pageCount < 40) {
+        site.stoppedNodes.clear();
+        site.stoppedNodes.add(site.random.nextInt(5));
+        changeRandomRecord();
+        changeRandomRecord();
+      }
+      page = readChanges(limit, page == null ? null : page.cursor());
+      assertThat(page.changes()).hasSizeLessThanOrEqualTo(limit);
+      for (Response.Change change : page.changes()) {
+        copy.compute(
+            change.key(),
+            (_, _) ->
+                change.record() == null
+                    ? null
+                    : change.record().decodeBody().fields().get("value").asLong());
+      }
+    }
+    assertThat(copy).isEqualTo(expected);
+  }
+
+  @Test
+  void longPollEndsAtTheFirstChangeOfItsTable() {
+    site.execute(new Request.PutTable("other", false), Response.Done.class);
+    byte[] cursor = readChanges(10, null).cursor();
+    List<Response> responses = site.submit(0, new Request.ReadChanges(TABLE, 10, cursor, 60_000));
+    site.execute(new Request.EraseRecord("other", "key", null), Response.Written.class);
+    site.runFor(Duration.ofSeconds(5));
+    assertThat(responses).isEmpty();
+
+    site.update("key", Update.builder().set("value", 1));
+    site.runFor(Duration.ofMillis(400));
+
+    ChangePage page = (ChangePage) responses.getFirst();
+    assertThat(page.changes()).extracting(Response.Change::key).containsExactly("key");
+    var timingOut = new Request.ReadChanges(TABLE, 10, page.cursor(), 1000);
+    assertThat(site.execute(timingOut, ChangePage.class).changes()).isEmpty();
+  }
+
+  @Test
+  void cursorBehindTheRetainedChangesHasExpired() {
+    byte[] cursor = readChanges(10, null).cursor();
+    site.update("key", Update.builder().set("value", 1));
+    site.groups.get(site.getPartition("key")).oldestChangePosition = Long.MAX_VALUE;
+
+    assertThat(site.executeFailing(new Request.ReadChanges(TABLE, 10, cursor, 0)))
+        .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+  }
+}

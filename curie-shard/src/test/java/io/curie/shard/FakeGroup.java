@@ -1,0 +1,183 @@
+package io.curie.shard;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.Partition;
+import io.curie.partition.WriteCommand;
+import io.curie.partition.WriteResult;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.records.KeyedRecord;
+import io.curie.records.RecordBatch;
+import io.curie.records.RecordStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A partition without consensus: a write changes every replica's real store in one step. */
+final class FakeGroup {
+  private record Outcome(long bodyDigest, WriteResult result) {}
+
+  private final FakeSite site;
+  private final int id;
+  final List<Integer> nodes;
+  private final List<RecordKey> changes = new ArrayList<>();
+  private final Map<List<?>, Outcome> outcomes = new HashMap<>();
+
+  /** Records that are admitted but neither stored nor indexed yet, as during a catch-up. */
+  final Map<RecordKey, CrdtRecord> unappliedRecords = new HashMap<>();
+
+  long oldestChangePosition;
+
+  FakeGroup(FakeSite site, int id, List<Integer> nodes) {
+    this.site = site;
+    this.id = id;
+    this.nodes = nodes;
+  }
+
+  int getLeaderNode() {
+    List<Integer> liveNodes = nodes.stream().filter(site::isLive).toList();
+    return liveNodes.size() >= 2 ? liveNodes.getFirst() : -1;
+  }
+
+  WriteResult apply(WriteCommand command) {
+    Outcome outcome =
+        outcomes.computeIfAbsent(
+            List.of(command.id().group(), command.id().slot()),
+            _ -> new Outcome(command.id().bodyDigest(), evaluate(command)));
+    return outcome.bodyDigest() == command.id().bodyDigest()
+        ? outcome.result()
+        : new WriteResult.Rejected(new CurieException(ErrorCode.IDEMPOTENCY_KEY_REUSED, "reused"));
+  }
+
+  private WriteResult evaluate(WriteCommand command) {
+    CrdtRecord before = getRecords(nodes.getFirst()).get(id, command.key());
+    CrdtRecord after;
+    try {
+      var dot = new Dot(FakeSite.ACTOR, changes.size() + 1);
+      after = before.apply(before.evaluate(command.mutation(), command.context(), dot, 1));
+    } catch (CurieException e) {
+      return new WriteResult.Rejected(e);
+    }
+    for (int node : nodes) {
+      RecordStore records = getRecords(node);
+      records.put(id, command.key(), records.get(id, command.key()), after);
+    }
+    changes.add(command.key());
+    return new WriteResult.Applied(site.getLatestEpoch().vector());
+  }
+
+  RecordStore getRecords(int node) {
+    return site.getRecords(node, id);
+  }
+
+  /** The view of the group from {@code node}. */
+  final class Replica implements Partition {
+    private final int node;
+
+    Replica(int node) {
+      this.node = node;
+    }
+
+    @Override
+    public boolean isLeader() {
+      return getLeaderNode() == node;
+    }
+
+    @Override
+    public int getLeaderNode() {
+      return FakeGroup.this.getLeaderNode();
+    }
+
+    @Override
+    public boolean isIntact() {
+      return !site.damagedReplicas.contains(List.of(node, id));
+    }
+
+    @Override
+    public void write(WriteCommand command, Consumer<WriteResult> callback) {
+      if (!isLeader()) {
+        callback.accept(new WriteResult.NotLeader());
+        return;
+      }
+      site.runAfterLatency(
+          () -> {
+            WriteResult result = apply(command);
+            callback.accept(site.losesLeadership() ? new WriteResult.Unknown() : result);
+          });
+    }
+
+    @Override
+    public void awaitReadable(RecordKey key, Consumer<Boolean> callback) {
+      if (getLeaderNode() < 0 || !isIntact()) {
+        site.scheduler.schedule(Duration.ofSeconds(1), () -> callback.accept(false));
+      } else {
+        site.runAfterLatency(() -> callback.accept(isIntact()));
+      }
+    }
+
+    @Override
+    public void runAtEndOfEpoch(long epoch, Consumer<Boolean> callback) {
+      if (isLeader() && epoch >= site.getLatestEpoch().number()) {
+        site.runAtEndOfEpoch(epoch, () -> callback.accept(true));
+      } else {
+        callback.accept(false);
+      }
+    }
+
+    @Override
+    public CrdtRecord getRecord(RecordKey key) {
+      return unappliedRecords.getOrDefault(key, getRecords(node).get(id, key));
+    }
+
+    @Override
+    public VersionVector getVersion() {
+      return site.getLatestEpoch().vector();
+    }
+
+    @Override
+    public VersionVector getSequences() {
+      return VersionVector.EMPTY.with(FakeSite.ACTOR, changes.size());
+    }
+
+    @Override
+    public boolean tryAcquireCheck() {
+      return site.remainingCheckCount-- > 0;
+    }
+
+    @Override
+    public boolean mayHaveStalePostings(RecordKey key) {
+      return isIndexing();
+    }
+
+    @Override
+    public boolean isIndexing() {
+      return !unappliedRecords.isEmpty();
+    }
+
+    @Override
+    public RecordBatch scanRecords(String table, RecordKey after, int limit) {
+      RecordBatch stored = getRecords(node).scan(id, table, after, limit);
+      List<RecordKey> keys = stored.records().stream().map(KeyedRecord::key).toList();
+      return RecordBatch.load(keys, stored.isLast(), limit, this::getRecord);
+    }
+
+    @Override
+    public long getChangePosition() {
+      return changes.size();
+    }
+
+    @Override
+    public List<RecordKey> readChanges(long position, int limit) {
+      int end = (int) Math.min(changes.size(), position + limit);
+      return position < oldestChangePosition
+          ? null
+          : List.copyOf(changes.subList((int) position, end));
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/** Records, and the indexes derived from them, in the tables of a {@code Store}. */
-@NullMarked
-package io.curie.storage.records;
-
-import org.jspecify.annotations.NullMarked;
