@@ -1,5 +1,8 @@
 package io.curie.multiraft;
 
+import io.curie.runtime.work.WorkClass;
+import java.util.function.BooleanSupplier;
+
 /**
  * The replicated state of one group, constructed from what the store holds for it. That is nothing
  * for a new group, and arbitrary remains of a state while {@link Group#hasState} is false.
@@ -10,8 +13,24 @@ public interface StateMachine<R> {
   /** Announces a command that will probably be applied soon. It must not change the state. */
   default void prefetch(byte[] command) {}
 
+  /** Returns the class that the time to apply {@code command} is charged to. */
+  default WorkClass getWorkClass(byte[] command) {
+    return WorkClass.LOG_APPLY;
+  }
+
   /** Applies a committed command. Every replica applies the same commands in the same order. */
   R apply(byte[] command);
+
+  /**
+   * Returns whether the last command has left work for {@link #continueCommand}. Meanwhile no
+   * command is applied, no read barrier completes, and the state is not saved.
+   */
+  default boolean hasUnfinishedCommand() {
+    return false;
+  }
+
+  /** Does a part of the unfinished command's work, and further parts while {@code hasTime}. */
+  default void continueCommand(BooleanSupplier hasTime) {}
 
   /**
    * Reports a change of {@link Group#isLeader}. Before it reports true, every entry that any leader

@@ -10,6 +10,7 @@ import io.curie.partition.stream.StreamEntry;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
+import io.curie.runtime.work.WorkClass;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,18 @@ sealed interface Command {
           writer.writeByte(18).writeLong(id).writeBoolean(mayFollowRollback);
     }
     return writer.toByteArray();
+  }
+
+  /** Returns the class of the encoded command. */
+  static WorkClass getWorkClass(byte[] bytes) {
+    return switch (bytes[0]) {
+      case 1, 2 -> WorkClass.REMOTE_APPLY;
+      case 3 -> WorkClass.CATCH_UP_RECEIVE;
+      case 4 -> WorkClass.WRITE_BACK;
+      case 6 -> WorkClass.CLEANUP;
+      case 16 -> WorkClass.SCRUB;
+      default -> WorkClass.LOG_APPLY;
+    };
   }
 
   /** Returns the keys whose records the encoded command reads, now or at its admission. */

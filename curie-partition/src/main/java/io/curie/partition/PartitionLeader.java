@@ -301,7 +301,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
       catchUp =
           new CatchUpReceiver(
               services.environment(),
-              services.background(),
+              services.work(),
               group.getId(),
               state.getDeltas(),
               rows,
@@ -316,8 +316,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
 
   private PartitionProgress getProgress() {
     StagedRows rows = state.getRows();
-    VersionVector admissibleEpochs =
-        streams.getAdmissibleEpochs(services.background().hasLiveTraffic());
+    VersionVector admissibleEpochs = streams.getAdmissibleEpochs(services.work().getShare());
     boolean hasWork =
         state.getLastWriteEpoch() >= latestEpoch.number()
             || !watchers.isEmpty()

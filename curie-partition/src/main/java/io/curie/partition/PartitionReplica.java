@@ -12,10 +12,12 @@ import io.curie.partition.catchup.StagedRows;
 import io.curie.records.RecordBatch;
 import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
+import io.curie.runtime.work.WorkClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -114,8 +116,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     Command command = Command.fromBytes(bytes);
     WriteResult result = null;
     switch (command) {
-      case Command.StageRows _ -> services.background().chargeStaging(() -> state.apply(command));
-      case Command.ApplyRows _ -> services.background().chargeApplying(() -> state.apply(command));
+      case Command.StageRows _ ->
+          services.work().runCharged(WorkClass.CATCH_UP_RECEIVE, () -> state.apply(command));
+      case Command.ApplyRows _ ->
+          services.work().runCharged(WorkClass.WRITE_BACK, () -> state.apply(command));
       case Command.Advance advance -> {
         if (leader != null) {
           leader.prepareAdvance(advance.epoch());
@@ -123,6 +127,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
           group.announceCommitIndex();
         }
         state.apply(command);
+        state.getAdmittedDeltas().mergeAll();
         releaseReads.run();
       }
       case Command.RotateIdempotency _ -> {
@@ -137,6 +142,22 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
       leader.recordApplied(command);
     }
     return Optional.ofNullable(result);
+  }
+
+  @Override
+  public WorkClass getWorkClass(byte[] command) {
+    return Command.getWorkClass(command);
+  }
+
+  @Override
+  public boolean hasUnfinishedCommand() {
+    return !isCleared && !state.getAdmittedDeltas().isEmpty();
+  }
+
+  @Override
+  public void continueCommand(BooleanSupplier hasTime) {
+    state.getAdmittedDeltas().merge(hasTime);
+    releaseReads.run();
   }
 
   @Override
@@ -199,24 +220,22 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
 
   @Override
   public void write(WriteCommand command, Consumer<WriteResult> callback) {
-    services.background().recordLiveRequest();
     if (leader == null) {
       callback.accept(new WriteResult.NotLeader());
     } else {
-      leader.write(command, callback);
+      leader.write(command, measureDelay(callback));
     }
   }
 
   @Override
   public void awaitReadable(@Nullable RecordKey key, Consumer<Boolean> callback) {
-    services.background().recordLiveRequest();
     if (leader != null && key != null) {
       leader.recordRead();
     }
     if (key != null) {
       prefetchRecord(key);
     }
-    readGate.await(key, callback);
+    readGate.await(key, key == null ? callback : measureDelay(callback));
   }
 
   @Override
@@ -235,6 +254,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
 
   @Override
   public CrdtRecord getRecord(RecordKey key) {
+    // Only a read that passed the gate before the admission began can get here during it.
+    if (state.getAdmittedDeltas().contains(key)) {
+      state.getAdmittedDeltas().mergeAll();
+    }
     return state.getRows().read(key);
   }
 
@@ -255,7 +278,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
 
   @Override
   public boolean tryAcquireCheck() {
-    return services.background().tryAcquireCheck();
+    return services.work().tryAcquireCheck();
   }
 
   @Override
@@ -265,6 +288,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
 
   @Override
   public RecordBatch scanRecords(String table, @Nullable RecordKey after, int limit) {
+    state.getAdmittedDeltas().mergeAll();
     RecordBatch stored = services.records().scan(partition, table, after, limit);
     if (!isIndexing()) {
       return stored;
@@ -288,6 +312,14 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   @Override
   public @Nullable List<RecordKey> readChanges(long position, int limit) {
     return state.getFeed().read(position, limit);
+  }
+
+  private <T> Consumer<T> measureDelay(Consumer<T> callback) {
+    long startNanos = getNowNanos();
+    return result -> {
+      services.work().recordRequestDelay(startNanos);
+      callback.accept(result);
+    };
   }
 
   private void closeState() {

@@ -11,6 +11,7 @@ import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.PartitionMessage;
+import io.curie.runtime.work.WorkClass;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
@@ -122,8 +123,9 @@ public final class PartitionReplicas implements Partitions, Maintenance {
   @Override
   public void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback) {
     services
-        .background()
+        .work()
         .submit(
+            WorkClass.CATCH_UP_RECEIVE,
             () -> {
               PartitionReplica replica = replicasByPartition[chunk.partition()];
               if (replica == null) {

@@ -52,6 +52,7 @@ final class PartitionState {
   private final ChangeFeed feed;
   private final CatchUpSource catchUpSource;
   private final PurgeQueue purges;
+  private final AdmittedDeltas admittedDeltas = new AdmittedDeltas(this::mergeDelta);
 
   /**
    * The epoch of the current log position. It lags behind the site's while nothing happens here.
@@ -80,7 +81,7 @@ final class PartitionState {
     rows = new StagedRows(store, records, partition, deltas, changes, this::writeRecord, saved);
     idempotency = new IdempotencyTable(store, partition, saved);
     feed = new ChangeFeed(store, partition, tuning);
-    catchUpSource = new CatchUpSource(environment, services.background());
+    catchUpSource = new CatchUpSource(environment, services.work());
     if (saved != null) {
       lastWriteEpoch = saved.readVarLong();
       restartSequence = saved.readVarLong();
@@ -114,6 +115,11 @@ final class PartitionState {
 
   DeltaLog getDeltas() {
     return deltas;
+  }
+
+  /** Returns the rest of the last {@link Command.Advance}, which must precede the next command. */
+  AdmittedDeltas getAdmittedDeltas() {
+    return admittedDeltas;
   }
 
   ChangeIndex getChanges() {
@@ -173,6 +179,7 @@ final class PartitionState {
   boolean holdsOnlyErasure(RecordKey key) {
     return records.get(partition, key).isErased()
         && rows.getPhase() == StagedRows.Phase.IDLE
+        && !admittedDeltas.contains(key)
         && !deltas.hasUnappliedChange(key);
   }
 
@@ -310,7 +317,7 @@ final class PartitionState {
       }
       rows.expect(id);
     }
-    admitDeltas(next.vector());
+    admittedDeltas.addAll(deltas.admit(next.vector()));
     if (!next.closedActors().equals(getClosedActors())
         && deltas.dropUnapplied(next.closedActors())) {
       // The dropped deltas may name an erased key.
@@ -342,9 +349,12 @@ final class PartitionState {
   }
 
   private void admitDeltas(VersionVector epochs) {
-    for (StreamEntry entry : deltas.admit(epochs)) {
-      applyDelta(entry.key(), readForUpdate(entry.key()), entry.delta());
-    }
+    admittedDeltas.addAll(deltas.admit(epochs));
+    admittedDeltas.mergeAll();
+  }
+
+  private void mergeDelta(RecordKey key, Delta delta) {
+    applyDelta(key, readForUpdate(key), delta);
   }
 
   private void pruneFloors(Command.PruneFloors prune) {

@@ -7,7 +7,8 @@ import io.curie.multiraft.GroupHost;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.records.IndexStore;
 import io.curie.runtime.Environment;
-import io.curie.runtime.work.BackgroundQueue;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
 import java.time.Duration;
@@ -46,7 +47,7 @@ public final class Purger {
   private final SiteDirectory directory;
   private final Store store;
   private final IndexStore indexes;
-  private final BackgroundQueue background;
+  private final WorkScheduler work;
   private final PurgeQueue queue;
   private final PartitionReplicas replicas;
   private final GroupHost groups;
@@ -60,7 +61,7 @@ public final class Purger {
     directory = services.directory();
     store = services.store();
     indexes = services.records().getIndexes();
-    background = services.background();
+    work = services.work();
     queue = services.purges();
     this.replicas = replicas;
     this.groups = groups;
@@ -141,7 +142,8 @@ public final class Purger {
   }
 
   private void flushIndexes(List<Integer> partitions) {
-    background.submit(
+    work.submit(
+        WorkClass.CLEANUP,
         () -> {
           if (indexes.flushStep()) {
             awaitLogWrite(partitions);

@@ -4,7 +4,7 @@ import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
-import io.curie.runtime.work.BackgroundQueue;
+import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
 
 /** What all partition replicas of a shard share. */
@@ -14,6 +14,6 @@ public record ShardServices(
     RecordStore records,
     EpochService epochs,
     SiteDirectory directory,
-    BackgroundQueue background,
+    WorkScheduler work,
     ScrubFindings scrubFindings,
     PurgeQueue purges) {}

@@ -57,6 +57,19 @@ public final class RecordStore {
     }
   }
 
+  /**
+   * Loads those of {@code keys} that are not cached, like {@link Store#prefetch(StoreTable, List,
+   * Runnable)}.
+   */
+  public void prefetch(int partition, List<RecordKey> keys, Runnable onLoaded) {
+    List<byte[]> storeKeys =
+        keys.stream()
+            .filter(key -> !cache.contains(key))
+            .map(key -> RecordKeys.encode(partition, key))
+            .toList();
+    store.prefetch(StoreTable.RECORDS, storeKeys, onLoaded);
+  }
+
   /** Returns the record, or {@link CrdtRecord#EMPTY}. */
   public CrdtRecord get(int partition, RecordKey key) {
     CrdtRecord record = cache.get(key);

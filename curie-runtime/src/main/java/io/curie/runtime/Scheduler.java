@@ -20,6 +20,7 @@ public final class Scheduler {
 
   private final Clock clock;
   private final Queue<Timer> timers = new PriorityQueue<>();
+  private final Queue<Timer> afterOutputTimers = new PriorityQueue<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private long timerCount;
 
@@ -75,20 +76,48 @@ public final class Scheduler {
     addTimer((clock.getMonotonicNanos() / periodNanos + 1) * periodNanos, task);
   }
 
-  /** Runs the due timers, then the deferred tasks, and returns the next timer's deadline. */
+  /**
+   * Runs {@code task} once, no earlier than {@code deadlineNanos}, after a batch has sent its
+   * output. Each batch runs at most one such task.
+   */
+  public void scheduleAfterOutput(long deadlineNanos, Runnable task) {
+    afterOutputTimers.add(new Timer(deadlineNanos, timerCount++, task));
+  }
+
+  /** Calls {@link #runTasks(Runnable)} for a host that does not buffer its output. */
   public long runTasks() {
+    return runTasks(() -> {});
+  }
+
+  /**
+   * Runs the due timers, the deferred tasks and {@code flushOutput}, then a task of {@link
+   * #scheduleAfterOutput} in the same way. Returns the next timer's deadline, which may have
+   * passed.
+   */
+  public long runTasks(Runnable flushOutput) {
     long nowNanos = clock.getMonotonicNanos();
-    while (getNextDeadlineNanos() <= nowNanos) {
+    while (getNextDeadlineNanos(timers) <= nowNanos) {
       timers.remove().task().run();
     }
+    runDeferredTasks();
+    flushOutput.run();
+    if (!afterOutputTimers.isEmpty()
+        && getNextDeadlineNanos(afterOutputTimers) <= clock.getMonotonicNanos()) {
+      afterOutputTimers.remove().task().run();
+      runDeferredTasks();
+      flushOutput.run();
+    }
+    return Math.min(getNextDeadlineNanos(timers), getNextDeadlineNanos(afterOutputTimers));
+  }
+
+  private void runDeferredTasks() {
     while (!deferredTasks.isEmpty()) {
       deferredTasks.remove().run();
     }
-    return getNextDeadlineNanos();
   }
 
-  private long getNextDeadlineNanos() {
-    Timer next = timers.peek();
+  private static long getNextDeadlineNanos(Queue<Timer> queue) {
+    Timer next = queue.peek();
     return next == null ? Long.MAX_VALUE : next.deadlineNanos();
   }
 

@@ -24,7 +24,8 @@ import io.curie.runtime.Environment;
 import io.curie.runtime.Message;
 import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.Scheduler;
-import io.curie.runtime.work.BackgroundQueue;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.storage.Store;
@@ -60,7 +61,7 @@ public final class Shard {
             records,
             epochs,
             directory,
-            new BackgroundQueue(environment, this::isStoreBehind),
+            new WorkScheduler(environment.clock(), environment.scheduler(), this::isStoreBehind),
             new ScrubForwarder(),
             new PurgeQueue(store));
     replicas = new PartitionReplicas(services, this::stopGroups);
@@ -77,7 +78,11 @@ public final class Shard {
                 control.handleAdmin(request.operation(), request.arguments(), callback));
     groups =
         new GroupHost(
-            environment, log, store, services.background()::submit, this::createStateMachine);
+            environment,
+            log,
+            store,
+            step -> services.work().submit(WorkClass.SNAPSHOT_INSTALL, step),
+            this::createStateMachine);
     scrubber =
         new Scrubber(environment, replicas, groups, records.getIndexes(), router::rebuildIndex);
     purger = new Purger(services, replicas, groups, log);

@@ -158,7 +158,8 @@ final class ShardProcess implements Clock, Network {
     }
     if (deadlineNanos < timerNanos) {
       timerNanos = deadlineNanos;
-      events.schedule(deadlineNanos - events.getNowNanos(), () -> fireTimer(deadlineNanos));
+      events.schedule(
+          Math.max(1, deadlineNanos - events.getNowNanos()), () -> fireTimer(deadlineNanos));
     }
   }
 

@@ -1,6 +1,8 @@
 package io.curie.storage;
 
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The durable half of a {@link Store}. All calls and callbacks run on the store's thread. */
@@ -21,6 +23,9 @@ interface Engine extends StoreReader, AutoCloseable {
 
   /** May start to load {@code key} into the engine's cache. */
   default void prefetch(StoreTable table, byte[] key) {}
+
+  /** See {@link Store#readInBackground}. {@code read} may also read this engine. */
+  <T> void readInBackground(Supplier<T> read, Consumer<T> onRead);
 
   StoreSnapshot openSnapshot();
 

@@ -2,6 +2,8 @@ package io.curie.storage;
 
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +72,11 @@ public final class MemoryStorage {
               executeUnlessCrashed(onDurable);
             }
           });
+    }
+
+    @Override
+    public <T> void readInBackground(Supplier<T> read, Consumer<T> onRead) {
+      executeUnlessCrashed(() -> onRead.accept(read.get()));
     }
 
     @Override

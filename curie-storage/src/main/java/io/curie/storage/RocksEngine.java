@@ -10,10 +10,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -40,6 +43,8 @@ final class RocksEngine implements Engine {
   private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(US_ASCII);
   private static final Duration OUT_OF_SPACE_RETRY_INTERVAL = Duration.ofMillis(500);
 
+  private static final int READER_THREAD_COUNT = 4;
+
   private final RocksDB database;
 
   /** The default family, which holds only the format version, then one family per table. */
@@ -49,6 +54,9 @@ final class RocksEngine implements Engine {
   private final Executor storeExecutor;
   private final ExecutorService checkpointExecutor = createExecutor("curie-checkpoint");
   private final ExecutorService compactionExecutor = createExecutor("curie-compaction");
+  private final ExecutorService readExecutor =
+      Executors.newFixedThreadPool(
+          READER_THREAD_COUNT, Thread.ofPlatform().name("curie-reader").daemon().factory());
   private final Prefetcher prefetcher = new Prefetcher();
   private final ReadOptions liveOptions = new ReadOptions();
 
@@ -122,6 +130,16 @@ final class RocksEngine implements Engine {
   }
 
   @Override
+  public <T> void readInBackground(Supplier<T> read, Consumer<T> onRead) {
+    var result = new CompletableFuture<T>();
+    runInBackground(
+        readExecutor,
+        "read in the background",
+        () -> result.complete(read.get()),
+        () -> onRead.accept(result.resultNow()));
+  }
+
+  @Override
   public StoreSnapshot openSnapshot() {
     checkOpen(liveOptions);
     var snapshot = new RocksSnapshot();
@@ -190,7 +208,7 @@ final class RocksEngine implements Engine {
     }
     isClosed = true;
     database.cancelAllBackgroundWork(false);
-    for (ExecutorService executor : List.of(checkpointExecutor, compactionExecutor)) {
+    for (ExecutorService executor : List.of(checkpointExecutor, compactionExecutor, readExecutor)) {
       executor.shutdownNow();
       executor.close();
     }

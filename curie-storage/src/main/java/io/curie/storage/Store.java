@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * MemoryStorage} open stores.
  */
 public final class Store implements StoreReader, AutoCloseable {
+  /** Amortizes the hand-off to another thread, while a batch still uses several threads. */
+  private static final int KEYS_PER_PREFETCH_TASK = 32;
+
   private final Engine engine;
 
   /** Oldest first. The last one is {@link #activeBuffer}; the others are frozen. */
@@ -66,6 +71,64 @@ public final class Store implements StoreReader, AutoCloseable {
   /** Announces a {@link #get}, so that the disk can serve it meanwhile. No result depends on it. */
   public void prefetch(StoreTable table, byte[] key) {
     engine.prefetch(table, key);
+  }
+
+  /**
+   * Runs {@code read} on another thread, and passes its result to {@code onRead} on the store's
+   * thread, possibly during this call. {@code read} may use only snapshots, which must stay open
+   * until then. Each caller bounds its own reads in progress.
+   */
+  public <T> void readInBackground(Supplier<T> read, Consumer<T> onRead) {
+    engine.readInBackground(read, onRead);
+  }
+
+  /**
+   * Loads {@code keys} from the disk on other threads, and then runs {@code onLoaded} on the
+   * store's thread, possibly during this call. Reads of them, also from a snapshot, are then
+   * unlikely to wait. No result depends on it.
+   */
+  public void prefetch(StoreTable table, List<byte[]> keys, Runnable onLoaded) {
+    if (keys.isEmpty()) {
+      onLoaded.run();
+    }
+    var remainingCount = new AtomicInteger(keys.size());
+    for (int start = 0; start < keys.size(); start += KEYS_PER_PREFETCH_TASK) {
+      List<byte[]> part =
+          List.copyOf(keys.subList(start, Math.min(keys.size(), start + KEYS_PER_PREFETCH_TASK)));
+      readInBackground(
+          () -> {
+            part.forEach(key -> engine.get(table, key));
+            return part.size();
+          },
+          keyCount -> {
+            if (remainingCount.addAndGet(-keyCount) == 0) {
+              onLoaded.run();
+            }
+          });
+    }
+  }
+
+  /**
+   * Like {@link #prefetch(StoreTable, List, Runnable)}, for the first {@code maxBytes} of the keys
+   * and values in [{@code from}, {@code toExclusive}).
+   */
+  public void prefetchRange(
+      StoreTable table,
+      byte[] from,
+      byte @Nullable [] toExclusive,
+      long maxBytes,
+      Runnable onLoaded) {
+    readInBackground(
+        () -> {
+          try (StoreCursor cursor = engine.openCursor(table, from, toExclusive, false)) {
+            long byteCount = 0;
+            while (byteCount < maxBytes && cursor.next()) {
+              byteCount += cursor.getKey().length + cursor.getValue().length;
+            }
+            return byteCount;
+          }
+        },
+        _ -> onLoaded.run());
   }
 
   public void put(StoreTable table, byte[] key, byte[] value) {

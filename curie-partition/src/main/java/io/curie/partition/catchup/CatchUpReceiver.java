@@ -7,7 +7,8 @@ import io.curie.partition.catchup.CatchUpMessage.RowRequest;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.PeerLink;
 import io.curie.runtime.Environment;
-import io.curie.runtime.work.BackgroundQueue;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,7 @@ public final class CatchUpReceiver {
   private static final int CHUNKS_PER_ACKNOWLEDGMENT = 8;
 
   private final Environment environment;
-  private final BackgroundQueue background;
+  private final WorkScheduler work;
   private final int partition;
   private final long catchUpId;
   private final DeltaLog deltas;
@@ -53,14 +54,14 @@ public final class CatchUpReceiver {
    */
   public CatchUpReceiver(
       Environment environment,
-      BackgroundQueue background,
+      WorkScheduler work,
       int partition,
       DeltaLog deltas,
       StagedRows rows,
       @Nullable PeerLink source,
       Proposer proposer) {
     this.environment = environment;
-    this.background = background;
+    this.work = work;
     this.partition = partition;
     this.deltas = deltas;
     this.rows = rows;
@@ -122,14 +123,16 @@ public final class CatchUpReceiver {
     remainingRowCount = chunk.remainingRowCount();
     pendingChunkCount++;
     // Acknowledgments wait for background time too, so a busy receiver slows its source.
-    background.submit(() -> proposer.proposeStage(chunk, this::recordStagedChunk));
+    work.submit(
+        WorkClass.CATCH_UP_RECEIVE, () -> proposer.proposeStage(chunk, this::recordStagedChunk));
   }
 
   /** Keeps the pipeline of entries that apply admitted rows full. */
   public void applyRows() {
     while (rows.getPhase() == StagedRows.Phase.APPLYING && applyEntryCount < PIPELINE_DEPTH) {
       applyEntryCount++;
-      background.submitApplying(
+      work.submit(
+          WorkClass.WRITE_BACK,
           () ->
               proposer.proposeApplyRows(
                   STEP_KEY_COUNT,

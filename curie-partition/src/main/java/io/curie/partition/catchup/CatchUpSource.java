@@ -8,7 +8,8 @@ import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
-import io.curie.runtime.work.BackgroundQueue;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 /** The pinned states of one replica, and the transfers that it serves from them. */
 public final class CatchUpSource {
   private final Environment environment;
-  private final BackgroundQueue background;
+  private final WorkScheduler work;
   private final Map<Long, PinnedState> pinnedStates = new TreeMap<>();
   private final Map<Long, RowSender> senders = new TreeMap<>();
   private List<Pin> pins = List.of();
 
-  public CatchUpSource(Environment environment, BackgroundQueue background) {
+  public CatchUpSource(Environment environment, WorkScheduler work) {
     this.environment = environment;
-    this.background = background;
+    this.work = work;
   }
 
   public void addPinnedState(long catchUpId, PinnedState state) {
@@ -61,7 +62,7 @@ public final class CatchUpSource {
     RowSender sender = senders.get(catchUpId);
     if (sender == null || sender.getGeneration() != request.generation()) {
       closeSender(catchUpId);
-      sender = new RowSender(environment, background, state, receiver, request);
+      sender = new RowSender(environment, work, state, receiver, request);
       senders.put(catchUpId, sender);
     }
     sender.acknowledge(request.stagedRowCount());
@@ -73,7 +74,8 @@ public final class CatchUpSource {
       VersionVector knownSequences,
       @Nullable RecordKey after,
       Consumer<@Nullable BackupPage> callback) {
-    background.submit(
+    work.submit(
+        WorkClass.BACKUP,
         () -> {
           PinnedState state = pinnedStates.get(pinId);
           callback.accept(state == null ? null : state.readPage(knownSequences, after));

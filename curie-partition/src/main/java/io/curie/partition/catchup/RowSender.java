@@ -7,7 +7,8 @@ import io.curie.partition.catchup.CatchUpMessage.RowRequest;
 import io.curie.partition.stream.SendWindow;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
-import io.curie.runtime.work.BackgroundQueue;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ final class RowSender {
   private static final Duration TARGET_DELAY = Duration.ofMillis(100);
 
   private final Environment environment;
-  private final BackgroundQueue background;
+  private final WorkScheduler work;
   private final PinnedState state;
   private final Address receiver;
   private final RowRequest request;
@@ -42,12 +43,12 @@ final class RowSender {
 
   RowSender(
       Environment environment,
-      BackgroundQueue background,
+      WorkScheduler work,
       PinnedState state,
       Address receiver,
       RowRequest request) {
     this.environment = environment;
-    this.background = background;
+    this.work = work;
     this.state = state;
     this.receiver = receiver;
     this.request = request;
@@ -78,7 +79,8 @@ final class RowSender {
   private void queueStep() {
     if (!isQueued && !position.isEnd() && window.isOpen()) {
       isQueued = true;
-      background.submit(
+      work.submit(
+          WorkClass.CATCH_UP_SEND,
           () -> {
             isQueued = false;
             if (!isClosed) {

@@ -133,8 +133,8 @@ public final class StreamExchange {
   }
 
   /** Returns, per remote actor, the last epoch that the coordinator may admit. */
-  public VersionVector getAdmissibleEpochs(boolean hasLiveTraffic) {
-    return collect(receiver -> receiver.getAdmissibleEpoch(hasLiveTraffic));
+  public VersionVector getAdmissibleEpochs(double backgroundShare) {
+    return collect(receiver -> receiver.getAdmissibleEpoch(backgroundShare));
   }
 
   /** Returns whether a new epoch is likely to admit staged deltas. */

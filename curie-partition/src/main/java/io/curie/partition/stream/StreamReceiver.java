@@ -18,10 +18,7 @@ final class StreamReceiver {
   private static final int STAGING_BOUND_FACTOR = 1024;
 
   /** Beyond the window of epochs, at most this many deltas are admissible at a time. */
-  private static final int IDLE_ADMISSION_DELTA_COUNT = 64;
-
-  /** All partitions of a shard apply an admission at once, and live requests wait for them. */
-  private static final int LIVE_ADMISSION_DELTA_COUNT = 4;
+  private static final int MAX_ADMISSION_DELTA_COUNT = 64;
 
   /** Deltas that stay staged this long wait for something else than a new epoch. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -88,8 +85,8 @@ final class StreamReceiver {
    * Returns the last epoch that the coordinator may admit. It moves on as admissions are applied,
    * so a partition that cannot keep up slows the replay of a backlog.
    */
-  long getAdmissibleEpoch(boolean hasLiveTraffic) {
-    int deltaCount = hasLiveTraffic ? LIVE_ADMISSION_DELTA_COUNT : IDLE_ADMISSION_DELTA_COUNT;
+  long getAdmissibleEpoch(double backgroundShare) {
+    int deltaCount = (int) (MAX_ADMISSION_DELTA_COUNT * backgroundShare);
     long nextSequence = deltas.getAppliedSequences().get(actor) + 1;
     if (deltas.getStagedSequence(actor) < nextSequence + deltaCount) {
       return getSealedEpoch();

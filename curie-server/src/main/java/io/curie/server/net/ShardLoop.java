@@ -139,14 +139,9 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   }
 
   private void finishIteration() {
-    long deadlineNanos = scheduler.runTasks();
+    long deadlineNanos = scheduler.runTasks(this::flushUnlessPaced);
     if (!pendingFlushes.isEmpty()) {
-      long nowNanos = getMonotonicNanos();
-      if (nowNanos < pacer.getNextFlushNanos()) {
-        deadlineNanos = Math.min(deadlineNanos, pacer.getNextFlushNanos());
-      } else {
-        pacer.recordFlush(runFlushes(), nowNanos);
-      }
+      deadlineNanos = Math.min(deadlineNanos, pacer.getNextFlushNanos());
     }
     if (deadlineNanos != Long.MAX_VALUE && (wakeUp == null || deadlineNanos < wakeUpNanos)) {
       if (wakeUp != null) {
@@ -160,6 +155,13 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
               },
               deadlineNanos - getMonotonicNanos(),
               NANOSECONDS);
+    }
+  }
+
+  private void flushUnlessPaced() {
+    long nowNanos = getMonotonicNanos();
+    if (!pendingFlushes.isEmpty() && nowNanos >= pacer.getNextFlushNanos()) {
+      pacer.recordFlush(runFlushes(), nowNanos);
     }
   }
 

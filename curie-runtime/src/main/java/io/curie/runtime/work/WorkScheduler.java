@@ -1,0 +1,191 @@
+package io.curie.runtime.work;
+
+import io.curie.runtime.Clock;
+import io.curie.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs all background work of one shard, and charges it by time. Confined to the shard's thread.
+ *
+ * <p>An iteration of the shard's loop first handles its input and sends its output, and only then
+ * runs one slice of steps. Slices are spaced so that they take the {@link ShareController}'s share
+ * of the time. The classes divide that by start-time fair queueing (Goyal et al., SIGCOMM 1996), so
+ * none starves.
+ */
+public final class WorkScheduler {
+  /** The time for which a step may keep input waiting. */
+  public static final long SLICE_NANOS = 300_000;
+
+  /** On a saturated shard, a slice grows up to this length to keep the least share. */
+  private static final long MAX_SLICE_NANOS = Duration.ofMillis(3).toNanos();
+
+  /** Unused time counts up to this much, which makes up for slices that start late. */
+  private static final long MAX_BURST_NANOS = Duration.ofMillis(2).toNanos();
+
+  private static final int MAX_SLICE_STEP_COUNT = 32;
+  private static final long CHECKPOINT_POLL_NANOS = Duration.ofMillis(20).toNanos();
+
+  private static final class ClassQueue {
+    final WorkClass workClass;
+    final Queue<Runnable> steps = new ArrayDeque<>();
+
+    /** The charged time divided by the weight. The queue with the lowest value runs next. */
+    long virtualNanos;
+
+    ClassQueue(WorkClass workClass) {
+      this.workClass = workClass;
+    }
+  }
+
+  private final Clock clock;
+  private final Scheduler scheduler;
+  private final BooleanSupplier isStoreBehind;
+  private final ShareController controller = new ShareController();
+  private final CheckBudget checkBudget = new CheckBudget();
+  private final List<ClassQueue> queues =
+      Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
+  private long virtualNanos;
+
+  /** The time at which the share has covered all charged work. */
+  private long resumeNanos;
+
+  private long sliceEndNanos;
+  private boolean isSliceScheduled;
+  private boolean isPollScheduled;
+
+  /**
+   * Creates a scheduler. While {@code isStoreBehind}, the classes that write to the store wait,
+   * because a full write buffer would stop clients' writes.
+   */
+  public WorkScheduler(Clock clock, Scheduler scheduler, BooleanSupplier isStoreBehind) {
+    this.clock = clock;
+    this.scheduler = scheduler;
+    this.isStoreBehind = isStoreBehind;
+  }
+
+  /**
+   * Runs {@code step} after the earlier steps of the background class {@code workClass}, and never
+   * during this call. A step should return once {@link #hasTime} is false. Each caller bounds its
+   * own queued steps.
+   */
+  public void submit(WorkClass workClass, Runnable step) {
+    if (!workClass.isBackground()) {
+      throw new IllegalArgumentException("workClass=" + workClass + " is not a background class");
+    }
+    getQueue(workClass).steps.add(step);
+    scheduleSlice();
+  }
+
+  /**
+   * Calls {@code step}, in as many slices as needed, until it returns true; then {@code onDone}.
+   */
+  public void submitUntilDone(WorkClass workClass, BooleanSupplier step, Runnable onDone) {
+    submit(
+        workClass,
+        () -> {
+          if (step.getAsBoolean()) {
+            onDone.run();
+          } else {
+            submitUntilDone(workClass, step, onDone);
+          }
+        });
+  }
+
+  /** Returns whether the running step may continue. A step does one unit of work before it asks. */
+  public boolean hasTime() {
+    return clock.getMonotonicNanos() < sliceEndNanos;
+  }
+
+  /** Records that a request has waited for its replica from {@code startNanos} until now. */
+  public void recordRequestDelay(long startNanos) {
+    long nowNanos = clock.getMonotonicNanos();
+    controller.recordRequest(nowNanos, nowNanos - startNanos);
+  }
+
+  /** Returns the fraction of the shard's time that background work may take now. */
+  public double getShare() {
+    return controller.getShare(clock.getMonotonicNanos());
+  }
+
+  /** Runs {@code work} now, because the log demands it, and delays later steps accordingly. */
+  public void runCharged(WorkClass workClass, Runnable work) {
+    long startNanos = clock.getMonotonicNanos();
+    work.run();
+    charge(getQueue(workClass), startNanos, clock.getMonotonicNanos() - startNanos);
+  }
+
+  /** Returns whether the shard has time to check an index hit against its pending row. */
+  public boolean tryAcquireCheck() {
+    return checkBudget.tryAcquire(clock.getMonotonicNanos(), getShare());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinal only indexes a list in memory.
+  private ClassQueue getQueue(WorkClass workClass) {
+    return queues.get(workClass.ordinal());
+  }
+
+  private void scheduleSlice() {
+    if (!isSliceScheduled) {
+      isSliceScheduled = true;
+      long nowNanos = clock.getMonotonicNanos();
+      scheduler.scheduleAfterOutput(Math.max(resumeNanos, nowNanos), () -> runSlice(nowNanos));
+    }
+  }
+
+  private void runSlice(long scheduledNanos) {
+    long nowNanos = clock.getMonotonicNanos();
+    long guaranteedNanos = (long) ((nowNanos - scheduledNanos) * ShareController.MIN_SHARE);
+    sliceEndNanos = nowNanos + Math.clamp(guaranteedNanos, SLICE_NANOS, MAX_SLICE_NANOS);
+    ClassQueue queue = selectQueue();
+    for (int count = 0; queue != null && count < MAX_SLICE_STEP_COUNT; count++) {
+      virtualNanos = Math.max(virtualNanos, queue.virtualNanos);
+      runCharged(queue.workClass, queue.steps.remove());
+      queue = selectQueue();
+      if (!hasTime()) {
+        break;
+      }
+    }
+    isSliceScheduled = false;
+    if (queue != null) {
+      scheduleSlice();
+    } else if (!isPollScheduled && isStoreBehind.getAsBoolean()) {
+      isPollScheduled = true;
+      scheduler.schedule(
+          Duration.ofNanos(CHECKPOINT_POLL_NANOS),
+          () -> {
+            isPollScheduled = false;
+            scheduleSlice();
+          });
+    }
+  }
+
+  private @Nullable ClassQueue selectQueue() {
+    boolean mayWrite = !isStoreBehind.getAsBoolean();
+    ClassQueue selected = null;
+    for (ClassQueue queue : queues) {
+      if (!queue.steps.isEmpty()
+          && (mayWrite || !queue.workClass.writesToStore)
+          && (selected == null || queue.virtualNanos < selected.virtualNanos)) {
+        selected = queue;
+      }
+    }
+    return selected;
+  }
+
+  private void charge(ClassQueue queue, long startNanos, long durationNanos) {
+    double share = controller.getShare(startNanos);
+    controller.recordWork(durationNanos);
+    queue.virtualNanos =
+        Math.max(queue.virtualNanos, virtualNanos) + 1 + durationNanos / queue.workClass.weight;
+    // A step that took very long was probably paused, which must not stop the work ten times
+    // longer.
+    long pauseNanos = (long) (Math.min(durationNanos, 10 * MAX_SLICE_NANOS) * (1 / share - 1));
+    resumeNanos = Math.max(resumeNanos, startNanos - MAX_BURST_NANOS) + durationNanos + pauseNanos;
+  }
+}

@@ -1,0 +1,136 @@
+package io.curie.runtime.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.curie.runtime.Clock;
+import io.curie.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleSupplier;
+import org.junit.jupiter.api.Test;
+
+/** A shard on a virtual clock, whose loop alternates between requests and its tasks. */
+final class WorkSchedulerTest implements Clock {
+  private static final long MILLISECOND_NANOS = 1_000_000;
+  private static final long ROW_NANOS = 50_000;
+
+  private final Scheduler scheduler = new Scheduler(this);
+  private final Map<WorkClass, Long> workNanos = new EnumMap<>(WorkClass.class);
+  private long nowNanos;
+  private boolean isStoreBehind;
+  private final WorkScheduler work = new WorkScheduler(this, scheduler, () -> isStoreBehind);
+
+  @Test
+  void takesAllOfAnIdleShard() {
+    submitEndlessWork(WorkClass.SCRUB);
+    assertThat(runLoop(1, () -> nowNanos += 1000)).isGreaterThan(0.99);
+  }
+
+  @Test
+  void aFewSlowRequestsDoNotReduceTheShare() {
+    submitEndlessWork(WorkClass.CATCH_UP_RECEIVE);
+    scheduler.repeat(
+        Duration.ofMillis(100), () -> work.recordRequestDelay(nowNanos - 50 * MILLISECOND_NANOS));
+    assertThat(runLoop(5, () -> nowNanos += 1000)).isGreaterThan(0.99);
+  }
+
+  @Test
+  void yieldsUntilTheRequestDelayIsNearNormal() {
+    runRequests(20, () -> 5);
+    submitEndlessWork(WorkClass.CATCH_UP_RECEIVE);
+    // The delay exceeds the tolerated 6.5 ms above a share of 0.5.
+    assertThat(runRequests(20, () -> 5 + 3 * work.getShare())).isBetween(0.35, 0.5);
+  }
+
+  @Test
+  void keepsTheLeastShareOfASaturatedShard() {
+    submitEndlessWork(WorkClass.SNAPSHOT_SEND);
+    Runnable longIteration =
+        () -> {
+          nowNanos += 20 * MILLISECOND_NANOS;
+          for (int count = 0; count < 100; count++) {
+            work.recordRequestDelay(0);
+          }
+        };
+    assertThat(runLoop(10, longIteration)).isBetween(0.07, 0.11);
+  }
+
+  @Test
+  void classesDivideTheTimeByWeightWhateverTheirStepCount() {
+    submitEndlessWork(WorkClass.WRITE_BACK);
+    runLoop(5, () -> nowNanos += 1000);
+    for (int count = 0; count < 10; count++) {
+      submitEndlessWork(WorkClass.CATCH_UP_SEND);
+    }
+    runLoop(1, () -> nowNanos += 1000);
+    assertThat(workNanos.get(WorkClass.CATCH_UP_SEND))
+        .isCloseTo(4 * workNanos.get(WorkClass.WRITE_BACK), withinPercentage(2));
+  }
+
+  @Test
+  void outputPrecedesOneSlicePerIteration() {
+    submitEndlessWork(WorkClass.BACKUP);
+    List<String> events = new ArrayList<>();
+    scheduler.defer(() -> events.add("reply at " + nowNanos));
+    scheduler.runTasks(() -> events.add("flush at " + nowNanos));
+    assertThat(events).containsExactly("reply at 0", "flush at 0", "flush at 300000");
+  }
+
+  @Test
+  void onlyClassesThatWriteWaitForCheckpoints() {
+    isStoreBehind = true;
+    submitEndlessWork(WorkClass.WRITE_BACK);
+    work.submit(WorkClass.BACKUP, () -> processRow(WorkClass.BACKUP));
+    runRequests(1, () -> 1);
+    assertThat(workNanos).containsOnlyKeys(WorkClass.BACKUP);
+    isStoreBehind = false;
+    runRequests(1, () -> 1);
+    assertThat(workNanos).containsOnlyKeys(WorkClass.WRITE_BACK);
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return 0;
+  }
+
+  private void submitEndlessWork(WorkClass workClass) {
+    work.submitUntilDone(workClass, () -> processRow(workClass), () -> {});
+  }
+
+  private boolean processRow(WorkClass workClass) {
+    nowNanos += ROW_NANOS;
+    workNanos.merge(workClass, ROW_NANOS, Long::sum);
+    return false;
+  }
+
+  private double runRequests(int seconds, DoubleSupplier delayMillis) {
+    return runLoop(
+        seconds,
+        () -> {
+          nowNanos += ROW_NANOS;
+          work.recordRequestDelay(
+              nowNanos - (long) (delayMillis.getAsDouble() * MILLISECOND_NANOS));
+        });
+  }
+
+  /** Returns the fraction of the time that the steps took. */
+  private double runLoop(int seconds, Runnable handleInput) {
+    long startNanos = nowNanos;
+    workNanos.clear();
+    while (nowNanos - startNanos < seconds * 1000 * MILLISECOND_NANOS) {
+      handleInput.run();
+      scheduler.runTasks();
+    }
+    return workNanos.values().stream().mapToDouble(Long::doubleValue).sum()
+        / (nowNanos - startNanos);
+  }
+}
