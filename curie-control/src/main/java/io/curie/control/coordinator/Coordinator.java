@@ -121,7 +121,14 @@ public final class Coordinator {
             this::createStatusReport);
     peerUpdateSender =
         new PeerUpdateSender(
-            environment, services.directory(), state, links, exchange, catchUpPlanner, retirements);
+            environment,
+            services.directory(),
+            state,
+            links,
+            exchange,
+            catchUpPlanner,
+            retirements,
+            nodes);
     peerUpdateTrigger = environment.scheduler().createTrigger(this::sendPeerUpdates);
     catchUpStartNanos = getNowNanos();
   }

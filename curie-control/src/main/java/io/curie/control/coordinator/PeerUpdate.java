@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param vector the vector of the sender's last committed epoch
  * @param knownNodesHash the hash of the recipient's node list as the sender knows it
  * @param nodes the sender's nodes, or empty if the recipient knows them
+ * @param downNodeIds the sender's nodes that are down and not drained; only the status uses them
  */
 public record PeerUpdate(
     int actor,
@@ -37,7 +38,8 @@ public record PeerUpdate(
     CatchUpState catchUp,
     EndedActors endedActors,
     int knownNodesHash,
-    List<Node> nodes)
+    List<Node> nodes,
+    List<Integer> downNodeIds)
     implements ControlMessage {
   public static final int TAG = 11;
 
@@ -128,6 +130,7 @@ public record PeerUpdate(
     catchUp.encode(writer);
     endedActors.encode(writer);
     ControlCodecs.writeNodes(nodes, writer.writeInt(knownNodesHash));
+    writer.writeList(downNodeIds, (nodeId, output) -> output.writeVarInt(nodeId));
   }
 
   public static PeerUpdate decode(ByteReader reader) {
@@ -144,6 +147,7 @@ public record PeerUpdate(
         CatchUpState.decode(reader),
         EndedActors.decode(reader),
         reader.readInt(),
-        ControlCodecs.readNodes(reader));
+        ControlCodecs.readNodes(reader),
+        reader.readList(ByteReader::readVarInt));
   }
 }

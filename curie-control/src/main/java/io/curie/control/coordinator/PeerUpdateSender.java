@@ -23,6 +23,7 @@ final class PeerUpdateSender {
   private final HistoryExchange exchange;
   private final CatchUpPlanner catchUpPlanner;
   private final Retirements retirements;
+  private final NodeTracker nodes;
   private long sentNanos;
   private long updateCount;
 
@@ -33,7 +34,8 @@ final class PeerUpdateSender {
       List<SiteLink> links,
       HistoryExchange exchange,
       CatchUpPlanner catchUpPlanner,
-      Retirements retirements) {
+      Retirements retirements,
+      NodeTracker nodes) {
     this.environment = environment;
     this.directory = directory;
     this.state = state;
@@ -41,6 +43,7 @@ final class PeerUpdateSender {
     this.exchange = exchange;
     this.catchUpPlanner = catchUpPlanner;
     this.retirements = retirements;
+    this.nodes = nodes;
   }
 
   /** Returns whether the periodic update is due. */
@@ -57,6 +60,11 @@ final class PeerUpdateSender {
     boolean isTransferring = catchUpPlanner.isTransferring();
     List<Node> configuredNodes =
         environment.cluster().sites().get(environment.address().site()).nodes();
+    List<Integer> downNodeIds =
+        nodes.listDownNodes(layout).stream()
+            .filter(nodeId -> !layout.drainedNodeIds().contains(nodeId))
+            .sorted()
+            .toList();
     for (SiteLink link : links) {
       int site = link.getSite();
       PeerUpdate last = link.isHeard() ? link.findLastUpdate() : null;
@@ -81,7 +89,8 @@ final class PeerUpdateSender {
                   pin == null ? TermHistory.EMPTY : state.getTerms()),
               retirements.getAnnounced(),
               layout.siteNodes().get(site).hashCode(),
-              knownNodesHash == layout.nodes().hashCode() ? List.of() : layout.nodes());
+              knownNodesHash == layout.nodes().hashCode() ? List.of() : layout.nodes(),
+              downNodeIds);
       link.send(update, directory.getNodeIds(site));
     }
   }

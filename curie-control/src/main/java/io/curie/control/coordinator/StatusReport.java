@@ -52,6 +52,7 @@ final class StatusReport {
   Value toValue() {
     Map<String, @Nullable Object> status = new LinkedHashMap<>();
     status.put("site", getSiteName(environment.address().site()));
+    status.put("cluster", environment.cluster().getFingerprint());
     status.put("state", getSiteState());
     status.put("awaiting_first_sync", layout == null ? null : !layout.isOpen());
     status.put("incarnation", layout == null ? null : Integer.toHexString(layout.actor()));
@@ -170,6 +171,9 @@ final class StatusReport {
         update == null || epoch == null
             ? null
             : Math.max(0, epoch.number() - update.vector().get(epoch.actor())));
+    description.put(
+        "down_nodes",
+        link != null && link.isHeard() && update != null ? update.downNodeIds() : null);
     description.put("sending_catch_up", epoch != null && PinPlanner.findPin(epoch, site) != null);
     CatchUp catchUp = epoch == null ? null : epoch.catchUp();
     description.put(

@@ -127,6 +127,7 @@ final class NeighborsTest implements Clock {
         catchUp,
         EndedActors.EMPTY,
         0,
+        List.of(),
         List.of());
   }
 
