@@ -140,14 +140,22 @@ final class TermCodec {
 
   /** Prefers plain notation, and else the shortest, which is within the limits on numbers. */
   private static Value formatNumber(BigDecimal number) {
-    String text = number.toPlainString();
-    if (text.length() > MAX_PLAIN_NUMBER_LENGTH) {
+    // Plain notation can have 10,000 zeros, so it is measured before it is created.
+    int length =
+        (number.signum() < 0 ? 1 : 0)
+            + Math.max(1, number.precision() - number.scale())
+            + (number.scale() > 0 ? 1 + number.scale() : 0);
+    String text = null;
+    if (length > MAX_PLAIN_NUMBER_LENGTH) {
       for (int exponent : new int[] {-number.scale(), number.precision() - number.scale() - 1}) {
         int clamped = Math.clamp(exponent, -Limits.MAX_NUMBER_EXPONENT, Limits.MAX_NUMBER_EXPONENT);
         String candidate = number.scaleByPowerOfTen(-clamped).toPlainString() + "e" + clamped;
-        text = candidate.length() < text.length() ? candidate : text;
+        if (candidate.length() < length) {
+          text = candidate;
+          length = candidate.length();
+        }
       }
     }
-    return new Value.NumberValue(text);
+    return new Value.NumberValue(text == null ? number.toPlainString() : text);
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import com.google.common.collect.Lists;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Condition;
 import io.curie.protocol.Value;
@@ -26,20 +27,24 @@ public final class TermQuery {
     conditions.forEach(condition -> rangesByField.add(createRanges(condition)));
   }
 
-  /** Returns the matching terms as ascending, disjoint ranges; possibly none. */
+  /**
+   * Returns the matching terms as ascending, disjoint ranges; possibly none. Each range repeats the
+   * values of the leading fields, so the list creates it only on access.
+   */
   public List<TermRange> getRanges() {
     if (rangesByField.isEmpty()) {
       return List.of(TermCodec.ALL);
     }
     byte[] prefix = getPrefix(rangesByField.size() - 1);
-    List<TermRange> ranges = new ArrayList<>();
-    for (TermRange range : rangesByField.getLast()) {
-      ranges.add(
-          new TermRange(
-              EntryKey.concatenate(prefix, range.from()),
-              EntryKey.concatenate(prefix, range.toExclusive())));
+    if (prefix.length > IndexTerms.MAX_TERM_BYTES) {
+      return List.of(); // Only a record under the overflow term can match.
     }
-    return ranges;
+    return Lists.transform(
+        rangesByField.getLast(),
+        range ->
+            new TermRange(
+                EntryKey.concatenate(prefix, range.from()),
+                EntryKey.concatenate(prefix, range.toExclusive())));
   }
 
   /** Returns the start of all matching terms. The first {@code fieldCount} fields need equality. */

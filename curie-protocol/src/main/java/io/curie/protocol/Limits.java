@@ -23,6 +23,7 @@ public final class Limits {
   /** Fields and set elements in one update, which every replica evaluates in a single step. */
   public static final int MAX_UPDATE_ENTRY_COUNT = 200_000;
 
+  public static final int MAX_GROUP_COUNT = 100_000;
   public static final int DEFAULT_PAGE_SIZE = 100;
   public static final int MAX_NAME_LENGTH = 64;
   public static final int MAX_INDEX_FIELD_COUNT = 8;

@@ -8,9 +8,7 @@ import io.curie.crdt.TermRange;
 import io.curie.protocol.CurieException;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * An exact count of the records that match a filter, each once in the total and once in each of its
@@ -18,13 +16,12 @@ import java.util.TreeMap;
  * Only postings that could repeat a record are examined one by one.
  */
 public final class IndexCount implements IndexTask {
-  private static final int MAX_GROUP_COUNT = 100_000;
 
   private final IndexReader reader;
   private final int groupFieldIndex;
   private final int examinedFlags;
-  private final Deque<TermRange> remainingRanges;
-  private final SortedMap<byte[], Long> groups = new TreeMap<>(Arrays::compareUnsigned);
+  private final RangeQueue remainingRanges;
+  private final GroupCounts groups = new GroupCounts();
   private long total;
 
   IndexCount(IndexReader reader, int groupFieldIndex) {
@@ -43,7 +40,7 @@ public final class IndexCount implements IndexTask {
   public boolean step() {
     var budget = new StepBudget();
     while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
-      countRange(remainingRanges.removeFirst(), budget);
+      countRange(remainingRanges.removeFirst(budget), budget);
     }
     return remainingRanges.isEmpty();
   }
@@ -54,7 +51,12 @@ public final class IndexCount implements IndexTask {
 
   /** Returns the counts by {@linkplain IndexTerms#decodeGroup group}; none is zero. */
   public SortedMap<byte[], Long> getGroups() {
-    return groups;
+    return groups.asMap();
+  }
+
+  @Override
+  public long getHeldBytes() {
+    return groups.getSizeBytes() + reader.getHeldBytes();
   }
 
   @Override
@@ -113,21 +115,14 @@ public final class IndexCount implements IndexTask {
         reader
             .getQuery()
             .listGroups(record, groupFieldIndex)
-            .forEach(group -> addToGroup(group, 1));
+            .forEach(group -> groups.add(group, 1));
       }
     }
   }
 
   private void addToGroup(Posting posting, long recordCount) {
     if (groupFieldIndex >= 0 && recordCount > 0) {
-      addToGroup(IndexTerms.getGroup(posting.key(), groupFieldIndex), recordCount);
-    }
-  }
-
-  private void addToGroup(byte[] group, long recordCount) {
-    groups.merge(group, recordCount, Long::sum);
-    if (groups.size() > MAX_GROUP_COUNT) {
-      throw CurieException.tooLarge("group_by yields more than " + MAX_GROUP_COUNT + " groups");
+      groups.add(IndexTerms.getGroup(posting.key(), groupFieldIndex), recordCount);
     }
   }
 }

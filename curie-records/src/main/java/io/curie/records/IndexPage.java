@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.curie.crdt.TermRange;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +17,20 @@ import org.jspecify.annotations.Nullable;
  * the best hits so far, and leaves each partition of a term at its first key that is worse.
  */
 public final class IndexPage implements IndexTask {
+  /** A page ends at the hit with which it reaches this size. A term can have megabytes. */
+  private static final int MAX_BYTES = 1 << 20;
+
   private final IndexReader reader;
   private final HitOrder order;
   private final boolean reverse;
   private final @Nullable IndexHit after;
-  private final int limit;
-  private final Deque<TermRange> remainingRanges;
+  private final RangeQueue remainingRanges;
   private final List<IndexHit> hits = new ArrayList<>();
+  private long hitBytes;
   private boolean isSorted = true;
+
+  /** The requested hit count, or the lower one that reached {@link #MAX_BYTES}. */
+  private int limit;
 
   /** The last of the best {@link #limit} hits when they were last selected, or null. */
   private @Nullable IndexHit cutoff;
@@ -46,15 +51,25 @@ public final class IndexPage implements IndexTask {
   public boolean step() {
     var budget = new StepBudget();
     while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
-      readRange(remainingRanges.removeFirst(), budget);
+      readRange(remainingRanges.removeFirst(budget), budget);
     }
     selectBestHits();
     return remainingRanges.isEmpty();
   }
 
-  /** Returns the hits of the complete page, in order. There are fewer than the limit at the end. */
+  /** Returns the hits of the complete page, in order. Large ones may not reach the limit. */
   public List<IndexHit> getHits() {
     return hits;
+  }
+
+  /** Returns the position at which the next page starts, or null if no hit follows. */
+  public @Nullable IndexHit getEnd() {
+    return cutoff;
+  }
+
+  @Override
+  public long getHeldBytes() {
+    return hitBytes + reader.getHeldBytes();
   }
 
   @Override
@@ -132,8 +147,10 @@ public final class IndexPage implements IndexTask {
 
   private void addHit(IndexHit hit) {
     hits.add(hit);
+    hitBytes += getSizeBytes(hit);
     isSorted &= order == HitOrder.UNORDERED;
-    if (hits.size() == (cutoff == null ? limit : limit + Math.ceilDiv(limit, 2))) {
+    if (hits.size() == (cutoff == null ? limit : limit + Math.ceilDiv(limit, 2))
+        || hitBytes >= 2L * MAX_BYTES) {
       selectBestHits();
     }
   }
@@ -144,10 +161,20 @@ public final class IndexPage implements IndexTask {
       hits.sort(order);
       isSorted = true;
     }
-    if (hits.size() >= limit) {
+    if (hits.size() >= limit || hitBytes >= MAX_BYTES) {
+      int keptCount = 0;
+      hitBytes = 0;
+      while (keptCount < limit && hitBytes < MAX_BYTES) {
+        hitBytes += getSizeBytes(hits.get(keptCount++));
+      }
+      limit = keptCount;
       hits.subList(limit, hits.size()).clear();
       cutoff = hits.getLast();
     }
+  }
+
+  private static int getSizeBytes(IndexHit hit) {
+    return ENTRY_OVERHEAD_BYTES + hit.term().length + hit.key().getSizeBytes();
   }
 
   /** Skips to the next selected partition of the posting's term, or else to the next term. */

@@ -1,16 +1,20 @@
 package io.curie.records;
 
+import com.google.common.collect.Iterators;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
+import io.curie.crdt.RecordKey;
 import io.curie.crdt.TermQuery;
 import io.curie.crdt.TermRange;
 import io.curie.protocol.Where;
 import io.curie.storage.StoreKeys;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One filter on an index, restricted to a set of partitions. It reads the live postings until
@@ -20,6 +24,8 @@ final class IndexReader implements AutoCloseable {
   /** The postings of records with too many or too long terms, which must be tested one by one. */
   static final TermRange OVERFLOW_RANGE =
       new TermRange(IndexTerms.OVERFLOW_TERM, new byte[] {(byte) 0xFF});
+
+  private static final int MAX_FIRST_TERM_BYTES = 2 << 20;
 
   private final IndexLayout layout;
   private final PostingTree tree;
@@ -32,6 +38,10 @@ final class IndexReader implements AutoCloseable {
   /** The number of leading fields that the filter restricts to one value. */
   private final int fixedFieldCount;
 
+  /** Spares a record with many matching terms one read for each of them. */
+  private final Map<RecordKey, byte[]> firstTerms = new HashMap<>();
+
+  private long firstTermBytes;
   private PostingView view;
 
   IndexReader(IndexLayout layout, PostingTree tree, Where where, BitSet partitions) {
@@ -66,13 +76,13 @@ final class IndexReader implements AutoCloseable {
   }
 
   /** Returns the ranges of the matching terms in one direction, then any overflow postings. */
-  Deque<TermRange> listRanges(boolean reverse) {
+  RangeQueue listRanges(boolean reverse) {
     List<TermRange> matches = query.getRanges();
-    Deque<TermRange> ranges = new ArrayDeque<>(reverse ? matches.reversed() : matches);
-    if (view.mayHaveOverflowPostings()) {
-      ranges.add(OVERFLOW_RANGE);
-    }
-    return ranges;
+    Iterator<TermRange> ranges = (reverse ? matches.reversed() : matches).iterator();
+    return new RangeQueue(
+        view.mayHaveOverflowPostings()
+            ? Iterators.concat(ranges, Iterators.singletonIterator(OVERFLOW_RANGE))
+            : ranges);
   }
 
   /** Lets later tasks read the state of this moment. */
@@ -102,11 +112,15 @@ final class IndexReader implements AutoCloseable {
     if ((flags & getEarlierValueFlags(whereFieldCount, reverse)) != 0) {
       return false;
     }
-    byte[] firstTerm = query.findFirstTerm(readRecord(posting, budget), reverse);
+    byte[] firstTerm = findFirstTerm(posting, reverse, budget);
     int length = IndexTerms.getPrefixLength(posting.key(), whereFieldCount);
     return firstTerm != null
         && firstTerm.length >= length
         && Arrays.equals(firstTerm, 0, length, posting.key(), 0, length);
+  }
+
+  long getHeldBytes() {
+    return firstTermBytes;
   }
 
   CrdtRecord readRecord(Posting posting, StepBudget budget) {
@@ -116,6 +130,20 @@ final class IndexReader implements AutoCloseable {
   @Override
   public void close() {
     view.close();
+  }
+
+  /** A task has one direction, so {@code reverse} is the same in all calls. */
+  private byte @Nullable [] findFirstTerm(Posting posting, boolean reverse, StepBudget budget) {
+    RecordKey key = layout.decodeRecordKey(posting);
+    byte[] term = firstTerms.get(key);
+    if (term == null) {
+      term = query.findFirstTerm(readRecord(posting, budget), reverse);
+      if (term != null && firstTermBytes < MAX_FIRST_TERM_BYTES) {
+        firstTerms.put(key, term);
+        firstTermBytes += IndexTask.ENTRY_OVERHEAD_BYTES + key.getSizeBytes() + term.length;
+      }
+    }
+    return term;
   }
 
   private int getEarlierValueFlags(int firstFieldIndex, boolean reverse) {

@@ -5,8 +5,16 @@ package io.curie.records;
  * than the first step continues on a snapshot, which {@link #close} releases.
  */
 public interface IndexTask extends AutoCloseable {
+  /** The heap that the objects of one hit or group take besides its bytes. */
+  int ENTRY_OVERHEAD_BYTES = 80;
+
   /** Does about a millisecond of work; returns true if the result is complete. */
   boolean step();
+
+  /** Estimates the heap that the task holds between steps, or returns 0 if that is always small. */
+  default long getHeldBytes() {
+    return 0;
+  }
 
   @Override
   void close();

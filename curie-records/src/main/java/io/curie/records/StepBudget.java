@@ -25,6 +25,11 @@ final class StepBudget {
     remainingBytes -= POSTING_COST_BYTES;
   }
 
+  /** Accounts for creating and finding keys of {@code keyBytes}. */
+  void chargeSeek(int keyBytes) {
+    remainingBytes -= POSTING_COST_BYTES + keyBytes;
+  }
+
   /** Accounts for processing one row of {@code sizeBytes}. */
   void chargeRow(int sizeBytes) {
     remainingBytes -= ROW_COST_BYTES + sizeBytes;

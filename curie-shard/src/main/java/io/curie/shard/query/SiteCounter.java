@@ -4,7 +4,9 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.curie.control.api.EpochService;
 import io.curie.protocol.ByteWriter;
-import io.curie.protocol.ErrorCode;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.Response.Failure;
+import io.curie.records.GroupCounts;
 import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Counts;
@@ -13,16 +15,12 @@ import io.curie.shard.rpc.ReplicaReply.SiteCounts;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.Scatter;
-import io.curie.shard.rpc.Scatter.Part;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * and the gateways cache the sum.
  */
 public final class SiteCounter {
-  private static final int MAX_GROUP_COUNT = 100_000;
   private static final int MAX_ENTRY_COUNT = 1024;
   private static final int MAX_ENTRY_BYTES = 8192;
 
@@ -49,6 +46,44 @@ public final class SiteCounter {
     }
   }
 
+  /** Adds each shard's counts on arrival, so that its size does not grow with the site. */
+  private static final class Sum {
+    final Route route;
+    final Reservation reservation;
+    final Consumer<ReplicaReply> callback;
+    GroupCounts groups = new GroupCounts();
+    long total;
+    boolean isIndexing;
+
+    Sum(Route route, Reservation reservation, Consumer<ReplicaReply> callback) {
+      this.route = route;
+      this.reservation = reservation;
+      this.callback = callback;
+      isIndexing = route.isIndexing();
+    }
+
+    @Nullable Failure add(Counts part) {
+      total += part.total();
+      isIndexing |= part.isIndexing();
+      try {
+        part.groups().forEach(group -> groups.add(group.term(), group.count()));
+      } catch (CurieException e) {
+        return Failure.of(e);
+      }
+      return reservation.tryResize(groups.getSizeBytes());
+    }
+
+    void complete() {
+      respond(new SiteCounts(Counts.of(total, groups.asMap(), isIndexing), route.asOfMillis(), 0));
+    }
+
+    void respond(ReplicaReply reply) {
+      groups = new GroupCounts(); // Pending calls still refer to this object.
+      reservation.release();
+      callback.accept(reply);
+    }
+  }
+
   private final SiteClient siteClient;
   private final EpochService epochs;
 
@@ -62,16 +97,15 @@ public final class SiteCounter {
 
   /** Counts in the partitions of {@code route}; calls back with {@link SiteCounts} or a failure. */
   void count(CountQuery query, Route route, Consumer<ReplicaReply> callback) {
-    Reservation reservation = siteClient.replies().createReservation();
-    Consumer<ReplicaReply> respond = reservation.releaseBefore(callback);
-    Scatter.start(
+    var sum = new Sum(route, siteClient.replies().createBoundedReservation(), callback);
+    Scatter.consume(
         siteClient,
-        reservation,
         route.partitions(),
         Counts.class,
         subset -> new ReplicaRequest.CountMatches(subset, query),
-        parts -> respond.accept(sumCounts(parts, route)),
-        failure -> respond.accept(new ReplicaReply.Failed(failure)));
+        part -> sum.add(part.reply()),
+        sum::complete,
+        failure -> sum.respond(new ReplicaReply.Failed(failure)));
   }
 
   /** Like {@link #count} in all partitions, but may share the result with other requests. */
@@ -163,24 +197,6 @@ public final class SiteCounter {
             && siteClient.hasPassed(entries.firstEntry().getValue().expiryNanos))) {
       entries.pollFirstEntry();
     }
-  }
-
-  private static ReplicaReply sumCounts(List<Part<Counts>> parts, Route route) {
-    long total = 0;
-    boolean isIndexing = route.isIndexing();
-    Map<byte[], Long> countsByTerm = new TreeMap<>(Arrays::compareUnsigned);
-    for (Part<Counts> part : parts) {
-      total += part.reply().total();
-      isIndexing |= part.reply().isIndexing();
-      part.reply()
-          .groups()
-          .forEach(each -> countsByTerm.merge(each.term(), each.count(), Long::sum));
-    }
-    if (countsByTerm.size() > MAX_GROUP_COUNT) {
-      return new ReplicaReply.Failed(
-          ErrorCode.TOO_LARGE, "group_by gives more than " + MAX_GROUP_COUNT + " groups");
-    }
-    return new SiteCounts(Counts.of(total, countsByTerm, isIndexing), route.asOfMillis(), 0);
   }
 
   private static HashCode computeKey(CountQuery query) {

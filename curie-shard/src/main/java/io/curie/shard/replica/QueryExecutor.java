@@ -27,6 +27,8 @@ import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Row;
 import io.curie.shard.rpc.ReplicaRequest.CountMatches;
 import io.curie.shard.rpc.ReplicaRequest.ReadPage;
+import io.curie.shard.rpc.ReplyBudget;
+import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.ReplyLimits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,6 +67,7 @@ public final class QueryExecutor {
   private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
   private final ReplyLimits limits;
+  private final ReplyBudget taskMemory;
   private final RecordStore records;
   private final IndexStore indexes;
   private final CatalogCache catalogs;
@@ -80,6 +83,7 @@ public final class QueryExecutor {
     this.readBatcher = readBatcher;
     this.renderer = renderer;
     this.limits = limits;
+    taskMemory = new ReplyBudget(limits);
     this.records = records;
     this.catalogs = catalogs;
     indexes = records.getIndexes();
@@ -133,19 +137,34 @@ public final class QueryExecutor {
    */
   private void runSteps(
       IndexTask task, Consumer<ReplicaReply> onFailure, Consumer<Boolean> onComplete) {
+    runSteps(task, taskMemory.createBoundedReservation(), false, onFailure, onComplete);
+  }
+
+  private void runSteps(
+      IndexTask task,
+      Reservation reservation,
+      boolean isDelayed,
+      Consumer<ReplicaReply> onFailure,
+      Consumer<Boolean> onComplete) {
+    Response.Failure failure;
     try {
-      if (!task.step()) {
+      boolean isComplete = task.step();
+      failure = reservation.tryResize(task.getHeldBytes());
+      if (failure == null && !isComplete) {
         scheduler.schedule(
-            Duration.ZERO, () -> runSteps(task, onFailure, _ -> onComplete.accept(true)));
+            Duration.ZERO, () -> runSteps(task, reservation, true, onFailure, onComplete));
         return;
       }
     } catch (CurieException e) {
-      task.close();
-      onFailure.accept(new ReplicaReply.Failed(Response.Failure.of(e)));
-      return;
+      failure = Response.Failure.of(e);
     }
     task.close();
-    onComplete.accept(false);
+    reservation.release();
+    if (failure == null) {
+      onComplete.accept(isDelayed);
+    } else {
+      onFailure.accept(new ReplicaReply.Failed(failure));
+    }
   }
 
   /** Runs {@code action} once {@code partitions} are readable, if {@code index} is built here. */
@@ -332,7 +351,7 @@ public final class QueryExecutor {
           isDelayed -> {
             List<IndexHit> hits = page.getHits();
             hitCount += hits.size();
-            IndexHit end = hits.size() < limit ? null : hits.getLast();
+            IndexHit end = page.getEnd();
             Predicate<CrdtRecord> filter = query.getTermQuery()::matches;
             if (!needsRecords) {
               hits.forEach(hit -> rows.add(new Row(hit, null)));

@@ -15,6 +15,9 @@ public final class ReplyBudget {
   static final Failure OVERLOADED =
       new Failure(ErrorCode.OVERLOADED, "the node has too many large reads in progress");
 
+  /** A read that holds no more than this is not refused because of others. */
+  private static final long SMALL_READ_BYTES = 16 << 10;
+
   private final ReplyLimits limits;
 
   /** The bytes of all reservations, the exempt one included. */
@@ -55,7 +58,9 @@ public final class ReplyBudget {
         return limits.createTooLargeFailure();
       }
       long sharedBytes = reservedBytes - (exempt == null ? 0 : exempt.heldBytes);
-      if (!equals(exempt) && sharedBytes + byteCount > limits.maxResponseBytes()) {
+      if (heldBytes + byteCount > SMALL_READ_BYTES
+          && !equals(exempt)
+          && sharedBytes + byteCount > limits.maxResponseBytes()) {
         if (exempt != null) {
           return OVERLOADED;
         }
@@ -63,6 +68,20 @@ public final class ReplyBudget {
       }
       resize(heldBytes + byteCount);
       return null;
+    }
+
+    /** Like {@link #tryAdd}, for a read that knows the total that it holds. */
+    public @Nullable Failure tryResize(long totalBytes) {
+      shrinkTo(totalBytes);
+      return tryAdd(totalBytes - heldBytes);
+    }
+
+    /** Ends this reservation. */
+    public void release() {
+      resize(0);
+      if (equals(exempt)) {
+        exempt = null;
+      }
     }
 
     /** Releases all but {@code keptBytes}, once the read has discarded the other replies. */
@@ -73,10 +92,7 @@ public final class ReplyBudget {
     /** Returns a callback that ends this reservation and then calls {@code callback}. */
     public <T> Consumer<T> releaseBefore(Consumer<T> callback) {
       return response -> {
-        resize(0);
-        if (equals(exempt)) {
-          exempt = null;
-        }
+        release();
         callback.accept(response);
       };
     }

@@ -30,6 +30,8 @@ public record ReplyLimits(long maxResponseBytes, int partitionCount) {
   public Failure createTooLargeFailure() {
     return new Failure(
         ErrorCode.TOO_LARGE,
-        "the records exceed " + maxResponseBytes + " bytes; ask for fewer records or fields");
+        "the response exceeds "
+            + maxResponseBytes
+            + " bytes; ask for fewer records, fields or groups");
   }
 }

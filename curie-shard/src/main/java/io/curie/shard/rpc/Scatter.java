@@ -22,18 +22,24 @@ public final class Scatter<R extends ReplicaReply> {
   /** A shard's reply about {@code partitions}. */
   public record Part<R>(BitSet partitions, R reply) {}
 
+  /** Takes each part as it arrives. */
+  public interface PartConsumer<R> {
+    /** Returns null, or the failure that ends the read. */
+    @Nullable Failure accept(Part<R> part);
+  }
+
   /** Ends a call whose replica is alive but makes no progress. */
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
   private final SiteClient siteClient;
-  private final @Nullable Reservation reservation;
+
   private final Class<R> replyType;
   private final Function<BitSet, ReplicaRequest> requestFactory;
-  private final Consumer<List<Part<R>>> onSuccess;
+  private final PartConsumer<R> onPart;
+  private final Runnable onSuccess;
   private final Consumer<? super Failure> onFailure;
   private final long deadlineNanos;
   private final BitSet unanswered;
-  private final List<Part<R>> parts = new ArrayList<>();
   private final Map<Address, BitSet> excluded;
   private final BitSet building = new BitSet();
   private int retryCount;
@@ -41,16 +47,16 @@ public final class Scatter<R extends ReplicaReply> {
 
   private Scatter(
       SiteClient siteClient,
-      @Nullable Reservation reservation,
       BitSet partitions,
       Class<R> replyType,
       Function<BitSet, ReplicaRequest> requestFactory,
-      Consumer<List<Part<R>>> onSuccess,
+      PartConsumer<R> onPart,
+      Runnable onSuccess,
       Consumer<? super Failure> onFailure) {
     this.siteClient = siteClient;
-    this.reservation = reservation;
     this.replyType = replyType;
     this.requestFactory = requestFactory;
+    this.onPart = onPart;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
     deadlineNanos = siteClient.getDeadlineNanos(SiteClient.RETRY_TIMEOUT);
@@ -73,11 +79,38 @@ public final class Scatter<R extends ReplicaReply> {
       Function<BitSet, ReplicaRequest> requestFactory,
       Consumer<List<Part<R>>> onSuccess,
       Consumer<? super Failure> onFailure) {
+    List<Part<R>> parts = new ArrayList<>();
+    consume(
+        siteClient,
+        partitions,
+        replyType,
+        requestFactory,
+        part -> {
+          parts.add(part);
+          return reservation == null ? null : reservation.tryAdd(part.reply().getSizeBytes());
+        },
+        () -> onSuccess.accept(parts),
+        failure -> {
+          parts.clear(); // Pending calls still refer to the list.
+          onFailure.accept(failure);
+        });
+  }
+
+  /**
+   * Starts a read of {@code partitions} that keeps no reply. One of the last two callbacks runs.
+   */
+  public static <R extends ReplicaReply> void consume(
+      SiteClient siteClient,
+      BitSet partitions,
+      Class<R> replyType,
+      Function<BitSet, ReplicaRequest> requestFactory,
+      PartConsumer<R> onPart,
+      Runnable onSuccess,
+      Consumer<? super Failure> onFailure) {
     if (partitions.isEmpty()) {
-      onSuccess.accept(List.of());
+      onSuccess.run();
     } else {
-      new Scatter<>(
-              siteClient, reservation, partitions, replyType, requestFactory, onSuccess, onFailure)
+      new Scatter<>(siteClient, partitions, replyType, requestFactory, onPart, onSuccess, onFailure)
           .dispatch(partitions);
     }
   }
@@ -154,15 +187,14 @@ public final class Scatter<R extends ReplicaReply> {
   }
 
   private void addPart(Part<R> part) {
-    Failure refusal = reservation == null ? null : reservation.tryAdd(part.reply().getSizeBytes());
+    Failure refusal = onPart.accept(part);
     if (refusal != null) {
       fail(refusal);
       return;
     }
-    parts.add(part);
     unanswered.andNot(part.partitions());
     if (unanswered.isEmpty()) {
-      onSuccess.accept(parts);
+      onSuccess.run();
     }
   }
 
@@ -177,7 +209,6 @@ public final class Scatter<R extends ReplicaReply> {
 
   private void fail(Failure failure) {
     hasFailed = true;
-    parts.clear(); // Pending calls still refer to this object.
     onFailure.accept(failure);
   }
 

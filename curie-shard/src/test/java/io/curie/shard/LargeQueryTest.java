@@ -1,0 +1,88 @@
+package io.curie.shard;
+
+import static io.curie.shard.FakeSite.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Order;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Where;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Queries and counts whose terms, lists or groups are large. */
+final class LargeQueryTest {
+  private final FakeSite site = new FakeSite(5, 1, 8, 1);
+
+  @BeforeEach
+  void defineIndex() {
+    site.putIndex("ab", "a", "b");
+  }
+
+  /** The longer prefix is under the overflow term; its ranges would take 10 GB. */
+  @ParameterizedTest
+  @CsvSource({"8000", "500000"})
+  void longPrefixCombinesWithALongList(int prefixLength) {
+    String prefix = "x".repeat(prefixLength);
+    for (int value : new int[] {0, 9_999, 10_000}) {
+      site.update("k" + value, Update.builder().set("a", prefix).set("b", value));
+    }
+    Where where = Where.equal("a", prefix).andIn("b", IntStream.range(0, 10_000).boxed().toList());
+
+    var counts = site.execute(new Request.Count(TABLE, "ab", where, null), Response.Counts.class);
+
+    assertThat(counts.count()).isEqualTo(2);
+    assertThat(listKeys(where, Order.DESCENDING, 100)).containsExactly("k9999", "k0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8000, 900, 700", "300000, 40, 25"})
+  void pagesOfLongTermsAreComplete(int termLength, int recordCount, int limit) {
+    List<String> keys = writeTerms(termLength, recordCount);
+
+    assertThat(listKeys(Where.ALL, Order.ASCENDING, limit)).isEqualTo(keys);
+    assertThat(listKeys(Where.ALL, Order.DESCENDING, limit)).isEqualTo(keys.reversed());
+    assertThat(listKeys(Where.ALL, Order.ANY, limit)).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void groupsBeyondTheResponseLimitAreTooLarge() {
+    writeTerms(1 << 20, 70);
+    var all = new Request.Count(TABLE, "ab", Where.ALL, FieldPath.of("a"));
+    var some =
+        new Request.Count(TABLE, "ab", Where.ALL.andRange("a", null, "0060"), FieldPath.of("a"));
+
+    // A failed count that kept its memory would make a later one fail as overloaded.
+    for (int round = 0; round < 2; round++) {
+      assertThat(((Response.Failure) site.execute(0, all)).code()).isEqualTo(ErrorCode.TOO_LARGE);
+      assertThat(((Response.Counts) site.execute(0, some)).groups().size()).isEqualTo(60);
+    }
+  }
+
+  private List<String> writeTerms(int termLength, int recordCount) {
+    List<String> keys = IntStream.range(0, recordCount).mapToObj("%04d"::formatted).toList();
+    keys.forEach(key -> site.update(key, Update.builder().set("a", key + "x".repeat(termLength))));
+    return keys;
+  }
+
+  private List<String> listKeys(Where where, Order order, int limit) {
+    List<String> keys = new ArrayList<>();
+    byte[] cursor = null;
+    do {
+      var query = new Request.Query(TABLE, "ab", where, order, limit, cursor, null);
+      var page = site.execute(query, Response.QueryPage.class);
+      cursor = page.cursor();
+      assertThat(page.keys().size()).isBetween(cursor == null ? 1 : limit, limit);
+      keys.addAll(page.keys());
+    } while (cursor != null);
+    return keys;
+  }
+}
