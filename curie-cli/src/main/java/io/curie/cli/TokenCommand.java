@@ -1,5 +1,8 @@
 package io.curie.cli;
 
+import java.time.Duration;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
 import io.curie.cli.api.ApiRequest;
 import io.curie.server.ClusterInitializer;
 import io.curie.shard.catalog.Credential;
@@ -15,20 +18,53 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "token",
-    description = "Create, list and revoke access tokens.",
+    description = "Create, list, rotate and revoke access tokens.",
     subcommands = {
       TokenCommand.Create.class,
       TokenCommand.ListAll.class,
-      TokenCommand.Revoke.class
+      TokenCommand.Rotate.class,
+      TokenCommand.Revoke.class,
+      TokenCommand.Enable.class
     })
 final class TokenCommand {
   private TokenCommand() {}
 
-  @Command(name = "create", description = "Print a new token. The cluster stores only its hash.")
-  static final class Create extends SiteCommand {
+  /** A command that generates a token and prints it. */
+  abstract static class IssuingCommand extends SiteCommand {
     @Parameters(paramLabel = "NAME")
     private String name;
 
+    @Option(
+        names = "--field",
+        paramLabel = "FIELD",
+        split = ",",
+        description = "Let a count token list all values of these fields, in groups and ranges.")
+    private List<String> fields = new ArrayList<>();
+
+    @Option(
+        names = "--expires-in-days",
+        paramLabel = "DAYS",
+        description = "The new token's lifetime (default: unlimited).")
+    private @Nullable Integer lifetimeDays;
+
+    void issueToken(String operation, Map<String, Object> operationArguments) throws IOException {
+      String token = ClusterInitializer.generateToken();
+      Map<String, Object> arguments = new HashMap<>(operationArguments);
+      arguments.put("name", name);
+      arguments.put("token_hash", Credential.hashToken(token));
+      if (!fields.isEmpty()) {
+        arguments.put("fields", fields);
+      }
+      if (lifetimeDays != null) {
+        arguments.put("expires_in_s", Duration.ofDays(lifetimeDays).toSeconds());
+      }
+      send(ApiRequest.administer(operation, arguments));
+      printResult(token);
+    }
+  }
+
+  @Command(name = "create", description = "Print a new token. The cluster stores only its hash.")
+  static final class Create extends IssuingCommand {
     @Option(
         names = "--role",
         paramLabel = "ROLE",
@@ -45,19 +81,32 @@ final class TokenCommand {
 
     @Override
     void run() throws IOException {
-      String token = ClusterInitializer.generateToken();
-      Map<String, Object> arguments =
-          Map.of(
-              "name",
-              name,
-              "role",
-              role.name().toLowerCase(Locale.ROOT),
-              "tables",
-              tables,
-              "token_hash",
-              Credential.hashToken(token));
-      send(ApiRequest.administer("credential.create", arguments));
-      printResult(token);
+      issueToken("credential.create", Map.of("role", role.getWireName(), "tables", tables));
+    }
+  }
+
+  @Command(name = "rotate", description = "Print a new token for NAME, and let its old ones expire.")
+  static final class Rotate extends IssuingCommand {
+    @Option(
+        names = "--grace-hours",
+        paramLabel = "HOURS",
+        description = "How long the old tokens stay valid (default: ${DEFAULT-VALUE}).")
+    private int graceHours = 24;
+
+    @Override
+    void run() throws IOException {
+      issueToken("credential.rotate", Map.of("grace_s", Duration.ofHours(graceHours).toSeconds()));
+    }
+  }
+
+  @Command(name = "enable", description = "Enable the tokens of NAME that a restore suspended.")
+  static final class Enable extends SiteCommand {
+    @Parameters(paramLabel = "NAME")
+    private String name;
+
+    @Override
+    void run() throws IOException {
+      send(ApiRequest.administer("credential.enable", Map.of("name", name)));
     }
   }
 
@@ -71,7 +120,7 @@ final class TokenCommand {
     }
   }
 
-  @Command(name = "revoke", description = "Revoke a token in all sites.")
+  @Command(name = "revoke", description = "Revoke all tokens of NAME in all sites.")
   static final class Revoke extends SiteCommand {
     @Parameters(paramLabel = "NAME")
     private String name;

@@ -59,6 +59,8 @@ final class RecoveryTest {
   @Test
   void restoredSiteKeepsLaterWritesDeletesAndErasures() throws IOException {
     writeFiller(3000);
+    execute("token create kept --role read").assertSuccess();
+    execute("token create revoked --role read").assertSuccess();
     for (String key : List.of("y", "erased", "deleted-early")) {
       update(0, key, "{'set':{'status':'open'},'increment':{'count':2}}");
     }
@@ -79,6 +81,7 @@ final class RecoveryTest {
     update(1, "x", "{'set':{'status':'open'}}");
     execute("delete cases y -s 1").assertSuccess();
     execute("erase cases erased --yes -s 1").assertSuccess();
+    execute("token revoke revoked -s 1").assertSuccess();
 
     wipeSite(0);
     assertThat(execute("status").output()).contains("has not had its first sync");
@@ -86,8 +89,17 @@ final class RecoveryTest {
         .containsExactly("Restored " + incremental + ".");
     assertThat(scanFields(0)).isEqualTo(expectedScan);
     update(0, "z", "{'set':{'status':'open'}}");
+    assertThat(listTokenStates()).containsExactly("kept=suspended", "revoked=suspended");
     cluster.heal();
 
+    Polling.waitUntil(
+        "a live site confirms the token",
+        TIMEOUT,
+        () -> {
+          List<String> states = listTokenStates();
+          assertThat(states).doesNotContain("revoked=valid");
+          return states.equals(List.of("kept=valid"));
+        });
     assertConvergence();
     for (int site = 0; site < 3; site++) {
       assertThat(execute("query cases by_status -w status=open -s " + site).getLines())
@@ -328,6 +340,13 @@ final class RecoveryTest {
         }
       }
     }
+  }
+
+  private List<String> listTokenStates() {
+    return execute("token list").assertSuccess().getLines().stream()
+        .map(Json::parse)
+        .map(token -> token.path("name").asText() + "=" + token.path("state").asText())
+        .toList();
   }
 
   private void wipeSite(int site) throws IOException {

@@ -98,7 +98,12 @@ final class ShardHost implements Backend {
   }
 
   @Override
-  public void refreshCatalog(Runnable callback) {
+  public boolean isCatalogFresh() {
+ return shard.isCatalogFresh();
+ }
+
+ @Override
+  public void refreshCatalog(Consumer<Boolean> callback) {
     shard.refreshCatalog(callback);
   }
 

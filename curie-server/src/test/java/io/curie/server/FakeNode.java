@@ -120,8 +120,13 @@ final class FakeNode implements AutoCloseable {
     }
 
     @Override
-    public void refreshCatalog(Runnable callback) {
-      callback.run();
+    public boolean isCatalogFresh() {
+ return true;
+ }
+
+ @Override
+  public void refreshCatalog(Consumer<Boolean> callback) {
+ callback.accept(true);
     }
 
     @Override

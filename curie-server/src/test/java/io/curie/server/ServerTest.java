@@ -1,5 +1,6 @@
 package io.curie.server;
 
+import java.util.Map;
 import static io.curie.server.TestSupport.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -165,6 +166,34 @@ final class ServerTest {
         send(1, token, method, path, method.equals("PATCH") ? "{\"set\": {\"a\": 1}}" : "");
 
     assertThat(response.statusCode()).as(response.body()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void countTokenListsOnlyCommonValuesAndItsOwnFields() throws Exception {
+    String table = "/v1/tables/cases";
+    requestJson(0, "PUT", table + "/indexes/by_ward", "{\"fields\": [\"ward\", \"patient\"]}");
+    for (int id = 0; id < 5; id++) {
+      String update = "{\"set\": {\"ward\": \"north\", \"patient\": \"patient-%d\"}}".formatted(id);
+      requestJson(0, "PATCH", table + "/records/ward-" + id, update);
+    }
+    requestJson(0, "POST", "/v1/admin/credential.rotate",
+        "{\"name\": \"count\", \"fields\": [\"patient\"], \"grace_s\": 3600, \"token_hash\": \"%s\"}"
+            .formatted(Credential.hashToken("count-patients")));
+    String path = table + "/indexes/by_ward/count";
+    Map<String, Integer> expectedStatuses =
+        Map.of(
+            "{'group_by': 'ward'}", 200,
+            "{'where': {'ward': {'gte': '2026-01-01'}}}", 200,
+            "{'where': {'ward': 'north'}, 'group_by': 'patient'}", 403,
+            "{'where': {'ward': 'north', 'patient': {'lt': 'patient-3'}}}", 403);
+
+    for (Map.Entry<String, Integer> entry : expectedStatuses.entrySet()) {
+      String body = entry.getKey().replace('\'', '"');
+      waitForStatus(200, 0, "count-patients", "POST", path, body);
+      HttpResponse<String> response = send(0, "count", "POST", path, body);
+      assertThat(response.statusCode()).as(body).isEqualTo(entry.getValue());
+      assertThat(response.body()).doesNotContain("patient-");
+    }
   }
 
   @Test

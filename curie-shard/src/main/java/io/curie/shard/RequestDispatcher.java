@@ -56,7 +56,7 @@ final class RequestDispatcher {
     writes = new WriteService(siteClient, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
     catalogService = new CatalogService(siteClient, catalogs, writes);
-    credentials = new CredentialService(catalogService);
+    credentials = new CredentialService(catalogService, directory, siteClient.environment().clock());
     maintenance = new MaintenanceService(siteClient, directory);
   }
 
@@ -87,15 +87,17 @@ final class RequestDispatcher {
   }
 
   private void executeAdmin(Request.Admin request, Consumer<Response> callback) {
-    switch (request.operation()) {
-      case "credential.create" -> credentials.createCredential(request.arguments(), callback);
-      case "credential.list" -> credentials.listCredentials(callback);
-      case "credential.revoke" -> credentials.revokeCredential(request.arguments(), callback);
-      case "verify" -> SiteVerification.start(siteClient, callback);
-      default ->
-          maintenance.execute(
-              request.operation(), new AdminArguments(request.arguments()), callback);
+    if (request.operation().equals("verify")) {
+      SiteVerification.start(siteClient, callback);
+    } else if (request.operation().startsWith("credential.")) {
+      credentials.execute(request.operation(), new AdminArguments(request.arguments()), callback);
+    } else {
+      maintenance.execute(request.operation(), new AdminArguments(request.arguments()), callback);
     }
+  }
+
+  void confirmSuspendedTokens() {
+    credentials.confirmSuspendedTokens(catalogs.get().getCredentials());
   }
 
   private void resolveTable(
@@ -104,7 +106,7 @@ final class RequestDispatcher {
       throw CurieException.invalidRequest("table " + Limits.SYSTEM_TABLE + " is reserved");
     }
     Catalog cached = catalogs.get();
-    if (canUseCached(cached, request)) {
+    if (catalogs.isFresh() && canUseCached(cached, request)) {
       execute(cached, request, allowsStaleness, callback);
     } else {
       catalogService.withCurrentCatalog(

@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import java.time.Duration;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
@@ -49,10 +50,11 @@ import java.util.function.Consumer;
 
 /**
  * One shard's entry point for client requests and for other shards' calls. It does no
- * authorization. Only {@link #getCatalog} may be called from another thread.
+ * authorization.
  */
 public final class RequestRouter {
   private static final int MAX_LONG_POLL_COUNT = 1024;
+ private static final Duration CONFIRMATION_PERIOD = Duration.ofSeconds(1);
 
   private static final Failure OVERLOADED =
       new Failure(ErrorCode.OVERLOADED, "the node has too many requests in flight");
@@ -111,7 +113,7 @@ public final class RequestRouter {
             new ReplicaSelector(environment, directory, partitions, calls),
             new ReplyBudget(limits));
     indexBuilder = new IndexBuilder(scheduler, records.getIndexes());
-    catalogs = new CatalogCache(siteClient, directory, store, indexBuilder);
+    catalogs = new CatalogCache(siteClient, directory, epochs, store, indexBuilder);
 
     List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
     var renderer =
@@ -137,16 +139,24 @@ public final class RequestRouter {
   /** Starts the periodic refresh of the catalog. */
   public void start() {
     catalogs.start();
+ if (environment.address().shard() == 0) {
+ environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::confirmSuspendedTokens);
+}
   }
 
-  /** Returns this shard's copy of the catalog, which lags the site by about a second at most. */
+  /** Returns this shard's latest copy of the catalog. */
   public Catalog getCatalog() {
     return catalogs.get();
   }
 
-  /** Runs {@code callback} after an attempt to bring {@link #getCatalog} up to date. */
-  public void refreshCatalog(Runnable callback) {
-    catalogs.refresh(_ -> callback.run());
+  /** Returns whether {@link #getCatalog} is recent enough to authorize a request. */
+  public boolean isCatalogFresh() {
+    return catalogs.isFresh();
+  }
+
+  /** Brings {@link #getCatalog} up to date, and tells {@code callback} whether that succeeded. */
+  public void refreshCatalog(Consumer<Boolean> callback) {
+    catalogs.refresh(callback);
   }
 
   /** Builds this shard's copy of {@code index} again. Meanwhile queries use other replicas. */
@@ -191,7 +201,7 @@ public final class RequestRouter {
   }
 
   private static boolean isRestoreStep(Request operation) {
-    return operation instanceof Request.Admin admin && admin.operation().startsWith("backup.");
+    return operation instanceof Request.Admin admin && (admin.operation().startsWith("backup.") || admin.operation().equals("credential.suspend"));
   }
 
   private void admit(Request request, Consumer<Response> callback) {

@@ -134,9 +134,14 @@ public final class Shard {
     return router.getCatalog();
   }
 
-  /** Runs {@code onRefreshed} once the catalog has been read again, or that has failed. */
-  public void refreshCatalog(Runnable onRefreshed) {
-    router.refreshCatalog(onRefreshed);
+  /** Returns whether {@link #getCatalog} is recent enough to authorize a request. */
+  public boolean isCatalogFresh() {
+    return router.isCatalogFresh();
+  }
+
+  /** Reads the catalog again, and tells {@code callback} whether that succeeded. */
+  public void refreshCatalog(Consumer<Boolean> callback) {
+    router.refreshCatalog(callback);
   }
 
   /** Gives up this shard's leaderships before a stop, and runs {@code onDone} within about 2 s. */

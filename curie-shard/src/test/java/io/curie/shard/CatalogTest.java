@@ -75,20 +75,40 @@ final class CatalogTest {
   }
 
   @Test
-  void restartedNodeServesKnownTablesWithoutTheSystemPartition() {
+  void runningNodeServesKnownTablesWithoutTheSystemPartition() {
+    site.stoppedNodes.addAll(List.of(0, 1));
+    site.runFor(Duration.ofSeconds(30));
+
+    assertThat(site.execute(3, new Request.Get(TABLE, findKey(2), null)))
+        .isEqualTo(RecordExecutor.NOT_FOUND);
+    assertThat(site.executeFailing(new Request.Get("other", findKey(2), null)))
+        .isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void restartedNodeUsesNoStoredDefinitionForARequest() {
     site.stoppedNodes.addAll(List.of(0, 1));
     site.startRouters(3);
-    String key =
-        IntStream.range(0, 99)
-            .mapToObj(id -> "key" + id)
-            .filter(each -> site.getPartition(each) == 2)
-            .findFirst()
-            .orElseThrow();
 
-    assertThat(site.execute(3, new Request.Get(TABLE, key, null)))
-        .isEqualTo(RecordExecutor.NOT_FOUND);
-    assertThat(site.executeFailing(new Request.Get("other", key, null)))
+    assertThat(((Response.Failure) site.execute(3, new Request.Get(TABLE, findKey(2), null))).code())
         .isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(site.getRouter(3).isCatalogFresh()).isFalse();
+
+    site.stoppedNodes.clear();
+    assertThat(site.execute(3, new Request.Get(TABLE, findKey(2), null)))
+        .isEqualTo(RecordExecutor.NOT_FOUND);
+  }
+
+  private String findKey(int partition) {
+    return IntStream.range(0, 99)
+        .mapToObj(id -> "key" + id)
+        .filter(each -> site.getPartition(each) == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Credential findCredential(int node, String token) {
+    return site.getRouter(node).getCatalog().getCredentials().findValid(Credential.hashToken(token), 0);
   }
 
   @Test
@@ -110,7 +130,7 @@ final class CatalogTest {
     assertThat(site.executeFailing(createAdmin("credential.create", Map.of("name", "x"))))
         .isEqualTo(ErrorCode.INVALID_REQUEST);
 
-    Credential credential = site.getRouter(4).getCatalog().findCredential("secret");
+    Credential credential = findCredential(4, "secret");
     assertThat(credential.allows(Role.COUNT, TABLE)).isTrue();
     assertThat(credential.allows(Role.WRITE, TABLE)).isFalse();
     assertThat(credential.allows(Role.READ, "other")).isFalse();
@@ -121,14 +141,14 @@ final class CatalogTest {
             Value.from(
                 Map.of(
                     "credentials",
-                    List.of(Map.of("name", "lab", "role", "read", "tables", List.of(TABLE))))));
+                    List.of(Map.of("name", "lab", "role", "read", "tables", List.of(TABLE), "state", "valid")))));
 
     site.stoppedNodes.add(3);
     site.execute(createAdmin("credential.revoke", Map.of("name", "lab")), Response.Admin.class);
-    assertThat(site.getRouter(4).getCatalog().findCredential("secret")).isNull();
+    assertThat(findCredential(4, "secret")).isNull();
     site.stoppedNodes.clear();
     site.runFor(Duration.ofSeconds(2));
-    assertThat(site.getRouter(3).getCatalog().findCredential("secret")).isNull();
+    assertThat(findCredential(3, "secret")).isNull();
   }
 
   @Test

@@ -1,5 +1,14 @@
 package io.curie.cli.backup;
 
+import java.util.HashMap;
+import java.util.List;
+import com.google.common.collect.Lists;
+import io.curie.protocol.Value;
+import io.curie.protocol.Limits;
+import io.curie.protocol.RecordBody;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.Credential;
+import io.curie.shard.catalog.cache.CatalogCache;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
@@ -20,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * site has seen, and the other sites' later changes apply on top of it.
  */
 public record SiteRestore(ApiClient site, BackupDirectory directory) {
+  private static final int SUSPENSION_BATCH_SIZE = 100;
+
   /** Sends the rows of all partitions to the restore {@code restoreId}. */
   @FunctionalInterface
   interface Transfer {
@@ -33,8 +44,30 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     }
     return restore(
         Map.of("cluster", manifest.cluster(), "vector", manifest.vector()),
-        restoreId ->
-            directory.forEachPartition(manifest, reader -> pushPartition(restoreId, reader)));
+        restoreId -> {
+          suspendTokens(manifest);
+            directory.forEachPartition(manifest, reader -> pushPartition(restoreId, reader)); });
+  }
+
+  /** A token in the backup may have been revoked since, so it must not be valid on admission. */
+  private void suspendTokens(Manifest manifest) throws IOException {
+    Map<String, Value> definitions = new HashMap<>();
+    try (var reader =
+        PartitionReader.open(directory, directory.readChain(manifest), CatalogCache.SYSTEM_PARTITION)) {
+      for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
+        if (next.key().getTable().equals(Limits.SYSTEM_TABLE) && next.record().isPresent()) {
+          RecordBody body = RecordBody.fromBytes(next.record().render(null, List.of()));
+          definitions.putAll(Catalog.listDefinitions(next.key().getKey(), body));
+        }
+      }
+    }
+    List<Credential> credentials = new Catalog(Value.from(definitions)).getCredentials().getAll();
+    for (List<Credential> batch : Lists.partition(credentials, SUSPENSION_BATCH_SIZE)) {
+      List<String> hashes = batch.stream().map(Credential::tokenHash).toList();
+      site.send(
+          ApiRequest.administer(
+              "credential.suspend", Map.of("vector", manifest.vector(), "token_hashes", hashes)));
+    }
   }
 
   /** Runs {@code backup.restore} with {@code arguments}; returns false if it has nothing to do. */

@@ -34,6 +34,13 @@ public final class AdminArguments {
     return new ByteReader(Base64.getDecoder().decode(text));
   }
 
+  /** Refuses a member that is not one of {@code names}. */
+  public void checkNames(String... names) {
+    if (!List.of(names).containsAll(members.keySet())) {
+      throw CurieException.invalidRequest("arguments have a member other than " + List.of(names));
+    }
+  }
+
   public boolean contains(String name) {
     return members.containsKey(name);
   }

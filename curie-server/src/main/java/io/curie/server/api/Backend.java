@@ -12,8 +12,11 @@ public interface Backend {
 
   Catalog getCatalog();
 
-  /** Runs {@code callback} after an attempt to fetch the site's latest catalog. */
-  void refreshCatalog(Runnable callback);
+  /** Returns whether {@link #getCatalog} is recent enough to authorize a request. */
+  boolean isCatalogFresh();
+
+  /** Fetches the site's latest catalog, and tells {@code callback} whether that succeeded. */
+  void refreshCatalog(Consumer<Boolean> callback);
 
   boolean isReady();
 }

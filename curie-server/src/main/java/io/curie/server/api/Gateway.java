@@ -19,7 +19,7 @@ public final class Gateway {
       new Failure(ErrorCode.OVERLOADED, "the node has too much work in progress");
 
   private static final Failure UNAUTHENTICATED =
-      new Failure(ErrorCode.UNAUTHENTICATED, "bearer token is missing, unknown or revoked");
+      new Failure(ErrorCode.UNAUTHENTICATED, "bearer token is missing, unknown, expired, suspended or revoked");
   private static final Failure NOT_READY =
       new Failure(ErrorCode.NO_QUORUM, "the node is not ready to check tokens");
   private static final Failure STOPPING = new Failure(ErrorCode.NO_QUORUM, "the node is stopping");
@@ -55,7 +55,7 @@ public final class Gateway {
     bootstrapCredential =
         adminTokenHash == null
             ? null
-            : new Credential("_bootstrap", Role.ADMIN, List.of(), adminTokenHash);
+            : new Credential("_bootstrap", Role.ADMIN, List.of(), List.of(), adminTokenHash);
   }
 
   public ShardLoop getLoop() {
@@ -68,18 +68,27 @@ public final class Gateway {
 
   /** Passes null to {@code callback}, possibly during this call, if the token is valid. */
   public void authenticate(Session session, Consumer<@Nullable Failure> callback) {
-    if (findCredential(session) != null) {
+    if (findFreshCredential(session) != null) {
       callback.accept(null);
-      return;
+    } else {
+      refreshCredential(session, _ -> callback.accept(null), callback::accept);
     }
-    // The credential may have been created through another node a moment ago.
-    Runnable checkAgain =
-        () ->
-            callback.accept(
-                findCredential(session) != null
-                    ? null
-                    : backend.isReady() ? UNAUTHENTICATED : NOT_READY);
-    loop.runGuarded(() -> backend.refreshCatalog(() -> loop.execute(checkAgain)));
+  }
+
+  /** Another node may have created or revoked the credential a moment ago. */
+  private void refreshCredential(
+      Session session, Consumer<Credential> onSuccess, Consumer<Failure> onFailure) {
+    Consumer<Boolean> checkAgain =
+        isCurrent -> {
+          Credential credential = isCurrent ? findCredential(session) : null;
+          if (credential != null) {
+            onSuccess.accept(credential);
+          } else {
+            onFailure.accept(isCurrent && backend.isReady() ? UNAUTHENTICATED : NOT_READY);
+          }
+        };
+    loop.runGuarded(
+        () -> backend.refreshCatalog(isCurrent -> loop.execute(() -> checkAgain.accept(isCurrent))));
   }
 
   /**
@@ -87,11 +96,17 @@ public final class Gateway {
    * must not throw or call this method.
    */
   public void serve(Session session, Request request, Consumer<Response> callback) {
-    Credential credential = findCredential(session);
-    if (credential == null) {
-      callback.accept(UNAUTHENTICATED);
-      return;
+    Credential credential = findFreshCredential(session);
+    if (credential != null) {
+      startCall(session, credential, request, callback);
+    } else {
+      refreshCredential(
+          session, current -> startCall(session, current, request, callback), callback::accept);
     }
+  }
+
+  private void startCall(
+      Session session, Credential credential, Request request, Consumer<Response> callback) {
     var call = new Call(session, credential, request.unwrap(), callback);
     activeRequestCount++;
     Failure refusal = call.findRefusal();
@@ -128,7 +143,17 @@ public final class Gateway {
   }
 
   private @Nullable Credential findCredential(Session session) {
-    return session.findCredential(backend.getCatalog(), bootstrapCredential);
+    return isBootstrap(session)
+        ? bootstrapCredential
+        : backend.getCatalog().getCredentials().findValid(session.getTokenHash(), loop.getWallMillis());
+  }
+
+  private @Nullable Credential findFreshCredential(Session session) {
+    return isBootstrap(session) || backend.isCatalogFresh() ? findCredential(session) : null;
+  }
+
+  private boolean isBootstrap(Session session) {
+    return bootstrapCredential != null && bootstrapCredential.tokenHash().equals(session.getTokenHash());
   }
 
   private final class Call implements Consumer<Response> {
@@ -165,7 +190,10 @@ public final class Gateway {
       if (isStopping) {
         return STOPPING;
       }
-      return audit != null && operation != Operation.DESCRIBE && audit.isFull() ? OVERLOADED : null;
+      if (audit != null && operation != Operation.DESCRIBE && audit.isFull()) {
+        return OVERLOADED;
+      }
+      return request instanceof Request.Count count ? CountPolicy.findRefusal(credential, count) : null;
     }
 
     @Override
@@ -193,6 +221,9 @@ public final class Gateway {
             all.tables().stream()
                 .filter(table -> operation.isAllowed(credential, table.name()))
                 .toList());
+      }
+      if (request instanceof Request.Count count && response instanceof Response.Counts counts) {
+        return CountPolicy.restrictResponse(credential, count, counts);
       }
       // A change feed request can wait for minutes, during which its token may be revoked.
       return operation == Operation.CHANGES && findCredential(session) == null

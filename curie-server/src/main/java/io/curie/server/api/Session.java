@@ -6,15 +6,15 @@ import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
-/** A token presented on one connection. It is looked up again whenever the catalog changes. */
+/** A token presented on one connection. */
 public final class Session {
   private final String token;
   private final String clientAddress;
-  private @Nullable Catalog checkedCatalog;
-  private @Nullable Credential credential;
+  private final String tokenHash;
 
   public Session(String token, Channel channel) {
     this.token = token;
+ tokenHash = Credential.hashToken(token);
     clientAddress =
         channel.remoteAddress() instanceof InetSocketAddress address
             ? address.getHostString()
@@ -34,13 +34,7 @@ public final class Session {
     return clientAddress;
   }
 
-  @Nullable Credential findCredential(Catalog catalog, @Nullable Credential bootstrap) {
-    if (catalog != checkedCatalog) {
-      checkedCatalog = catalog;
-      boolean isBootstrap =
-          bootstrap != null && bootstrap.tokenHash().equals(Credential.hashToken(token));
-      credential = isBootstrap ? bootstrap : catalog.findCredential(token);
-    }
-    return credential;
-  }
+  String getTokenHash() {
+ return tokenHash;
+ }
 }

@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Reads and changes the definitions in the catalog. */
+/** Reads and changes the definitions in the catalog. A request that changes nothing writes nothing, because the write would undo a concurrent change from another site. */
 public final class CatalogService {
   private static final Catalog.Table SYSTEM_TABLE = new Catalog.Table(Limits.SYSTEM_TABLE, false);
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(2);
@@ -63,8 +63,8 @@ public final class CatalogService {
     withCurrentCatalog(
         callback,
         catalog -> {
-          if (isDefault && catalog.findTable(table.name()) != null) {
-            // Writing the setting again could overwrite a concurrent change from another site.
+          Catalog.Table existing = catalog.findTable(table.name());
+          if (existing != null && (isDefault || existing.equals(table))) {
             syncAndRespond(callback);
           } else {
             declareTable(table, isDefault, callback);
@@ -76,10 +76,9 @@ public final class CatalogService {
    * A default setting is written only if no other declaration has arrived since the catalog's read.
    */
   private void declareTable(Catalog.Table table, boolean isDefault, Consumer<Response> callback) {
-    putDefinition(
-        Catalog.getTableKey(table.name()),
-        Catalog.toDefinition(table),
-        isDefault ? Requirement.ABSENT : Requirement.NONE,
+    Requirement require = isDefault ? Requirement.ABSENT : Requirement.NONE;
+    String key = Catalog.getTableKey(table.name());
+    applyChanges(List.of(new CatalogChange(key, Catalog.toDefinition(table), require)),
         response -> {
           if (response instanceof Failure failure
               && failure.code() == ErrorCode.PRECONDITION_FAILED) {
@@ -93,11 +92,16 @@ public final class CatalogService {
   public void putIndex(Request.PutIndex request, Consumer<Response> callback) {
     var index = new IndexDefinition(request.table(), request.index(), request.fields());
     String key = Catalog.getIndexKey(index.table(), index.name());
-    putDefinition(key, Catalog.toDefinition(index.fields()), Requirement.NONE, callback);
+    var change = CatalogChange.put(key, Catalog.toDefinition(index.fields()));
+    withCurrentCatalog(callback, catalog -> {
+      boolean isUnchanged = index.equals(catalog.findIndex(index.table(), index.name()));
+      applyChanges(isUnchanged ? List.of() : List.of(change), callback);
+    });
   }
 
   public void dropIndex(IndexDefinition index, Consumer<Response> callback) {
-    deleteDefinition(Catalog.getIndexKey(index.table(), index.name()), callback);
+    String key = Catalog.getIndexKey(index.table(), index.name());
+applyChanges(List.of(CatalogChange.delete(key)), callback);
   }
 
   /** Describes {@code indexes}. One is ready if all shards that answer have built it. */
@@ -115,31 +119,23 @@ public final class CatalogService {
                     .toList()));
   }
 
-  /** Writes a definition, and responds once every reachable shard of the site uses it. */
-  void putDefinition(
-      String key, Value definition, Requirement require, Consumer<Response> callback) {
-    writeAndSync(createPut(key, definition, require), callback);
-  }
-
-  void deleteDefinition(String key, Consumer<Response> callback) {
-    writeAndSync(new Request.DeleteRecord(Limits.SYSTEM_TABLE, key, null, null), callback);
-  }
-
-  private static Request.RecordWrite createPut(String key, Value definition, Requirement require) {
-    Update.Builder update = Update.builder().set(Catalog.DEFINITION_FIELD, definition);
-    return new Request.UpdateRecord(
-        Limits.SYSTEM_TABLE, key, update.require(require).build(), null);
-  }
-
-  private void writeAndSync(Request.RecordWrite request, Consumer<Response> callback) {
+  /**
+   * Writes {@code changes} in order up to the first failure, and responds once every reachable shard
+   * of the site uses them.
+   */
+  void applyChanges(List<CatalogChange> changes, Consumer<Response> callback) {
+    if (changes.isEmpty()) {
+      syncAndRespond(callback);
+      return;
+    }
     writes.write(
         SYSTEM_TABLE,
-        request,
+        changes.getFirst().toRequest(),
         result -> {
           if (result instanceof Failure) {
             callback.accept(result);
           } else {
-            syncAndRespond(callback);
+            applyChanges(changes.subList(1, changes.size()), callback);
           }
         });
   }

@@ -1,120 +1,274 @@
 package io.curie.shard.admin;
 
+import io.curie.control.api.AdminArguments;
+import io.curie.control.api.SiteDirectory;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
+import io.curie.runtime.Clock;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.Credential;
+import io.curie.shard.catalog.Credentials;
 import io.curie.shard.catalog.Role;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
-/**
- * The administrative operations on credentials. Each throws {@link CurieException} for invalid
- * arguments, before it starts anything.
- */
+/** The administrative operations on credentials. docs/security.md lists their arguments. */
 public final class CredentialService {
   private static final Pattern TOKEN_HASH = Pattern.compile("[0-9a-f]{64}");
+  private static final long MAX_LIFETIME_SECONDS = Duration.ofDays(36_500).toSeconds();
+
+  /** What an operation writes, and then responds. */
+  private record Plan(List<CatalogChange> changes, Map<String, ?> result) {}
 
   private final CatalogService catalogService;
+  private final SiteDirectory directory;
+  private final Clock clock;
+  private boolean isConfirming;
 
-  public CredentialService(CatalogService catalogService) {
+  public CredentialService(CatalogService catalogService, SiteDirectory directory, Clock clock) {
     this.catalogService = catalogService;
+    this.directory = directory;
+    this.clock = clock;
   }
 
-  /** Takes {@code name}, {@code role}, {@code token_hash} and optionally {@code tables}. */
-  public void createCredential(Value arguments, Consumer<Response> callback) {
-    checkMemberNames(arguments, List.of("name", "role", "tables", "token_hash"));
-    Value tables = arguments.asMap().getOrDefault("tables", Value.from(List.of()));
-    var credential =
-        new Credential(
-            getName(arguments),
-            Role.fromWireName(getString(arguments, "role")),
-            Catalog.toStrings(tables.asList()),
-            getString(arguments, "token_hash"));
-    credential.tables().forEach(table -> Limits.checkName("element of tables", table));
-    if (!TOKEN_HASH.matcher(credential.tokenHash()).matches()) {
-      throw CurieException.invalidRequest("token_hash must be 64 lowercase hexadecimal digits");
-    }
-    catalogService.putDefinition(
-        Catalog.getCredentialKey(credential.name()),
-        Catalog.toDefinition(credential),
-        Requirement.ABSENT,
-        response ->
-            callback.accept(
-                switch (response) {
-                  case Failure failure when failure.code() == ErrorCode.PRECONDITION_FAILED ->
-                      new Failure(failure.code(), "credential " + credential.name() + " exists");
-                  case Failure failure -> failure;
-                  default -> new Response.Admin(describe(credential));
-                }));
-  }
-
-  public void listCredentials(Consumer<Response> callback) {
+  public void execute(String operation, AdminArguments arguments, Consumer<Response> callback) {
     catalogService.withCurrentCatalog(
         callback,
         catalog -> {
-          List<Value> credentials =
-              catalog.getCredentials().stream().map(CredentialService::describe).toList();
-          callback.accept(new Response.Admin(Value.from(Map.of("credentials", credentials))));
-        });
-  }
-
-  /** Takes {@code name}. */
-  public void revokeCredential(Value arguments, Consumer<Response> callback) {
-    checkMemberNames(arguments, List.of("name"));
-    String name = getName(arguments);
-    catalogService.withCurrentCatalog(
-        callback,
-        catalog -> {
-          Credential credential =
-              catalog.getCredentials().stream()
-                  .filter(candidate -> candidate.name().equals(name))
-                  .findFirst()
-                  .orElseThrow(
-                      () ->
-                          new CurieException(
-                              ErrorCode.NOT_FOUND, "no credential is named " + name));
-          catalogService.deleteDefinition(
-              Catalog.getCredentialKey(name),
+          Credentials current = catalog.getCredentials();
+          Plan plan =
+              switch (operation) {
+                case "credential.create" -> planCreation(current, arguments);
+                case "credential.rotate" -> planRotation(current, arguments);
+                case "credential.revoke" -> planDeletion(current, arguments, current::getKeys);
+                case "credential.suspend" -> planSuspension(arguments);
+                case "credential.enable" ->
+                    planDeletion(current, arguments, current::getSuspensionKeys);
+                case "credential.list" -> new Plan(List.of(), describeAll(current));
+                default -> throw CurieException.invalidRequest("unknown operation " + operation);
+              };
+          catalogService.applyChanges(
+              plan.changes(),
               response ->
                   callback.accept(
                       response instanceof Failure
                           ? response
-                          : new Response.Admin(describe(credential))));
+                          : new Response.Admin(Value.from(plan.result()))));
         });
   }
 
-  private static Value describe(Credential credential) {
-    return Value.from(
-        Map.of(
-            "name", credential.name(),
-            "role", credential.role().getWireName(),
-            "tables", credential.tables()));
-  }
-
-  private static void checkMemberNames(Value arguments, List<String> names) {
-    if (!names.containsAll(arguments.asMap().keySet())) {
-      throw CurieException.invalidRequest("arguments have a member other than " + names);
+  /** Ends the suspensions of other sites' restores that this incarnation has outlived. */
+  public void confirmSuspendedTokens(Credentials current) {
+    if (isConfirming || !directory.hasLayout()) {
+      return;
+    }
+    List<String> keys = current.getConfirmableSuspensionKeys(directory.getLayout().actor());
+    if (!keys.isEmpty()) {
+      isConfirming = true;
+      catalogService.applyChanges(
+          keys.stream().map(CatalogChange::delete).toList(), _ -> isConfirming = false);
     }
   }
 
-  private static String getName(Value arguments) {
-    String name = getString(arguments, "name");
+  private Plan planCreation(Credentials current, AdminArguments arguments) {
+    arguments.checkNames("name", "role", "tables", "fields", "token_hash", "expires_in_s");
+    List<String> tables = arguments.contains("tables") ? arguments.getStrings("tables") : List.of();
+    tables.forEach(table -> Limits.checkName("element of tables", table));
+    Role role = Role.fromWireName(arguments.getString("role"));
+    var credential =
+        new Credential(
+            getName(arguments),
+            role,
+            tables,
+            getFields(arguments, role, List.of()),
+            getUnusedHash(current, arguments));
+    if (!current.getNamed(credential.name()).isEmpty()) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED, "credential " + credential.name() + " exists");
+    }
+    Value definition = Credentials.toDefinition(credential, getExpiryMillis(arguments));
+    String key = Credentials.getCreationKey(credential.name());
+    return new Plan(
+        List.of(new CatalogChange(key, definition, Requirement.ABSENT)), describe(credential));
+  }
+
+  /** The new token is written first, so a failure never leaves the name without a valid one. */
+  private Plan planRotation(Credentials current, AdminArguments arguments) {
+    arguments.checkNames("name", "fields", "token_hash", "expires_in_s", "grace_s");
+    List<Credential> predecessors = getNamed(current, arguments);
+    Credential template = chooseTemplate(current, predecessors);
+    var successor =
+        new Credential(
+            template.name(),
+            template.role(),
+            template.tables(),
+            getFields(arguments, template.role(), template.fields()),
+            getUnusedHash(current, arguments));
+    List<CatalogChange> changes = new ArrayList<>();
+    changes.add(
+        CatalogChange.put(
+            Credentials.getRotationKey(successor),
+            Credentials.toDefinition(successor, getExpiryMillis(arguments))));
+    long graceEndMillis = getDeadlineMillis(arguments, "grace_s");
+    List<String> expiredKeys = new ArrayList<>();
+    List<String> liveKeys = new ArrayList<>();
+    for (Credential predecessor : predecessors) {
+      String hash = predecessor.tokenHash();
+      if (current.getExpiryMillis(hash) > graceEndMillis) {
+        changes.add(
+            CatalogChange.put(Credentials.getExpiryKey(hash), Value.from(List.of(graceEndMillis))));
+      }
+      (hasExpired(current, hash) ? expiredKeys : liveKeys).addAll(current.getKeys(hash));
+    }
+    // Tokens that were created concurrently share a record, which stays until all have expired.
+    if (expiredKeys.stream().noneMatch(liveKeys::contains)) {
+      expiredKeys.stream().sorted().map(CatalogChange::delete).forEach(changes::add);
+    }
+    return new Plan(changes, describe(successor));
+  }
+
+  /** Returns the predecessor that expires last, which no earlier rotation has replaced. */
+  private static Credential chooseTemplate(Credentials current, List<Credential> predecessors) {
+    Credential template =
+        predecessors.stream()
+            .max(Comparator.comparingLong(each -> current.getExpiryMillis(each.tokenHash())))
+            .orElseThrow();
+    for (Credential other : predecessors) {
+      if (other.role() != template.role() || !other.tables().equals(template.tables())) {
+        throw new CurieException(
+            ErrorCode.PRECONDITION_FAILED,
+            "the tokens named %s differ in role or tables; revoke the name and create it again"
+                .formatted(template.name()));
+      }
+    }
+    return template;
+  }
+
+  private static Plan planDeletion(
+      Credentials current, AdminArguments arguments, Function<String, List<String>> keysByHash) {
+    arguments.checkNames("name");
+    List<Credential> named = getNamed(current, arguments);
+    // In key order, a token's restrictions are deleted only after its credential.
+    return new Plan(
+        named.stream()
+            .flatMap(credential -> keysByHash.apply(credential.tokenHash()).stream())
+            .distinct()
+            .sorted()
+            .map(CatalogChange::delete)
+            .toList(),
+        describe(named.getFirst()));
+  }
+
+  private Plan planSuspension(AdminArguments arguments) {
+    arguments.checkNames("vector", "token_hashes");
+    VersionVector vector = arguments.decode("vector", VersionVector::decode);
+    List<Integer> actors = IntStream.range(0, vector.size()).mapToObj(vector::getActor).toList();
+    Value definition = Value.from(actors);
+    String backupId = Long.toHexString(Catalog.computeDigest(definition));
+    List<CatalogChange> changes =
+        arguments.getStrings("token_hashes").stream()
+            .map(hash -> Credentials.getSuspensionKey(checkHash(hash), backupId))
+            .map(key -> CatalogChange.put(key, definition))
+            .toList();
+    return new Plan(actors.contains(directory.getLayout().actor()) ? List.of() : changes, Map.of());
+  }
+
+  private Map<String, ?> describeAll(Credentials current) {
+    List<Map<String, Object>> descriptions = new ArrayList<>();
+    for (Credential credential : current.getAll()) {
+      String hash = credential.tokenHash();
+      Map<String, Object> description = describe(credential);
+      description.put(
+          "state",
+          hasExpired(current, hash) ? "expired" : current.isSuspended(hash) ? "suspended" : "valid");
+      if (current.getExpiryMillis(hash) != Long.MAX_VALUE) {
+        description.put("expires", Instant.ofEpochMilli(current.getExpiryMillis(hash)).toString());
+      }
+      descriptions.add(description);
+    }
+    return Map.of("credentials", descriptions);
+  }
+
+  private static Map<String, Object> describe(Credential credential) {
+    Map<String, Object> description = new HashMap<>();
+    description.put("name", credential.name());
+    description.put("role", credential.role().getWireName());
+    description.put("tables", credential.tables());
+    if (!credential.fields().isEmpty()) {
+      description.put("fields", Catalog.toDefinition(credential.fields()));
+    }
+    return description;
+  }
+
+  private boolean hasExpired(Credentials current, String tokenHash) {
+    return clock.getWallMillis() >= current.getExpiryMillis(tokenHash);
+  }
+
+  private long getExpiryMillis(AdminArguments arguments) {
+    return arguments.contains("expires_in_s")
+        ? getDeadlineMillis(arguments, "expires_in_s")
+        : Long.MAX_VALUE;
+  }
+
+  private long getDeadlineMillis(AdminArguments arguments, String name) {
+    return clock.getWallMillis()
+        + Duration.ofSeconds(arguments.getLong(name, 0, MAX_LIFETIME_SECONDS)).toMillis();
+  }
+
+  private static List<Credential> getNamed(Credentials current, AdminArguments arguments) {
+    String name = getName(arguments);
+    List<Credential> named = current.getNamed(name);
+    if (named.isEmpty()) {
+      throw new CurieException(ErrorCode.NOT_FOUND, "no credential is named " + name);
+    }
+    return named;
+  }
+
+  private static List<FieldPath> getFields(
+      AdminArguments arguments, Role role, List<FieldPath> defaultFields) {
+    if (!arguments.contains("fields")) {
+      return defaultFields;
+    }
+    if (role != Role.COUNT) {
+      throw CurieException.invalidRequest("fields needs role count; other roles read all fields");
+    }
+    return FieldPath.parseAll(arguments.getStrings("fields"));
+  }
+
+  private static String getUnusedHash(Credentials current, AdminArguments arguments) {
+    String hash = checkHash(arguments.getString("token_hash"));
+    if (current.containsToken(hash)) {
+      throw new CurieException(ErrorCode.PRECONDITION_FAILED, "a credential has this token_hash");
+    }
+    return hash;
+  }
+
+  private static String checkHash(String hash) {
+    if (!TOKEN_HASH.matcher(hash).matches()) {
+      throw CurieException.invalidRequest("token_hash must be 64 lowercase hexadecimal digits");
+    }
+    return hash;
+  }
+
+  private static String getName(AdminArguments arguments) {
+    String name = arguments.getString("name");
     Limits.checkName("name", name);
     return name;
-  }
-
-  private static String getString(Value arguments, String name) {
-    if (arguments.asMap().get(name) instanceof Value.StringValue(String value)) {
-      return value;
-    }
-    throw CurieException.invalidRequest(name + " must be a string");
   }
 }

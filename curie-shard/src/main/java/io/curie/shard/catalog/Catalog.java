@@ -18,13 +18,14 @@ import org.jspecify.annotations.Nullable;
  * An immutable copy of the table, index and credential definitions, which any thread may read.
  *
  * <p>Each definition is a record of the system table with one register, so of two concurrent
- * definitions all sites choose the same one, whole (see {@link #chooseDefinition}):
+ * definitions all sites choose the same one, whole (see {@link #listDefinitions}):
  *
  * <pre>
  * table/NAME        [requiresContext]
  * index/TABLE/NAME  [field, ...]
- * credential/NAME   [role, [table, ...], tokenHash]
  * </pre>
+ *
+ * <p>{@link Credentials} describes the other records.
  */
 public final class Catalog {
   /** A table's definition. */
@@ -34,35 +35,44 @@ public final class Catalog {
 
   public static final String DEFINITION_FIELD = "definition";
 
+  /** Separates a record's key from the index of one of its concurrent values. */
+  private static final String VALUE_SEPARATOR = "#";
+
   private final long digest;
   private final Map<String, Table> tables = new LinkedHashMap<>();
   private final Map<String, Map<String, IndexDefinition>> indexesByTable = new HashMap<>();
   private final List<IndexDefinition> indexes = new ArrayList<>();
-  private final Map<String, Credential> credentialsByTokenHash = new LinkedHashMap<>();
+  private final Credentials credentials = new Credentials();
 
-  /** Parses {@code definitions}, an object that maps each record's key to its register's value. */
+  /** Parses {@code definitions}, the union of {@link #listDefinitions} of all records. */
   public Catalog(Value definitions) {
     digest = computeDigest(definitions);
-    definitions.asMap().forEach((key, value) -> addDefinition(key.split("/", -1), value.asList()));
+    definitions.asMap().forEach((key, value) -> addDefinition(key.split(VALUE_SEPARATOR, -1)[0], value.asList()));
   }
 
   /**
-   * Returns the definition in the record {@code key}. It is the displayed one, except that a table
-   * requires contexts if any of its concurrent declarations does.
+   * Returns the definitions in the record {@code key}. Of concurrent ones, all credentials apply, a
+   * table requires contexts if any declaration does, and otherwise the displayed one applies.
    */
-  public static @Nullable Value chooseDefinition(String key, RecordBody body) {
-    if (key.startsWith(getTableKey(""))) {
-      for (var candidate :
-          body.conflicts().getOrDefault(FieldPath.of(DEFINITION_FIELD), List.of())) {
-        if (candidate.value().asList().getFirst().asBoolean()) {
-          return candidate.value();
-        }
+  public static Map<String, Value> listDefinitions(String key, RecordBody body) {
+    List<Value> candidates =
+        body.conflicts().getOrDefault(FieldPath.of(DEFINITION_FIELD), List.of()).stream()
+            .map(candidate -> candidate.value())
+            .toList();
+    Map<String, Value> definitions = new HashMap<>();
+    for (Value candidate : candidates) {
+      if (Credentials.isMultiValued(key)) {
+        definitions.put(key + VALUE_SEPARATOR + candidates.indexOf(candidate), candidate);
+      } else if (key.startsWith(getTableKey("")) && candidate.asList().getFirst().asBoolean()) {
+        definitions.put(key, candidate);
       }
     }
-    return body.fields().get(DEFINITION_FIELD);
+    Value displayed = body.fields().get(DEFINITION_FIELD);
+    return definitions.isEmpty() && displayed != null ? Map.of(key, displayed) : definitions;
   }
 
-  private void addDefinition(String[] key, List<Value> items) {
+  private void addDefinition(String recordKey, List<Value> items) {
+    String[] key = recordKey.split("/", -1);
     switch (key[0]) {
       case "table" -> tables.put(key[1], new Table(key[1], items.getFirst().asBoolean()));
       case "index" -> {
@@ -70,13 +80,7 @@ public final class Catalog {
         indexes.add(index);
         indexesByTable.computeIfAbsent(key[1], _ -> new HashMap<>()).put(key[2], index);
       }
-      case "credential" -> {
-        Role role = Role.fromWireName(items.get(0).asString());
-        String tokenHash = items.get(2).asString();
-        credentialsByTokenHash.put(
-            tokenHash, new Credential(key[1], role, toStrings(items.get(1).asList()), tokenHash));
-      }
-      default -> {} // Written by a newer version during a rolling upgrade.
+      default -> credentials.addDefinition(recordKey, items);
     }
   }
 
@@ -89,11 +93,6 @@ public final class Catalog {
     return indexesByName == null ? null : indexesByName.get(name);
   }
 
-  /** Returns the credential of the bearer {@code token}, which this method hashes. */
-  public @Nullable Credential findCredential(String token) {
-    return credentialsByTokenHash.get(Credential.hashToken(token));
-  }
-
   /** Returns the tables in name order. */
   public List<Table> getTables() {
     return List.copyOf(tables.values());
@@ -103,10 +102,9 @@ public final class Catalog {
     return Collections.unmodifiableList(indexes);
   }
 
-  /** Returns the credentials in name order. */
-  public List<Credential> getCredentials() {
-    return List.copyOf(credentialsByTokenHash.values());
-  }
+  public Credentials getCredentials() {
+ return credentials;
+ }
 
   public long getDigest() {
     return digest;
@@ -124,21 +122,12 @@ public final class Catalog {
     return "index/" + table + "/" + name;
   }
 
-  public static String getCredentialKey(String name) {
-    return "credential/" + name;
-  }
-
   public static Value toDefinition(Table table) {
     return Value.from(List.of(table.requiresContext()));
   }
 
   public static Value toDefinition(List<FieldPath> fields) {
     return Value.from(fields.stream().map(FieldPath::toString).toList());
-  }
-
-  public static Value toDefinition(Credential credential) {
-    return Value.from(
-        List.of(credential.role().getWireName(), credential.tables(), credential.tokenHash()));
   }
 
   public static List<String> toStrings(List<Value> values) {

@@ -1,5 +1,6 @@
 package io.curie.shard.catalog;
 
+import io.curie.protocol.FieldPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -10,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  * A bearer token's permissions. The token itself is stored nowhere.
  *
  * @param tables the tables that the credential is limited to; empty for all
+ * @param fields the fields whose values role {@link Role#COUNT} may list
  * @param tokenHash the result of {@link #hashToken}
  */
-public record Credential(String name, Role role, List<String> tables, String tokenHash) {
+public record Credential(String name, Role role, List<String> tables, List<FieldPath> fields, String tokenHash) {
   /** Returns the hexadecimal SHA-256 of {@code token}. Tokens are random, so it needs no salt. */
   public static String hashToken(String token) {
     return Hashing.sha256().hashString(token, UTF_8).toString();
@@ -27,4 +29,8 @@ public record Credential(String name, Role role, List<String> tables, String tok
     return role.compareTo(requiredRole) >= 0
         && (tables.isEmpty() || (table != null && tables.contains(table)));
   }
+
+ public boolean mayListValues(FieldPath field) {
+ return role != Role.COUNT || fields.contains(field);
+ }
 }

@@ -94,10 +94,7 @@ public final class CatalogExecutor {
         after = keyed.key();
         if (keyed.record().isPresent()) {
           RecordBody body = RecordBody.fromBytes(keyed.record().render(null, siteNames));
-          Value definition = Catalog.chooseDefinition(after.getKey(), body);
-          if (definition != null) {
-            definitions.put(after.getKey(), definition);
-          }
+          definitions.putAll(Catalog.listDefinitions(after.getKey(), body));
         }
       }
     } while (!step.isLast());
@@ -110,6 +107,7 @@ public final class CatalogExecutor {
     catalogs.refresh(
         isCurrent -> {
           if (!isCurrent) {
+            catalogs.expire();
             callback.accept(new ReplicaReply.Unknown());
           } else if (request.awaitsBuild()) {
             indexBuilder.awaitBuild(BUILD_TIMEOUT, reply);

@@ -1,5 +1,6 @@
 package io.curie.shard.catalog.cache;
 
+import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -19,13 +20,18 @@ import java.util.function.Consumer;
 
 /**
  * A shard's copy of the catalog. It is persisted, so a restarted shard maintains its indexes from
- * the first log entry on, and knows tables and credentials while the system table is unavailable.
+ * the first log entry on.
+ *
+ * <p>Requests may use the copy only while it is fresh. A read of the system table makes it fresh for
+ * {@link #MAX_AGE}. While that table is unavailable nobody can change it, so unbroken contact with
+ * the control group keeps a fresh copy fresh. After a start, a pause or a cut, only a read does.
  */
 public final class CatalogCache {
   public static final int SYSTEM_PARTITION = 0;
 
+  private static final Duration MAX_AGE = Duration.ofSeconds(2);
   private static final byte[] STORE_KEY = {'k'};
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
 
   /** Bounds the load that requests for unknown names put on the system partition. */
@@ -37,12 +43,15 @@ public final class CatalogCache {
   private final SiteDirectory directory;
   private final Store store;
   private final IndexBuilder indexBuilder;
-  private volatile Catalog catalog;
+  private final EpochService epochs;
+  private Catalog catalog;
+  private long expiryNanos = Long.MIN_VALUE;
   private List<Consumer<Boolean>> waiters = new ArrayList<>();
   private boolean isRefreshing;
 
   public CatalogCache(
-      SiteClient siteClient, SiteDirectory directory, Store store, IndexBuilder indexBuilder) {
+      SiteClient siteClient, SiteDirectory directory, EpochService epochs, Store store, IndexBuilder indexBuilder) {
+ this.epochs = epochs;
     this.siteClient = siteClient;
     this.directory = directory;
     this.store = store;
@@ -54,8 +63,8 @@ public final class CatalogCache {
 
   private static Catalog decode(ByteReader reader) {
     int format = reader.readByte();
-    if (format != FORMAT) {
-      throw new MalformedDataException("stored catalog has format=" + format + ", not " + FORMAT);
+    if (format < 1 || format > FORMAT) {
+      throw new MalformedDataException("stored catalog has format=" + format + ", not 1 to " + FORMAT);
     }
     return new Catalog(Value.decode(reader));
   }
@@ -63,9 +72,32 @@ public final class CatalogCache {
   /** Starts the periodic refresh, which also notices definitions from other sites. */
   public void start() {
     siteClient.environment().scheduler().repeat(REFRESH_PERIOD, this::startRefresh);
+    siteClient.environment().scheduler().repeat(REFRESH_PERIOD.dividedBy(2), this::extendIfOverdue);
   }
 
-  /** Returns the current copy. Any thread may call this. */
+  /** Returns whether requests may use {@link #get} without a {@link #refresh}. */
+  public boolean isFresh() {
+    return !siteClient.hasPassed(expiryNanos);
+  }
+
+  /** Reports that other shards can use the system table although this one cannot. */
+  public void expire() {
+    expiryNanos = Long.MIN_VALUE;
+  }
+
+  private void extendIfOverdue() {
+    if (isFresh() && siteClient.hasPassed(expiryNanos - MAX_AGE.toNanos() / 3)) {
+      long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
+      epochs.readCurrentEpoch(
+          epoch -> {
+            if (epoch != null && isFresh()) {
+              expiryNanos = Math.max(expiryNanos, newExpiryNanos);
+            }
+          });
+    }
+  }
+
+  /** Returns the latest copy, whether or not it is fresh. */
   public Catalog get() {
     return catalog;
   }
@@ -91,6 +123,7 @@ public final class CatalogCache {
 
     List<Consumer<Boolean>> batch = waiters;
     waiters = new ArrayList<>();
+    long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
     Scatter.start(
         siteClient,
         SYSTEM_PARTITION,
@@ -100,7 +133,7 @@ public final class CatalogCache {
           if (reply.definitions() != null) {
             install(reply.definitions());
           }
-
+expiryNanos = Math.max(expiryNanos, newExpiryNanos);
           finishRefresh(batch, true);
         },
         _ -> finishRefresh(batch, false));

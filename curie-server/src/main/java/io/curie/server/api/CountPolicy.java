@@ -1,0 +1,61 @@
+package io.curie.server.api;
+
+import io.curie.protocol.Condition;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Value;
+import io.curie.shard.catalog.Credential;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a token that may only count from listing the values of a field that it was not given, such
+ * as patient ids. A grouping lists values directly, and ranges find them by bisection.
+ */
+final class CountPolicy {
+  /** The usual threshold below which health statistics do not publish a cell. */
+  private static final int MIN_GROUP_RECORD_COUNT = 5;
+
+  private static final Pattern CALENDAR_DATE = Pattern.compile("\\d{4}-[01]\\d-[0-3]\\d");
+
+  private CountPolicy() {}
+
+  static @Nullable Failure findRefusal(Credential credential, Request.Count count) {
+    for (Map.Entry<FieldPath, Condition> entry : count.where().conditions().entrySet()) {
+      if (entry.getValue() instanceof Condition.Range range
+          && !credential.mayListValues(entry.getKey())
+          && !(isAbsentOrDate(range.lower()) && isAbsentOrDate(range.upper()))) {
+        return createRefusal("a range whose bounds are not dates", entry.getKey());
+      }
+    }
+    return null;
+  }
+
+  static Response restrictResponse(
+      Credential credential, Request.Count count, Response.Counts counts) {
+    FieldPath field = count.groupBy();
+    if (field != null
+        && !credential.mayListValues(field)
+        && counts.groups().stream().anyMatch(group -> group.count() < MIN_GROUP_RECORD_COUNT)) {
+      return createRefusal("a group of fewer than " + MIN_GROUP_RECORD_COUNT + " records", field);
+    }
+    return counts;
+  }
+
+  private static boolean isAbsentOrDate(Condition.@Nullable Bound bound) {
+    return bound == null
+        || (bound.value() instanceof Value.StringValue(String text)
+            && CALENDAR_DATE.matcher(text).matches());
+  }
+
+  private static Failure createRefusal(String cause, FieldPath field) {
+    return new Failure(
+        ErrorCode.FORBIDDEN,
+        "%s can identify a person, and needs role read or a count token with --field %s"
+            .formatted(cause, field));
+  }
+}

@@ -1,0 +1,156 @@
+package io.curie.shard.catalog;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The credentials of a {@link Catalog}, from these records of the system table:
+ *
+ * <pre>
+ * credential/NAME[/HASH]  [role, [table, ...], tokenHash, [field, ...], expiryMillis]
+ * expiry/HASH             [expiryMillis]
+ * suspension/HASH/BACKUP  [actor, ...]
+ * </pre>
+ *
+ * <p>A credential's record is never rewritten, because that would undo a concurrent revocation. So
+ * a rotation's earlier expiry and a restore's suspension are records of their own. A suspension
+ * lists the incarnations that existed at its backup: one that still runs knows the later
+ * revocations, and deletes the suspension causally after them.
+ */
+public final class Credentials {
+  private static final String CREDENTIAL = "credential";
+  private static final String EXPIRY = "expiry";
+  private static final String SUSPENSION = "suspension";
+
+  /** Release 0.1.0 wrote neither fields nor an expiry. */
+  private static final int MIN_ITEM_COUNT = 3;
+
+  private final List<Credential> credentials = new ArrayList<>();
+  private final Map<String, Credential> credentialsByHash = new HashMap<>();
+  private final Map<String, Long> expiryMillisByHash = new HashMap<>();
+  private final SetMultimap<String, String> keysByHash = LinkedHashMultimap.create();
+  private final SetMultimap<String, String> suspensionKeysByHash = LinkedHashMultimap.create();
+  private final SetMultimap<Integer, String> suspensionKeysByActor = LinkedHashMultimap.create();
+
+  Credentials() {}
+
+  /** Adds a value of the record {@code key}. Calls must be in key order. */
+  void addDefinition(String key, List<Value> items) {
+    String[] parts = key.split("/", -1);
+    switch (parts[0]) {
+      case CREDENTIAL -> addCredential(key, parts[1], items);
+      case EXPIRY -> {
+        keysByHash.put(parts[1], key);
+        expiryMillisByHash.merge(parts[1], items.getFirst().asLong(), Math::min);
+      }
+      case SUSPENSION -> {
+        keysByHash.put(parts[1], key);
+        suspensionKeysByHash.put(parts[1], key);
+        items.forEach(actor -> suspensionKeysByActor.put((int) actor.asLong(), key));
+      }
+      default -> {} // Written by a newer version during a rolling upgrade.
+    }
+  }
+
+  private void addCredential(String key, String name, List<Value> items) {
+    String hash = items.get(2).asString();
+    List<FieldPath> fields = List.of();
+    if (items.size() > MIN_ITEM_COUNT) {
+      fields = FieldPath.parseAll(Catalog.toStrings(items.get(3).asList()));
+      expiryMillisByHash.merge(hash, items.get(4).asLong(), Math::min);
+    }
+    Role role = Role.fromWireName(items.get(0).asString());
+    var credential =
+        new Credential(name, role, Catalog.toStrings(items.get(1).asList()), fields, hash);
+    credentials.add(credential);
+    keysByHash.put(hash, key);
+    // Two sites can give one token two names during a split.
+    credentialsByHash.merge(
+        hash, credential, BinaryOperator.minBy(Comparator.comparing(Credential::role)));
+  }
+
+  /** Returns the credential of {@code tokenHash}, unless it is suspended or has expired. */
+  public @Nullable Credential findValid(String tokenHash, long nowMillis) {
+    return isSuspended(tokenHash) || nowMillis >= getExpiryMillis(tokenHash)
+        ? null
+        : credentialsByHash.get(tokenHash);
+  }
+
+  /** Returns all credentials in name order. A name has several after a rotation or a split. */
+  public List<Credential> getAll() {
+    return credentials.stream().sorted(Comparator.comparing(Credential::name)).toList();
+  }
+
+  public List<Credential> getNamed(String name) {
+    return credentials.stream().filter(credential -> credential.name().equals(name)).toList();
+  }
+
+  public boolean containsToken(String tokenHash) {
+    return credentialsByHash.containsKey(tokenHash);
+  }
+
+  /** Returns {@link Long#MAX_VALUE} for a token that does not expire. */
+  public long getExpiryMillis(String tokenHash) {
+    Long expiryMillis = expiryMillisByHash.get(tokenHash);
+    return expiryMillis == null ? Long.MAX_VALUE : expiryMillis;
+  }
+
+  public boolean isSuspended(String tokenHash) {
+    return suspensionKeysByHash.containsKey(tokenHash);
+  }
+
+  /** Returns the keys of all records about a token: its credentials, then its restrictions. */
+  public List<String> getKeys(String tokenHash) {
+    return List.copyOf(keysByHash.get(tokenHash));
+  }
+
+  public List<String> getSuspensionKeys(String tokenHash) {
+    return List.copyOf(suspensionKeysByHash.get(tokenHash));
+  }
+
+  /** Returns the keys of the suspensions that the incarnation {@code actor} may end. */
+  public List<String> getConfirmableSuspensionKeys(int actor) {
+    return List.copyOf(suspensionKeysByActor.get(actor));
+  }
+
+  /** Returns whether all concurrent values of the record {@code key} apply. */
+  static boolean isMultiValued(String key) {
+    return Set.of(CREDENTIAL, EXPIRY).contains(key.split("/", -1)[0]);
+  }
+
+  public static String getCreationKey(String name) {
+    return CREDENTIAL + "/" + name;
+  }
+
+  public static String getRotationKey(Credential credential) {
+    return getCreationKey(credential.name()) + "/" + credential.tokenHash();
+  }
+
+  public static String getExpiryKey(String tokenHash) {
+    return EXPIRY + "/" + tokenHash;
+  }
+
+  public static String getSuspensionKey(String tokenHash, String backupId) {
+    return SUSPENSION + "/" + tokenHash + "/" + backupId;
+  }
+
+  public static Value toDefinition(Credential credential, long expiryMillis) {
+    return Value.from(
+        List.of(
+            credential.role().getWireName(),
+            credential.tables(),
+            credential.tokenHash(),
+            Catalog.toDefinition(credential.fields()),
+            expiryMillis));
+  }
+}
