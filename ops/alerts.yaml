@@ -14,6 +14,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} is not healthy; run curie status."
+      - alert: CurieSiteUnavailable
+        expr: count by (site) (up{job="curie"}) unless count by (site) (curie_site_partitions_available)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} is down or has lost its majority: no node reaches a coordinator."
       - alert: CuriePartitionsUnavailable
         expr: min by (site) (curie_site_partitions - curie_site_partitions_available) > 0
         for: 1m

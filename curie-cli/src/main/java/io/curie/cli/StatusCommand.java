@@ -1,6 +1,7 @@
 package io.curie.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.text.TextTable;
 import java.io.IOException;
@@ -20,6 +21,11 @@ final class StatusCommand extends SiteCommand {
   void run() throws IOException {
     JsonNode status = send(ApiRequest.getStatus());
     printResult(json ? status : formatStatus(status));
+    JsonNode partitions = status.path("partitions");
+    if (partitions.path("available_count").asInt() < partitions.path("count").asInt()) {
+      throw new ApiException(
+          503, "no_quorum", "some partitions of the site have no known majority");
+    }
   }
 
   static String formatStatus(JsonNode status) {

@@ -1,17 +1,16 @@
 package io.curie.cli;
 
-import java.time.Duration;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import io.curie.cli.api.ApiRequest;
 import io.curie.server.ClusterInitializer;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -85,7 +84,9 @@ final class TokenCommand {
     }
   }
 
-  @Command(name = "rotate", description = "Print a new token for NAME, and let its old ones expire.")
+  @Command(
+      name = "rotate",
+      description = "Print a new token for NAME, and let its old ones expire.")
   static final class Rotate extends IssuingCommand {
     @Option(
         names = "--grace-hours",

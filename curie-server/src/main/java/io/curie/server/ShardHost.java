@@ -99,10 +99,10 @@ final class ShardHost implements Backend {
 
   @Override
   public boolean isCatalogFresh() {
- return shard.isCatalogFresh();
- }
+    return shard.isCatalogFresh();
+  }
 
- @Override
+  @Override
   public void refreshCatalog(Consumer<Boolean> callback) {
     shard.refreshCatalog(callback);
   }

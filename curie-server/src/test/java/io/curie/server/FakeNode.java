@@ -121,12 +121,12 @@ final class FakeNode implements AutoCloseable {
 
     @Override
     public boolean isCatalogFresh() {
- return true;
- }
+      return true;
+    }
 
- @Override
-  public void refreshCatalog(Consumer<Boolean> callback) {
- callback.accept(true);
+    @Override
+    public void refreshCatalog(Consumer<Boolean> callback) {
+      callback.accept(true);
     }
 
     @Override

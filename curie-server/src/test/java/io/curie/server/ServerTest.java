@@ -1,6 +1,5 @@
 package io.curie.server;
 
-import java.util.Map;
 import static io.curie.server.TestSupport.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -176,7 +176,10 @@ final class ServerTest {
       String update = "{\"set\": {\"ward\": \"north\", \"patient\": \"patient-%d\"}}".formatted(id);
       requestJson(0, "PATCH", table + "/records/ward-" + id, update);
     }
-    requestJson(0, "POST", "/v1/admin/credential.rotate",
+    requestJson(
+        0,
+        "POST",
+        "/v1/admin/credential.rotate",
         "{\"name\": \"count\", \"fields\": [\"patient\"], \"grace_s\": 3600, \"token_hash\": \"%s\"}"
             .formatted(Credential.hashToken("count-patients")));
     String path = table + "/indexes/by_ward/count";

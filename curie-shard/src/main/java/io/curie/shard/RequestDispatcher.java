@@ -56,7 +56,8 @@ final class RequestDispatcher {
     writes = new WriteService(siteClient, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
     catalogService = new CatalogService(siteClient, catalogs, writes);
-    credentials = new CredentialService(catalogService, directory, siteClient.environment().clock());
+    credentials =
+        new CredentialService(catalogService, directory, siteClient.environment().clock());
     maintenance = new MaintenanceService(siteClient, directory);
   }
 

@@ -1,6 +1,5 @@
 package io.curie.shard;
 
-import java.time.Duration;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
@@ -44,6 +43,7 @@ import io.curie.shard.rpc.ReplyLimits;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.shard.rpc.SiteClient;
 import io.curie.storage.Store;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -54,7 +54,7 @@ import java.util.function.Consumer;
  */
 public final class RequestRouter {
   private static final int MAX_LONG_POLL_COUNT = 1024;
- private static final Duration CONFIRMATION_PERIOD = Duration.ofSeconds(1);
+  private static final Duration CONFIRMATION_PERIOD = Duration.ofSeconds(1);
 
   private static final Failure OVERLOADED =
       new Failure(ErrorCode.OVERLOADED, "the node has too many requests in flight");
@@ -139,9 +139,9 @@ public final class RequestRouter {
   /** Starts the periodic refresh of the catalog. */
   public void start() {
     catalogs.start();
- if (environment.address().shard() == 0) {
- environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::confirmSuspendedTokens);
-}
+    if (environment.address().shard() == 0) {
+      environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::confirmSuspendedTokens);
+    }
   }
 
   /** Returns this shard's latest copy of the catalog. */
@@ -201,7 +201,9 @@ public final class RequestRouter {
   }
 
   private static boolean isRestoreStep(Request operation) {
-    return operation instanceof Request.Admin admin && (admin.operation().startsWith("backup.") || admin.operation().equals("credential.suspend"));
+    return operation instanceof Request.Admin admin
+        && (admin.operation().startsWith("backup.")
+            || admin.operation().equals("credential.suspend"));
   }
 
   private void admit(Request request, Consumer<Response> callback) {

@@ -90,7 +90,8 @@ final class CatalogTest {
     site.stoppedNodes.addAll(List.of(0, 1));
     site.startRouters(3);
 
-    assertThat(((Response.Failure) site.execute(3, new Request.Get(TABLE, findKey(2), null))).code())
+    assertThat(
+            ((Response.Failure) site.execute(3, new Request.Get(TABLE, findKey(2), null))).code())
         .isEqualTo(ErrorCode.NO_QUORUM);
     assertThat(site.getRouter(3).isCatalogFresh()).isFalse();
 
@@ -108,7 +109,10 @@ final class CatalogTest {
   }
 
   private Credential findCredential(int node, String token) {
-    return site.getRouter(node).getCatalog().getCredentials().findValid(Credential.hashToken(token), 0);
+    return site.getRouter(node)
+        .getCatalog()
+        .getCredentials()
+        .findValid(Credential.hashToken(token), 0);
   }
 
   @Test
@@ -141,7 +145,16 @@ final class CatalogTest {
             Value.from(
                 Map.of(
                     "credentials",
-                    List.of(Map.of("name", "lab", "role", "read", "tables", List.of(TABLE), "state", "valid")))));
+                    List.of(
+                        Map.of(
+                            "name",
+                            "lab",
+                            "role",
+                            "read",
+                            "tables",
+                            List.of(TABLE),
+                            "state",
+                            "valid")))));
 
     site.stoppedNodes.add(3);
     site.execute(createAdmin("credential.revoke", Map.of("name", "lab")), Response.Admin.class);

@@ -33,7 +33,10 @@ final class CatalogScenarioTest {
       case "restart" -> node.kill();
       case "pause" -> node.setPaused(true);
       default ->
-          script.cluster.getNetwork().cut((from, to) -> node.hasAddress(from) != node.hasAddress(to));
+          script
+              .cluster
+              .getNetwork()
+              .cut((from, to) -> node.hasAddress(from) != node.hasAddress(to));
     }
     script.runSeconds(2);
     call(0, new Request.PutTable(TABLE, true));
@@ -50,7 +53,8 @@ final class CatalogScenarioTest {
     script.runSeconds(10);
 
     assertThat(responses).hasSize(200).hasOnlyElementsOfType(Response.Failure.class);
-    assertThat(((Response.Failure) responses.getLast()).code()).isEqualTo(ErrorCode.CONTEXT_REQUIRED);
+    assertThat(((Response.Failure) responses.getLast()).code())
+        .isEqualTo(ErrorCode.CONTEXT_REQUIRED);
   }
 
   @Test
@@ -70,7 +74,8 @@ final class CatalogScenarioTest {
     declarations.forEach(request -> call(1, request));
     healSites();
 
-    assertThat(call(1, new Request.GetTable("other"))).isEqualTo(new Response.TableInfo("other", false));
+    assertThat(call(1, new Request.GetTable("other")))
+        .isEqualTo(new Response.TableInfo("other", false));
     assertThat(((Response.Indexes) call(1, new Request.ListIndexes("other"))).indexes())
         .containsExactly(new Response.IndexInfo("redefined", newFields, true));
   }
@@ -91,7 +96,8 @@ final class CatalogScenarioTest {
   void tokenWithTwoNamesIsListedTwiceAndRevokedByEither() {
     splitSites();
     call(0, createToken("first", "admin", "shared"));
-    assertThat(script.call(0, createToken("second", "read", "shared"))).isInstanceOf(Response.Failure.class);
+    assertThat(script.call(0, createToken("second", "read", "shared")))
+        .isInstanceOf(Response.Failure.class);
     call(1, createToken("second", "read", "shared"));
     healSites();
     assertThat(listStates(0)).containsExactly("first=valid", "second=valid");
@@ -168,11 +174,13 @@ final class CatalogScenarioTest {
   }
 
   private static Request createToken(String name, String role, String token) {
-    return createAdmin("create", Map.of("name", name, "role", role, "token_hash", Credential.hashToken(token)));
+    return createAdmin(
+        "create", Map.of("name", name, "role", role, "token_hash", Credential.hashToken(token)));
   }
 
   private static Request rotateToken(String name, String token) {
-    return createAdmin("rotate", Map.of("name", name, "grace_s", 30, "token_hash", Credential.hashToken(token)));
+    return createAdmin(
+        "rotate", Map.of("name", name, "grace_s", 30, "token_hash", Credential.hashToken(token)));
   }
 
   private static Request createAdmin(String operation, Map<String, ?> arguments) {

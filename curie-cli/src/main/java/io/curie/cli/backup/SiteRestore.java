@@ -1,15 +1,7 @@
 package io.curie.cli.backup;
 
-import java.util.HashMap;
-import java.util.List;
-import com.google.common.collect.Lists;
-import io.curie.protocol.Value;
-import io.curie.protocol.Limits;
-import io.curie.protocol.RecordBody;
-import io.curie.shard.catalog.Catalog;
-import io.curie.shard.catalog.Credential;
-import io.curie.shard.catalog.cache.CatalogCache;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import io.curie.control.api.AdminArguments;
@@ -17,10 +9,18 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
+import io.curie.protocol.Limits;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Value;
 import io.curie.records.KeyedRecord;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.Credential;
+import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -46,14 +46,16 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
         Map.of("cluster", manifest.cluster(), "vector", manifest.vector()),
         restoreId -> {
           suspendTokens(manifest);
-            directory.forEachPartition(manifest, reader -> pushPartition(restoreId, reader)); });
+          directory.forEachPartition(manifest, reader -> pushPartition(restoreId, reader));
+        });
   }
 
   /** A token in the backup may have been revoked since, so it must not be valid on admission. */
   private void suspendTokens(Manifest manifest) throws IOException {
     Map<String, Value> definitions = new HashMap<>();
     try (var reader =
-        PartitionReader.open(directory, directory.readChain(manifest), CatalogCache.SYSTEM_PARTITION)) {
+        PartitionReader.open(
+            directory, directory.readChain(manifest), CatalogCache.SYSTEM_PARTITION)) {
       for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
         if (next.key().getTable().equals(Limits.SYSTEM_TABLE) && next.record().isPresent()) {
           RecordBody body = RecordBody.fromBytes(next.record().render(null, List.of()));

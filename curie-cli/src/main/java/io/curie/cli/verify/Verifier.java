@@ -4,6 +4,7 @@ import static java.util.Collections.synchronizedList;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
 import io.curie.support.Parallel;
@@ -56,12 +57,19 @@ public final class Verifier {
    */
   public Report verifyUntilConsistent(Duration timeout) throws IOException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    Report report = verifyOnce();
-    while (!report.isConsistent() && System.nanoTime() - deadlineNanos < 0) {
+    while (true) {
+      try {
+        Report report = verifyOnce();
+        if (report.isConsistent() || System.nanoTime() - deadlineNanos >= 0) {
+          return report;
+        }
+      } catch (ApiException e) {
+        if (!e.isTransient() || System.nanoTime() - deadlineNanos >= 0) {
+          throw e;
+        }
+      }
       Polling.sleep(RETRY_DELAY);
-      report = verifyOnce();
     }
-    return report;
   }
 
   public Report verifyOnce() throws IOException {

@@ -5,6 +5,7 @@ import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.layout.Placement;
 import io.curie.protocol.Value;
 import io.curie.runtime.ClusterConfig.Node;
 import io.curie.runtime.Environment;
@@ -129,7 +130,7 @@ final class StatusReport {
     Map<String, @Nullable Object> description = new LinkedHashMap<>();
     description.put("count", environment.cluster().partitionCount());
     description.put("available_count", view == null ? null : view.progress().size());
-    description.put("moving_count", layout == null ? 0 : layout.moves().size());
+    description.put("moving_count", layout == null ? 0 : Placement.estimateRemainingMoves(layout));
     description.put(
         "backlog_bytes",
         view == null

@@ -1,5 +1,7 @@
 package io.curie.control.layout;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.api.SiteLayout.RegisterConfig;
@@ -109,6 +111,24 @@ public final class Placement {
       replicas.add(List.copyOf(column));
     }
     return replicas;
+  }
+
+  /**
+   * Estimates the moves that are running or still to come, by the replicas that exceed their node's
+   * share. Returns 0 exactly if none is running.
+   */
+  public static int estimateRemainingMoves(SiteLayout layout) {
+    if (layout.moves().isEmpty()) {
+      return 0;
+    }
+    Multiset<Integer> surplus = HashMultiset.create();
+    layout.replicas().forEach(surplus::addAll);
+    List<Node> nodes = new LayoutEditor(layout).getActiveNodes();
+    int[] slotCounts = countSlots(nodes, layout.replicas().size());
+    for (int index = 0; index < nodes.size(); index++) {
+      surplus.remove(nodes.get(index).id(), slotCounts[index]);
+    }
+    return layout.moves().size() + surplus.size();
   }
 
   /** Deals the slots to the nodes in turn, skipping the nodes of zones that are full. */

@@ -78,6 +78,17 @@ final class PlacementTest {
   }
 
   @Test
+  void remainingMovesCountDownToZero() {
+    var editor = new LayoutEditor(createLayout(7, 1, 64));
+    editor.putNode(TestNetwork.createNode(7, 1));
+    for (int expectedCount = 64 * 3 / 8; expectedCount >= 0; expectedCount -= 2) {
+      new Rebalancer(editor, Set.of(), Set.of()).planMoves(true);
+      assertThat(Placement.estimateRemainingMoves(editor.build())).isEqualTo(expectedCount);
+      editor.build().moves().forEach(move -> editor.finishMove(move.group()));
+    }
+  }
+
+  @Test
   void replacesADeadNodeOnlyIfAnotherCanTakeItsReplicas() {
     SiteLayout small = createLayout(3, 3, 8);
     assertThat(rebalance(small, _ -> {}, Set.of(1))).isEqualTo(small);

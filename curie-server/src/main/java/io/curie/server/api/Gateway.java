@@ -5,11 +5,14 @@ import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Value;
 import io.curie.server.audit.AuditBuffer;
 import io.curie.server.net.ShardLoop;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +22,9 @@ public final class Gateway {
       new Failure(ErrorCode.OVERLOADED, "the node has too much work in progress");
 
   private static final Failure UNAUTHENTICATED =
-      new Failure(ErrorCode.UNAUTHENTICATED, "bearer token is missing, unknown, expired, suspended or revoked");
+      new Failure(
+          ErrorCode.UNAUTHENTICATED,
+          "bearer token is missing, unknown, expired, suspended or revoked");
   private static final Failure NOT_READY =
       new Failure(ErrorCode.NO_QUORUM, "the node is not ready to check tokens");
   private static final Failure STOPPING = new Failure(ErrorCode.NO_QUORUM, "the node is stopping");
@@ -71,7 +76,7 @@ public final class Gateway {
     if (findFreshCredential(session) != null) {
       callback.accept(null);
     } else {
-      refreshCredential(session, _ -> callback.accept(null), callback::accept);
+      refreshCredential(session, _ -> callback.accept(null), callback);
     }
   }
 
@@ -88,7 +93,8 @@ public final class Gateway {
           }
         };
     loop.runGuarded(
-        () -> backend.refreshCatalog(isCurrent -> loop.execute(() -> checkAgain.accept(isCurrent))));
+        () ->
+            backend.refreshCatalog(isCurrent -> loop.execute(() -> checkAgain.accept(isCurrent))));
   }
 
   /**
@@ -133,7 +139,7 @@ public final class Gateway {
   }
 
   public boolean isReady() {
-    return !isStopping && backend.isReady();
+    return !isStopping && backend.isReady() && backend.isCatalogFresh();
   }
 
   /** Refuses further requests, and returns whether all earlier ones have their response. */
@@ -145,7 +151,10 @@ public final class Gateway {
   private @Nullable Credential findCredential(Session session) {
     return isBootstrap(session)
         ? bootstrapCredential
-        : backend.getCatalog().getCredentials().findValid(session.getTokenHash(), loop.getWallMillis());
+        : backend
+            .getCatalog()
+            .getCredentials()
+            .findValid(session.getTokenHash(), loop.getWallMillis());
   }
 
   private @Nullable Credential findFreshCredential(Session session) {
@@ -153,7 +162,8 @@ public final class Gateway {
   }
 
   private boolean isBootstrap(Session session) {
-    return bootstrapCredential != null && bootstrapCredential.tokenHash().equals(session.getTokenHash());
+    return bootstrapCredential != null
+        && bootstrapCredential.tokenHash().equals(session.getTokenHash());
   }
 
   private final class Call implements Consumer<Response> {
@@ -193,7 +203,9 @@ public final class Gateway {
       if (audit != null && operation != Operation.DESCRIBE && audit.isFull()) {
         return OVERLOADED;
       }
-      return request instanceof Request.Count count ? CountPolicy.findRefusal(credential, count) : null;
+      return request instanceof Request.Count count
+          ? CountPolicy.findRefusal(credential, count)
+          : null;
     }
 
     @Override
@@ -221,6 +233,11 @@ public final class Gateway {
             all.tables().stream()
                 .filter(table -> operation.isAllowed(credential, table.name()))
                 .toList());
+      }
+      if (operation == Operation.DESCRIBE && response instanceof Response.Admin status) {
+        Map<String, Object> members = new HashMap<>(status.result().asMap());
+        members.put("token_role", credential.role().getWireName());
+        return new Response.Admin(Value.from(members));
       }
       if (request instanceof Request.Count count && response instanceof Response.Counts counts) {
         return CountPolicy.restrictResponse(credential, count, counts);

@@ -1,10 +1,8 @@
 package io.curie.server.api;
 
-import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.Credential;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
 
 /** A token presented on one connection. */
 public final class Session {
@@ -14,7 +12,7 @@ public final class Session {
 
   public Session(String token, Channel channel) {
     this.token = token;
- tokenHash = Credential.hashToken(token);
+    tokenHash = Credential.hashToken(token);
     clientAddress =
         channel.remoteAddress() instanceof InetSocketAddress address
             ? address.getHostString()
@@ -35,6 +33,6 @@ public final class Session {
   }
 
   String getTokenHash() {
- return tokenHash;
- }
+    return tokenHash;
+  }
 }

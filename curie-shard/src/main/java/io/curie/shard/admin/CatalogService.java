@@ -7,8 +7,6 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
-import io.curie.protocol.Update;
-import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
@@ -23,7 +21,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** Reads and changes the definitions in the catalog. A request that changes nothing writes nothing, because the write would undo a concurrent change from another site. */
+/**
+ * Reads and changes the definitions in the catalog. A request that changes nothing writes nothing,
+ * because the write would undo a concurrent change from another site.
+ */
 public final class CatalogService {
   private static final Catalog.Table SYSTEM_TABLE = new Catalog.Table(Limits.SYSTEM_TABLE, false);
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(2);
@@ -78,7 +79,8 @@ public final class CatalogService {
   private void declareTable(Catalog.Table table, boolean isDefault, Consumer<Response> callback) {
     Requirement require = isDefault ? Requirement.ABSENT : Requirement.NONE;
     String key = Catalog.getTableKey(table.name());
-    applyChanges(List.of(new CatalogChange(key, Catalog.toDefinition(table), require)),
+    applyChanges(
+        List.of(new CatalogChange(key, Catalog.toDefinition(table), require)),
         response -> {
           if (response instanceof Failure failure
               && failure.code() == ErrorCode.PRECONDITION_FAILED) {
@@ -93,15 +95,17 @@ public final class CatalogService {
     var index = new IndexDefinition(request.table(), request.index(), request.fields());
     String key = Catalog.getIndexKey(index.table(), index.name());
     var change = CatalogChange.put(key, Catalog.toDefinition(index.fields()));
-    withCurrentCatalog(callback, catalog -> {
-      boolean isUnchanged = index.equals(catalog.findIndex(index.table(), index.name()));
-      applyChanges(isUnchanged ? List.of() : List.of(change), callback);
-    });
+    withCurrentCatalog(
+        callback,
+        catalog -> {
+          boolean isUnchanged = index.equals(catalog.findIndex(index.table(), index.name()));
+          applyChanges(isUnchanged ? List.of() : List.of(change), callback);
+        });
   }
 
   public void dropIndex(IndexDefinition index, Consumer<Response> callback) {
     String key = Catalog.getIndexKey(index.table(), index.name());
-applyChanges(List.of(CatalogChange.delete(key)), callback);
+    applyChanges(List.of(CatalogChange.delete(key)), callback);
   }
 
   /** Describes {@code indexes}. One is ready if all shards that answer have built it. */
@@ -120,8 +124,8 @@ applyChanges(List.of(CatalogChange.delete(key)), callback);
   }
 
   /**
-   * Writes {@code changes} in order up to the first failure, and responds once every reachable shard
-   * of the site uses them.
+   * Writes {@code changes} in order up to the first failure, and responds once every reachable
+   * shard of the site uses them.
    */
   void applyChanges(List<CatalogChange> changes, Consumer<Response> callback) {
     if (changes.isEmpty()) {

@@ -196,7 +196,9 @@ public final class CredentialService {
       Map<String, Object> description = describe(credential);
       description.put(
           "state",
-          hasExpired(current, hash) ? "expired" : current.isSuspended(hash) ? "suspended" : "valid");
+          hasExpired(current, hash)
+              ? "expired"
+              : current.isSuspended(hash) ? "suspended" : "valid");
       if (current.getExpiryMillis(hash) != Long.MAX_VALUE) {
         description.put("expires", Instant.ofEpochMilli(current.getExpiryMillis(hash)).toString());
       }

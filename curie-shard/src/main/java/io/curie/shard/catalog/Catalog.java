@@ -47,7 +47,9 @@ public final class Catalog {
   /** Parses {@code definitions}, the union of {@link #listDefinitions} of all records. */
   public Catalog(Value definitions) {
     digest = computeDigest(definitions);
-    definitions.asMap().forEach((key, value) -> addDefinition(key.split(VALUE_SEPARATOR, -1)[0], value.asList()));
+    definitions
+        .asMap()
+        .forEach((key, value) -> addDefinition(key.split(VALUE_SEPARATOR, -1)[0], value.asList()));
   }
 
   /**
@@ -103,8 +105,8 @@ public final class Catalog {
   }
 
   public Credentials getCredentials() {
- return credentials;
- }
+    return credentials;
+  }
 
   public long getDigest() {
     return digest;

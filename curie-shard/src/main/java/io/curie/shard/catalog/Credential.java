@@ -1,9 +1,9 @@
 package io.curie.shard.catalog;
 
-import io.curie.protocol.FieldPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.curie.protocol.FieldPath;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param fields the fields whose values role {@link Role#COUNT} may list
  * @param tokenHash the result of {@link #hashToken}
  */
-public record Credential(String name, Role role, List<String> tables, List<FieldPath> fields, String tokenHash) {
+public record Credential(
+    String name, Role role, List<String> tables, List<FieldPath> fields, String tokenHash) {
   /** Returns the hexadecimal SHA-256 of {@code token}. Tokens are random, so it needs no salt. */
   public static String hashToken(String token) {
     return Hashing.sha256().hashString(token, UTF_8).toString();
@@ -30,7 +31,7 @@ public record Credential(String name, Role role, List<String> tables, List<Field
         && (tables.isEmpty() || (table != null && tables.contains(table)));
   }
 
- public boolean mayListValues(FieldPath field) {
- return role != Role.COUNT || fields.contains(field);
- }
+  public boolean mayListValues(FieldPath field) {
+    return role != Role.COUNT || fields.contains(field);
+  }
 }

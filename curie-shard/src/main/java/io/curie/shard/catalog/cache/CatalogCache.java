@@ -22,9 +22,10 @@ import java.util.function.Consumer;
  * A shard's copy of the catalog. It is persisted, so a restarted shard maintains its indexes from
  * the first log entry on.
  *
- * <p>Requests may use the copy only while it is fresh. A read of the system table makes it fresh for
- * {@link #MAX_AGE}. While that table is unavailable nobody can change it, so unbroken contact with
- * the control group keeps a fresh copy fresh. After a start, a pause or a cut, only a read does.
+ * <p>Requests may use the copy only while it is fresh. A read of the system table makes it fresh
+ * for {@link #MAX_AGE}. While that table is unavailable nobody can change it, so unbroken contact
+ * with the control group keeps a fresh copy fresh. After a start, a pause or a cut, only a read
+ * does.
  */
 public final class CatalogCache {
   public static final int SYSTEM_PARTITION = 0;
@@ -50,8 +51,12 @@ public final class CatalogCache {
   private boolean isRefreshing;
 
   public CatalogCache(
-      SiteClient siteClient, SiteDirectory directory, EpochService epochs, Store store, IndexBuilder indexBuilder) {
- this.epochs = epochs;
+      SiteClient siteClient,
+      SiteDirectory directory,
+      EpochService epochs,
+      Store store,
+      IndexBuilder indexBuilder) {
+    this.epochs = epochs;
     this.siteClient = siteClient;
     this.directory = directory;
     this.store = store;
@@ -64,7 +69,8 @@ public final class CatalogCache {
   private static Catalog decode(ByteReader reader) {
     int format = reader.readByte();
     if (format < 1 || format > FORMAT) {
-      throw new MalformedDataException("stored catalog has format=" + format + ", not 1 to " + FORMAT);
+      throw new MalformedDataException(
+          "stored catalog has format=" + format + ", not 1 to " + FORMAT);
     }
     return new Catalog(Value.decode(reader));
   }
@@ -133,7 +139,7 @@ public final class CatalogCache {
           if (reply.definitions() != null) {
             install(reply.definitions());
           }
-expiryNanos = Math.max(expiryNanos, newExpiryNanos);
+          expiryNanos = Math.max(expiryNanos, newExpiryNanos);
           finishRefresh(batch, true);
         },
         _ -> finishRefresh(batch, false));

@@ -1,0 +1,20 @@
+# Run with: promtool test rules ops/alerts-test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - name: only a site that cannot serve is critical
+    interval: 1m
+    input_series:
+      - {series: 'up{job="curie", site="dead", instance="a"}', values: 0x5}
+      - {series: 'up{job="curie", site="minority", instance="a"}', values: 1x5}
+      - {series: 'up{job="curie", site="minority", instance="b"}', values: 0x5}
+      - {series: 'curie_site_partitions{job="curie", site="minority", instance="a"}', values: 12x5}
+      - {series: 'up{job="curie", site="majority", instance="a"}', values: 1x5}
+      - {series: 'up{job="curie", site="majority", instance="b"}', values: 0x5}
+      - {series: 'curie_site_partitions{job="curie", site="majority", instance="a"}', values: 12x5}
+      - {series: 'curie_site_partitions_available{job="curie", site="majority", instance="a"}', values: 12x5}
+    promql_expr_test:
+      - expr: count by (site) (ALERTS{severity="critical", alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{site="dead"}', value: 1}
+          - {labels: '{site="minority"}', value: 1}
