@@ -24,6 +24,10 @@
       <artifactId>guava</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.curie</groupId>
       <artifactId>curie-testing</artifactId>
       <version>${project.version}</version>

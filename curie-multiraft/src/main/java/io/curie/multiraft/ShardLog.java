@@ -83,7 +83,7 @@ final class ShardLog {
   }
 
   void checkSpace() {
-    log.checkSpace();
+    log.tick();
     if (hadSpace != hasSpace()) {
       hadSpace = !hadSpace;
       LOGGER.warn(

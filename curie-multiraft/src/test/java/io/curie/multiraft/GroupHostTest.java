@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.multiraft.TestCluster.Outcome;
 import io.curie.multiraft.TestNode.DiskImage;
+import io.curie.storage.wal.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Named scenarios on a group of nodes 0 to 2, led by node 0. All durations are simulated. */
 final class GroupHostTest {
@@ -199,6 +202,23 @@ final class GroupHostTest {
   @Test
   void corruptReplicaDoesNotHelpStaleReplicaToLead() {
     verifyDamagedReplicaAbstains(() -> assertThat(second.corruptLog()).isTrue());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replicaWithShortenedLogDoesNotHelpStaleReplicaToLead(MemoryDisk.Damage kind) {
+    verifyDamagedReplicaAbstains(() -> second.damageLog(kind));
+  }
+
+  @Test
+  void replicaWithRolledBackStoreDoesNotHelpStaleReplicaToLead() {
+    DiskImage image = second.copyDisk();
+    second.crash();
+    writeCommands(500);
+    second.start();
+    cluster.runUntil(5_000, cluster::isConverged);
+    verifyDamagedReplicaAbstains(
+        () -> second.restoreDisk(new DiskImage(second.copyDisk().disk(), image.storage())));
   }
 
   @Test

@@ -100,13 +100,17 @@ final class TestNode implements Clock, Network {
         ShardState.load(storage.copy().openStore(Runnable::run)).checkpointPosition;
     for (String name : disk.listFiles()) {
       MemoryDisk corrupted = disk.copy();
-      corrupted.corrupt(name, cluster.random.nextInt(4) * 512);
+      corrupted.corrupt(name, cluster.random.nextInt(4) * MemoryDisk.BLOCK_BYTES);
       if (!createLog(corrupted.copy()).recover(checkpointPosition, ShardRecord::decode)) {
         disk = corrupted;
         return true;
       }
     }
     return false;
+  }
+
+  void damageLog(MemoryDisk.Damage kind) {
+    disk.damage(kind, cluster.random);
   }
 
   void setDiskFull(boolean isFull) {

@@ -163,10 +163,11 @@ final class SimulatedNode {
     setDiskFull(isDiskFull);
   }
 
-  /** Crashes the node and corrupts a synced frame of one shard's log. */
+  /** Crashes the node, and damages the latest synced frames of one shard's log. */
   void corruptLog() {
     crash();
-    random.chooseElement(disks).log().corruptPreviousWrite(random);
+    MemoryDisk.Damage kind = random.chooseElement(List.of(MemoryDisk.Damage.values()));
+    random.chooseElement(disks).log().damage(kind, random);
   }
 
   void setPaused(boolean paused) {

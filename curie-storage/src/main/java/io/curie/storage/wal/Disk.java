@@ -2,12 +2,21 @@ package io.curie.storage.wal;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The directory of one {@link WriteAheadLog}. Methods are called on the shard's thread. Callbacks
  * run there too, never during the call. An I/O error that no callback reports stops the node.
  */
 public interface Disk {
+  /** The unit of a write. A crash may leave any content in each block that is being written. */
+  int BLOCK_BYTES = 4096;
+
+  /** Returns {@code byteCount} rounded up to whole blocks. */
+  static int alignToBlock(int byteCount) {
+    return Math.ceilDiv(byteCount, BLOCK_BYTES) * BLOCK_BYTES;
+  }
+
   /** Returns the file names in ascending order. Blocks; used only at start. */
   List<String> listFiles();
 
@@ -21,12 +30,25 @@ public interface Disk {
   void createFile(String name, int sizeBytes, Consumer<Boolean> onDone);
 
   /**
-   * Writes and syncs the first {@code length} bytes of {@code data}, extending the file if
-   * necessary. Until {@code onDurable} runs, the caller neither changes {@code data} nor starts
-   * another write, and a crash may leave any subset of the bytes. Successive writes fill a file
-   * from offset 0 on, and each may clear the bytes between and after them.
+   * Returns the latest end mark, or null if it is missing or damaged. A power loss may undo the
+   * marks since the last {@link #syncEndMark}. Blocks; used only at start.
    */
-  void write(String name, int offset, byte[] data, int length, Runnable onDurable);
+  @Nullable EndMark readEndMark();
+
+  /** Durably replaces the end mark, after {@link #readEndMark}. Blocks; used only at start. */
+  void resetEndMark(EndMark mark);
+
+  /** Makes the latest end mark durable in the background. */
+  void syncEndMark();
+
+  /**
+   * Writes and syncs the first {@code length} bytes of {@code data}, padded with zeros to whole
+   * blocks, and then sets the end mark to {@code mark}. The file grows if necessary. Until {@code
+   * onDurable} runs, the caller neither changes {@code data} nor starts another write.
+   *
+   * @param offset a multiple of {@link #BLOCK_BYTES}
+   */
+  void write(String name, int offset, byte[] data, int length, EndMark mark, Runnable onDurable);
 
   /** Deletes a file in the background. Until a later creation is done, a crash may undo that. */
   void deleteFile(String name);

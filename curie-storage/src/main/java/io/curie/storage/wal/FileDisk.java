@@ -12,6 +12,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link Disk} on the local file system. One thread writes and syncs; another allocates and
@@ -24,6 +27,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   /** Leaves room for the store's flushes and compactions that are in progress. */
   public static final long DEFAULT_RESERVE_BYTES = 256 << 20;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
+
   private interface IoTask {
     void run() throws IOException;
   }
@@ -35,12 +40,14 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final ExecutorService writer = createExecutor("curie-wal-writer");
   private final ExecutorService allocator = createExecutor("curie-wal-allocator");
 
-  // Confined to the writer thread.
+  // Confined to the writer thread, after the start.
+  private final EndMarkFiles endMarkFiles;
   private final SegmentWriter frameWriter = new SegmentWriter();
   private String openName = "";
 
   // Confined to the allocator thread.
   private final SegmentWriter zeroWriter = new SegmentWriter();
+  private boolean hasAllocationFailed;
 
   /**
    * Opens {@code directory}, creating it if necessary.
@@ -53,8 +60,17 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.reserveBytes = reserveBytes;
     this.shardExecutor = shardExecutor;
     FileSync.createDirectories(this.directory);
-    FileSync.syncPath(this.directory);
     fileStore = Files.getFileStore(this.directory);
+    endMarkFiles = new EndMarkFiles(this.directory);
+  }
+
+  /** Adds an end mark to the log in {@code directory}, which release 0.1.0 wrote without one. */
+  public static void addEndMark(Path directory) throws IOException {
+    try (var files = new EndMarkFiles(directory)) {
+      if (files.read() == null) {
+        files.write(EndMark.ZERO);
+      }
+    }
   }
 
   @Override
@@ -87,7 +103,32 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public void write(String name, int offset, byte[] data, int length, Runnable onDurable) {
+  public @Nullable EndMark readEndMark() {
+    try {
+      return endMarkFiles.read();
+    } catch (IOException exception) {
+      throw wrapFailure(exception);
+    }
+  }
+
+  @Override
+  public void resetEndMark(EndMark mark) {
+    try {
+      endMarkFiles.write(mark);
+      endMarkFiles.sync();
+    } catch (IOException exception) {
+      throw wrapFailure(exception);
+    }
+  }
+
+  @Override
+  public void syncEndMark() {
+    runInBackground(writer, endMarkFiles::sync);
+  }
+
+  @Override
+  public void write(
+      String name, int offset, byte[] data, int length, EndMark mark, Runnable onDurable) {
     runInBackground(
         writer,
         () -> {
@@ -95,9 +136,9 @@ public final class FileDisk implements Disk, AutoCloseable {
             frameWriter.open(directory.resolve(name));
             openName = name;
           }
-          frameWriter.padTo(offset);
-          frameWriter.append(data, length);
+          frameWriter.write(offset, data, length);
           frameWriter.sync();
+          endMarkFiles.write(mark);
           shardExecutor.execute(onDurable);
         });
   }
@@ -121,19 +162,26 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void close() throws IOException {
     allocator.close();
     writer.close();
-    frameWriter.close();
+    try (endMarkFiles) {
+      frameWriter.close();
+    }
   }
 
   private boolean allocateFile(Path file, int sizeBytes) throws IOException {
     try (zeroWriter) {
       zeroWriter.open(Files.createFile(file));
-      zeroWriter.padTo(sizeBytes);
+      zeroWriter.writeZeros(sizeBytes);
       zeroWriter.sync();
-    } catch (IOException _) {
+    } catch (IOException exception) {
+      if (!hasAllocationFailed) {
+        LOGGER.error("Cannot allocate the log segment {}: {}", file, exception.toString());
+      }
+      hasAllocationFailed = true;
       // Java does not identify ENOSPC. The file holds no data yet, so any failure can be retried.
       Files.deleteIfExists(file);
       return false;
     }
+    hasAllocationFailed = false;
     FileSync.syncPath(directory);
     return true;
   }

@@ -6,7 +6,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of one group commit. On disk a frame starts at a sector boundary:
+ * The records of one group commit. A frame starts at a block boundary, or at any sector boundary if
+ * release 0.1.0 wrote it:
  *
  * <pre>
  * checksum:4 version:4 payloadLength:4 position:8 payload

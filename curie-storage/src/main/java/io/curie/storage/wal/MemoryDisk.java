@@ -12,13 +12,32 @@ import org.jspecify.annotations.Nullable;
 
 /** A deterministic {@link Disk} in memory, with fault injection for simulations. */
 public final class MemoryDisk implements Disk {
-  private record Write(String name, int offset, byte[] data) {}
+  /** The ways in which {@link #damage} destroys synced data. */
+  public enum Damage {
+    CORRUPT_PREVIOUS_WRITE,
+    CORRUPT_LAST_WRITE,
+    /** The blocks from some point to the end of the last written file become zeros. */
+    ZEROED_TAIL,
+    TRUNCATED_FILE,
+    DELETED_FILE,
+    /** The last written file and the end mark are deleted. */
+    DELETED_FILE_AND_END_MARK
+  }
+
+  private record Write(String name, int offset, byte[] data) {
+    int getEndOffset() {
+      return Disk.alignToBlock(offset + data.length);
+    }
+  }
 
   private final Executor completionExecutor;
   private final Map<String, byte[]> files = new TreeMap<>();
   private @Nullable Write pendingWrite;
   private @Nullable Write lastWrite;
   private @Nullable Write previousWrite;
+  private @Nullable EndMark endMark;
+  private @Nullable EndMark syncedEndMark;
+  private boolean isUnsyncedEndMarkLost;
   private int crashCount;
   private boolean isFull;
 
@@ -27,19 +46,30 @@ public final class MemoryDisk implements Disk {
     this.completionExecutor = completionExecutor;
   }
 
-  /** Cancels the operations in progress. A pending write is lost, torn or complete. */
+  /**
+   * Cancels the operations in progress. Each block of a pending write ends up old, new or garbled,
+   * and an unsynced end mark may be lost.
+   */
   public void crash(RandomGenerator random) {
     crashCount++;
-    if (pendingWrite != null) {
-      int lossPercent = random.nextInt(3) * 50;
-      int length = pendingWrite.data().length;
-      int pieceBytes = 1 + random.nextInt(Frame.SECTOR_BYTES);
-      for (int start = 0; start < length; start += pieceBytes) {
-        if (random.nextInt(100) >= lossPercent) {
-          applyWrite(pendingWrite, start, Math.min(length, start + pieceBytes));
+    isUnsyncedEndMarkLost |= random.nextBoolean();
+    Write write = pendingWrite;
+    pendingWrite = null;
+    if (write == null) {
+      return;
+    }
+    byte[] oldContent = Arrays.copyOf(getContent(write.name()), write.getEndOffset());
+    applyWrite(write);
+    int lossPercent = random.nextInt(3) * 50;
+    int firstOffset = write.offset() / BLOCK_BYTES * BLOCK_BYTES;
+    for (int offset = firstOffset; offset < write.getEndOffset(); offset += BLOCK_BYTES) {
+      if (random.nextInt(100) < lossPercent) {
+        byte[] block = Arrays.copyOfRange(oldContent, offset, offset + BLOCK_BYTES);
+        if (random.nextInt(4) > 0) {
+          random.nextBytes(block);
         }
+        System.arraycopy(block, 0, getContent(write.name()), offset, BLOCK_BYTES);
       }
-      pendingWrite = null;
     }
   }
 
@@ -47,6 +77,7 @@ public final class MemoryDisk implements Disk {
   public MemoryDisk copy() {
     var copy = new MemoryDisk(completionExecutor);
     files.forEach((name, content) -> copy.files.put(name, content.clone()));
+    copy.resetEndMark(readEndMark());
     return copy;
   }
 
@@ -56,15 +87,45 @@ public final class MemoryDisk implements Disk {
     content[offset] = (byte) ~content[offset];
   }
 
+  /**
+   * Damages the latest synced writes after a {@link #crash}. That crash counts as one of the
+   * process alone, which keeps the end mark in the page cache.
+   */
+  public void damage(Damage kind, RandomGenerator random) {
+    isUnsyncedEndMarkLost = false;
+    Write write = lastWrite;
+    if (write == null || !files.containsKey(write.name())) {
+      return;
+    }
+    byte[] content = getContent(write.name());
+    int tailOffset = Math.max(0, write.offset() - random.nextInt(4) * BLOCK_BYTES);
+    switch (kind) {
+      case CORRUPT_PREVIOUS_WRITE -> corruptPreviousWrite(random);
+      case CORRUPT_LAST_WRITE -> corruptWrite(write, random);
+      case ZEROED_TAIL -> Arrays.fill(content, tailOffset, content.length, (byte) 0);
+      case TRUNCATED_FILE -> files.put(write.name(), Arrays.copyOf(content, tailOffset));
+      case DELETED_FILE -> files.remove(write.name());
+      case DELETED_FILE_AND_END_MARK -> {
+        files.remove(write.name());
+        resetEndMark(null);
+      }
+    }
+    lastWrite = null;
+    previousWrite = null;
+  }
+
+  private void corruptWrite(Write write, RandomGenerator random) {
+    corrupt(write.name(), write.offset() + random.nextInt(write.data().length));
+  }
+
   /** Corrupts the synced write before the last one, unless it was deleted or overwritten. */
-  public void corruptPreviousWrite(RandomGenerator random) {
+  private void corruptPreviousWrite(RandomGenerator random) {
     Write write = previousWrite;
     if (write != null
         && lastWrite != null
         && files.containsKey(write.name())
         && (!write.name().equals(lastWrite.name()) || write.offset() < lastWrite.offset())) {
-      corrupt(write.name(), write.offset() + random.nextInt(write.data().length));
-      previousWrite = null;
+      corruptWrite(write, random);
     }
   }
 
@@ -94,12 +155,31 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
-  public void write(String name, int offset, byte[] data, int length, Runnable onDurable) {
+  public @Nullable EndMark readEndMark() {
+    return isUnsyncedEndMarkLost ? syncedEndMark : endMark;
+  }
+
+  @Override
+  public void resetEndMark(@Nullable EndMark mark) {
+    endMark = mark;
+    syncedEndMark = mark;
+    isUnsyncedEndMarkLost = false;
+  }
+
+  @Override
+  public void syncEndMark() {
+    syncedEndMark = endMark;
+  }
+
+  @Override
+  public void write(
+      String name, int offset, byte[] data, int length, EndMark mark, Runnable onDurable) {
     var write = new Write(name, offset, Arrays.copyOf(data, length));
     pendingWrite = write;
     scheduleCompletion(
         () -> {
-          applyWrite(write, 0, length);
+          applyWrite(write);
+          endMark = mark;
           pendingWrite = null;
           previousWrite = lastWrite;
           lastWrite = write;
@@ -117,13 +197,14 @@ public final class MemoryDisk implements Disk {
     return !isFull;
   }
 
-  private void applyWrite(Write write, int start, int end) {
+  private void applyWrite(Write write) {
     byte[] content = getContent(write.name());
-    if (content.length < write.offset() + end) {
-      content = Arrays.copyOf(content, write.offset() + end);
+    if (content.length < write.getEndOffset()) {
+      content = Arrays.copyOf(content, write.getEndOffset());
       files.put(write.name(), content);
     }
-    System.arraycopy(write.data(), start, content, write.offset() + start, end - start);
+    System.arraycopy(write.data(), 0, content, write.offset(), write.data().length);
+    Arrays.fill(content, write.offset() + write.data().length, write.getEndOffset(), (byte) 0);
   }
 
   private byte[] getContent(String name) {

@@ -1,5 +1,6 @@
 package io.curie.storage.wal;
 
+import static io.curie.storage.wal.Disk.BLOCK_BYTES;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
@@ -12,12 +13,10 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills files from front to back, in whole blocks, and bypasses the page cache where the file
- * system allows that. It keeps the last partial block, which the next write repeats. Confined to
+ * Writes whole blocks, and bypasses the page cache where the file system allows that. Confined to
  * one thread.
  */
 final class SegmentWriter implements AutoCloseable {
-  private static final int BLOCK_BYTES = 4096;
 
   /** Also bounds what a commit can find ahead of it in the disk's queue. */
   static final int BUFFER_BYTES = 512 << 10;
@@ -30,45 +29,38 @@ final class SegmentWriter implements AutoCloseable {
           .slice(0, BUFFER_BYTES);
   private @Nullable FileChannel channel;
 
-  /** The file offset of the buffer's first byte. */
-  private long bufferOffset;
-
-  /** Closes the previous file and continues at the start of the existing {@code file}. */
+  /** Closes the previous file and opens the existing {@code file}. */
   void open(Path file) throws IOException {
     close();
     channel = openChannel(file);
-    bufferOffset = 0;
-    buffer.clear();
   }
 
-  long getOffset() {
-    return bufferOffset + buffer.position();
+  /**
+   * Writes {@code length} bytes of {@code data} at {@code offset}, and zeros up to a block's end.
+   */
+  void write(long offset, byte[] data, int length) throws IOException {
+    if (offset % BLOCK_BYTES != 0) {
+      throw new IllegalArgumentException("offset=" + offset + " is not at a block boundary");
+    }
+    for (int start = 0; start < length; start += BUFFER_BYTES) {
+      int count = Math.min(length - start, BUFFER_BYTES);
+      buffer.clear().put(data, start, count).put(ZEROS, 0, Disk.alignToBlock(count) - count);
+      writeBuffer(offset + start);
+    }
   }
 
-  void append(byte[] data, int length) throws IOException {
-    for (int start = 0; start < length; ) {
-      if (!buffer.hasRemaining()) {
-        writeBuffer();
+  /** Fills the blocks that hold the first {@code length} bytes of the file with zeros. */
+  void writeZeros(int length) throws IOException {
+    for (int start = 0; start < length; start += BUFFER_BYTES) {
+      buffer.clear();
+      while (buffer.position() < Math.min(length - start, BUFFER_BYTES)) {
+        buffer.put(ZEROS);
       }
-      int count = Math.min(length - start, buffer.remaining());
-      buffer.put(data, start, count);
-      start += count;
+      writeBuffer(start);
     }
   }
 
-  /** Appends zeros up to {@code offset}, which must not precede {@link #getOffset}. */
-  void padTo(long offset) throws IOException {
-    if (offset < getOffset()) {
-      throw new IllegalArgumentException("offset=" + offset + " precedes " + getOffset());
-    }
-    while (getOffset() < offset) {
-      append(ZEROS, (int) Math.min(BLOCK_BYTES, offset - getOffset()));
-    }
-  }
-
-  /** Makes the appended bytes durable. The rest of their last block becomes zeros. */
   void sync() throws IOException {
-    writeBuffer();
     getChannel().force(/* metaData= */ false);
   }
 
@@ -79,15 +71,11 @@ final class SegmentWriter implements AutoCloseable {
     }
   }
 
-  private void writeBuffer() throws IOException {
-    int tailBytes = buffer.position() % BLOCK_BYTES;
-    int tailStart = buffer.position() - tailBytes;
-    buffer.put(ZEROS, 0, tailBytes == 0 ? 0 : BLOCK_BYTES - tailBytes).flip();
+  private void writeBuffer(long offset) throws IOException {
+    buffer.flip();
     while (buffer.hasRemaining()) {
-      getChannel().write(buffer, bufferOffset + buffer.position());
+      getChannel().write(buffer, offset + buffer.position());
     }
-    buffer.clear().put(0, buffer, tailStart, tailBytes).position(tailBytes);
-    bufferOffset += tailStart;
   }
 
   private FileChannel getChannel() {

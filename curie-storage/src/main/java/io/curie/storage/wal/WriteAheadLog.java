@@ -1,5 +1,7 @@
 package io.curie.storage.wal;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayDeque;
@@ -16,8 +18,9 @@ import java.util.regex.Pattern;
  * A checksummed log of self-delimiting records, with group commit. A position counts the record
  * bytes since the log's creation. Confined to the shard's thread.
  *
- * <p>At most one {@link Frame} is being written, so an intact frame proves that all earlier ones
- * were synced. A missing last frame is therefore a torn tail, and any other gap is corruption.
+ * <p>At most one {@link Frame} is being written, and it shares no block with another, so a crash
+ * damages no synced frame. A gap before an intact frame or before the {@link EndMark} is therefore
+ * lost data, and anything after both is a torn write that was never acknowledged.
  *
  * <p>Segments are prewritten and recycled, so that a sync changes no file metadata. They need no
  * order or header: each frame states its position, and a recycled segment's stale frames precede
@@ -65,6 +68,9 @@ public final class WriteAheadLog {
   private boolean hasUnsyncedDeletion;
   private long truncatedPosition;
 
+  /** The highest checkpoint that was ever durable. It exceeds that of a rolled-back store. */
+  private long highestCheckpointPosition;
+
   /** Covers the log between the last two checkpoints, since a new segment is written twice. */
   private int freeSegmentLimit = MIN_FREE_SEGMENT_LIMIT;
 
@@ -84,12 +90,15 @@ public final class WriteAheadLog {
    * Opens the log and replays the records from {@code checkpointPosition} up to the first gap.
    *
    * @param recordReader reads exactly one record per call
-   * @return false if synced records are lost. Every recovery then fails in the same way, and skips
-   *     new records, until a checkpoint passes the gap.
+   * @return false if synced records or a durable checkpoint are lost. Every recovery then fails in
+   *     the same way, and skips new records, until a checkpoint passes the gap.
    */
   public boolean recover(long checkpointPosition, Consumer<ByteReader> recordReader) {
     List<Frame> frames = readSegments(checkpointPosition);
-    boolean isIntact = checkpointPosition == 0 || !usedSegments.isEmpty();
+    EndMark storedMark = disk.readEndMark();
+    EndMark mark = requireNonNullElse(storedMark, EndMark.ZERO);
+    // Later records may depend on a snapshot that only the lost checkpoint held.
+    boolean isIntact = checkpointPosition >= mark.checkpointPosition();
     long position = checkpointPosition;
     for (Frame frame : frames) {
       isIntact &= Math.max(frame.position(), checkpointPosition) == position;
@@ -102,11 +111,15 @@ public final class WriteAheadLog {
       }
       position = Math.max(position, frame.getEndPosition());
     }
-    submittedPosition = position;
-    durablePosition = position;
+    // Without its mark a used log has an unknown end, which a gap of one byte records.
+    boolean isMarkLost = storedMark == null && (position > 0 || !usedSegments.isEmpty());
+    durablePosition = isMarkLost ? position + 1 : Math.max(position, mark.logPosition());
+    submittedPosition = durablePosition;
+    highestCheckpointPosition = Math.max(checkpointPosition, mark.checkpointPosition());
+    disk.resetEndMark(createEndMark());
     truncate(checkpointPosition);
-    checkSpace();
-    return isIntact;
+    tick();
+    return isIntact && position == durablePosition;
   }
 
   /** Sets the task that runs whenever {@link #getDurablePosition} has advanced. */
@@ -149,8 +162,14 @@ public final class WriteAheadLog {
     Frame.writeHeader(openFrame.array(), length, segment.id, submittedPosition);
     submittedPosition = getEndPosition();
     segment.endPosition = submittedPosition;
-    disk.write(segment.name, segmentOffset, openFrame.array(), length, this::completeWrite);
-    segmentOffset += Frame.alignToSector(length);
+    disk.write(
+        segment.name,
+        segmentOffset,
+        openFrame.array(),
+        length,
+        createEndMark(),
+        this::completeWrite);
+    segmentOffset += Disk.alignToBlock(length);
     swapBuffers();
   }
 
@@ -160,6 +179,7 @@ public final class WriteAheadLog {
       freeSegmentLimit = Math.max(MIN_FREE_SEGMENT_LIMIT, usedSegments.size() + 1);
     }
     truncatedPosition = checkpointPosition;
+    highestCheckpointPosition = Math.max(highestCheckpointPosition, checkpointPosition);
     while (freeSegments.size() > freeSegmentLimit) {
       disk.deleteFile(freeSegments.remove().name);
     }
@@ -218,10 +238,18 @@ public final class WriteAheadLog {
         && getEndPosition() - durablePosition < MAX_UNSYNCED_BYTES;
   }
 
-  /** Refreshes {@link #hasSpace} and retries a failed allocation. Call it periodically. */
-  public void checkSpace() {
+  /**
+   * Refreshes {@link #hasSpace}, retries a failed allocation and syncs the end mark. Call it
+   * periodically.
+   */
+  public void tick() {
     hasFreeSpace = disk.hasFreeSpace();
     allocateSpareSegment();
+    disk.syncEndMark();
+  }
+
+  private EndMark createEndMark() {
+    return new EndMark(submittedPosition, highestCheckpointPosition);
   }
 
   /** Registers all segments as used and returns their frames that end after the checkpoint. */

@@ -56,7 +56,7 @@ final class FileDiskTest {
   }
 
   @Test
-  void keepsEarlierWritesThatShareABlockOrExceedTheBuffer() throws Exception {
+  void padsWritesOfAnyLengthToWholeBlocks() throws Exception {
     var random = new Random(3);
     byte[] expected = new byte[3 * SegmentWriter.BUFFER_BYTES];
     int offset = 0;
@@ -67,9 +67,9 @@ final class FileDiskTest {
         byte[] data = new byte[length + 1];
         random.nextBytes(data);
         System.arraycopy(data, 0, expected, offset, length);
-        disk.write("a.wal", offset, data, length, () -> {});
+        disk.write("a.wal", offset, data, length, EndMark.ZERO, () -> {});
         completions.take().run();
-        offset += Frame.alignToSector(length);
+        offset += Disk.alignToBlock(length);
 
         byte[] content = disk.readFile("a.wal");
         assertThat(content.length).isGreaterThanOrEqualTo(offset);
@@ -79,9 +79,52 @@ final class FileDiskTest {
   }
 
   @Test
+  void writesEndMarkBeforeReportingDurability() throws Exception {
+    var mark = new EndMark(7, 3);
+    try (var disk = new FileDisk(directory, 0, completions::add);
+        var files = new EndMarkFiles(directory)) {
+      assertThat(disk.readEndMark()).isNull();
+      Files.createFile(directory.resolve("a.wal"));
+      disk.write("a.wal", 0, new byte[1], 1, mark, () -> {});
+      completions.take().run();
+      assertThat(files.read()).isEqualTo(mark);
+    }
+  }
+
+  @Test
+  void keepsSyncedEndMarkWhenLaterWritesAreGarbled() throws Exception {
+    for (int syncCount = 1; syncCount < 5; syncCount++) {
+      var syncedMark = new EndMark(syncCount, 0);
+      byte[] syncedContent;
+      try (var files = new EndMarkFiles(directory)) {
+        files.read();
+        for (int count = 0; count < syncCount; count++) {
+          files.write(syncedMark);
+          files.sync();
+        }
+        syncedContent = Files.readAllBytes(directory.resolve("end0"));
+        files.write(new EndMark(100, 0));
+        files.write(new EndMark(101, 0));
+      }
+      boolean isFirstUnchanged =
+          Arrays.equals(syncedContent, Files.readAllBytes(directory.resolve("end0")));
+      Files.writeString(directory.resolve(isFirstUnchanged ? "end1" : "end0"), "x".repeat(28));
+      try (var files = new EndMarkFiles(directory)) {
+        assertThat(files.read()).isEqualTo(syncedMark);
+      }
+    }
+  }
+
+  @Test
   void throwsFailedWriteOnShardExecutor() throws Exception {
     try (var disk = new FileDisk(directory, 0, completions::add)) {
-      disk.write("missing.wal", 0, new byte[1], 1, () -> fail("the write cannot be durable"));
+      disk.write(
+          "missing.wal",
+          0,
+          new byte[1],
+          1,
+          EndMark.ZERO,
+          () -> fail("the write cannot be durable"));
       assertThatThrownBy(completions.take()::run).isInstanceOf(UncheckedIOException.class);
     }
   }

@@ -10,10 +10,11 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 final class WriteAheadLogTest {
-  private static final int SEGMENT_BYTES = 4096;
+  private static final int SEGMENT_BYTES = 8 * Disk.BLOCK_BYTES;
 
   private final Queue<Runnable> completions = new ArrayDeque<>();
   private final Random random = new Random(1);
@@ -58,7 +59,7 @@ final class WriteAheadLogTest {
   }
 
   @Test
-  void reportsEveryCorruptByteExceptInLastFrame() {
+  void reportsEveryCorruptByte() {
     recover(0);
     int frameBytes = Frame.HEADER_BYTES + (int) appendAndSync(0);
     for (int value = 1; value < 4; value++) {
@@ -67,12 +68,12 @@ final class WriteAheadLogTest {
     MemoryDisk original = disk;
     String name =
         disk.listFiles().stream().filter(file -> disk.readFile(file)[7] != 0).findAny().get();
-    for (int offset = 0; offset < SEGMENT_BYTES; offset++) {
+    for (int offset = 0; offset < 5 * Disk.BLOCK_BYTES; offset++) {
       disk = original.copy();
       disk.corrupt(name, offset);
-      boolean isInFrame = offset % Frame.SECTOR_BYTES < frameBytes;
-      int intactCount = isInFrame ? Math.min(4, offset / Frame.SECTOR_BYTES) : 4;
-      assertThat(recover(0)).as("offset=%d", offset).isEqualTo(intactCount >= 3);
+      boolean isInFrame = offset % Disk.BLOCK_BYTES < frameBytes;
+      int intactCount = isInFrame ? Math.min(4, offset / Disk.BLOCK_BYTES) : 4;
+      assertThat(recover(0)).as("offset=%d", offset).isEqualTo(intactCount == 4);
       assertThat(replayed).isEqualTo(listRange(0, intactCount));
     }
   }
@@ -106,6 +107,39 @@ final class WriteAheadLogTest {
     assertThat(replayed).containsExactly(200);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void reportsShortenedLogUntilCheckpointPassesIt(MemoryDisk.Damage kind) {
+    for (int recordCount = 2; recordCount < 20; recordCount++) {
+      disk = new MemoryDisk(completions::add);
+      recover(0);
+      IntStream.range(0, recordCount).forEach(this::appendAndSync);
+      disk.crash(random);
+      disk.damage(kind, random);
+
+      assertThat(recover(0)).as("recordCount=%d", recordCount).isFalse();
+      disk.crash(random);
+      assertThat(recover(0)).as("after a crash before the first write").isFalse();
+      long checkpointPosition = log.getEndPosition();
+      appendAndSync(recordCount);
+      assertThat(recover(0)).as("after the first write").isFalse();
+      assertThat(recover(checkpointPosition)).isTrue();
+      assertThat(replayed).containsExactly(recordCount);
+    }
+  }
+
+  @Test
+  void replaysNothingOntoRolledBackStore() {
+    recover(0);
+    long oldCheckpointPosition = appendAndSync(0);
+    log.truncate(appendAndSync(1));
+    appendAndSync(2);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      assertThat(recover(oldCheckpointPosition)).isFalse();
+      assertThat(replayed).isEmpty();
+    }
+  }
+
   @Test
   void reportsMissingLogOfCheckpointedStore() {
     assertThat(recover(100)).isFalse();
@@ -116,14 +150,14 @@ final class WriteAheadLogTest {
     recover(0);
     appendAndSync(0);
     disk.setFull(true);
-    log.checkSpace();
+    log.tick();
     assertThat(log.hasSpace()).isFalse();
     assertThat(appendAndSync(1)).isEqualTo(log.getDurablePosition());
 
     IntStream.range(2, 30).forEach(this::appendAndSync);
     assertThat(log.getDurablePosition()).isLessThan(log.getEndPosition());
     disk.setFull(false);
-    log.checkSpace();
+    log.tick();
     runCompletions(100);
     assertThat(log.hasSpace()).isTrue();
     assertThat(recover(0)).isTrue();
@@ -135,8 +169,8 @@ final class WriteAheadLogTest {
     recover(0);
     List<List<String>> filesByInterval = new ArrayList<>();
     for (int interval = 0; interval < 5; interval++) {
-      for (int value = 0; value < 20 * SEGMENT_BYTES / Frame.SECTOR_BYTES; value++) {
-        append(value, Frame.SECTOR_BYTES - Frame.HEADER_BYTES - 32);
+      for (int value = 0; value < 20 * SEGMENT_BYTES / Disk.BLOCK_BYTES; value++) {
+        append(value, Disk.BLOCK_BYTES - Frame.HEADER_BYTES - 32);
         log.flush();
         runCompletions(100);
       }

@@ -1,0 +1,13 @@
+package io.curie.storage.wal;
+
+/**
+ * What a recovery must find. It is stored outside the segments and only after the data that it
+ * describes is durable, so it tells lost data from a write that a crash interrupted.
+ *
+ * @param logPosition the end of the last synced frame
+ * @param checkpointPosition the log position of the store's last durable checkpoint
+ */
+public record EndMark(long logPosition, long checkpointPosition) {
+  /** The mark that every log and store satisfy. */
+  public static final EndMark ZERO = new EndMark(0, 0);
+}
