@@ -63,7 +63,7 @@ final class ShareController {
     if (usedShare <= MIN_SHARE && requestCount > 0) {
       double error = Math.min(1, (tailCount - expectedTailCount) / Math.max(1, expectedTailCount));
       normalDelayNanos =
-          Math.max(MIN_NORMAL_DELAY_NANOS, normalDelayNanos * (1 + LEARNING_RATE * error));
+          Math.max((double) MIN_NORMAL_DELAY_NANOS, normalDelayNanos * (1 + LEARNING_RATE * error));
     }
     // An unused share is untested, so it does not accumulate. Fewer requests permit a larger step.
     double nextShare =
