@@ -60,7 +60,8 @@ resolve_conflict() {
   local record
   record=$(get_record "$1")
   jq -r '"conflict: \(.conflicts.status | map(.value) | sort | join(", "))"' <<<"$record"
-  update_record "$1" "$(jq '{set: {status: "confirmed"}, context}' <<<"$record")"
+  update_record "$1" "$(jq '{
+    discard: {status: [.conflicts.status[] | select(.value != "confirmed").id]}, context}' <<<"$record")"
   get_record "$1" | jq -r '"resolved: \(.conflicts | length) conflicts"'
 }
 
@@ -68,8 +69,8 @@ resolve_conflict() {
 # No transaction spans two records, so each step is safe to repeat in one site.
 merge_duplicate() {
   local duplicate update
-  update_record "$2" "$(jq -n --arg key "$1" \
-    '{set: {status: "duplicate", merged_into: $key}, require: "exists"}')"
+  update_record "$2" "$(get_record "$2" | jq --arg key "$1" \
+    '{set: {status: "duplicate", merged_into: $key}, context}')"
   duplicate=$(get_record "$2")
   update=$(get_record "$1" | jq --argjson duplicate "$duplicate" '
     select(.fields.merged_from // [] | index($duplicate.key) | not) | {

@@ -6,6 +6,7 @@ import io.curie.client.CurieRecord;
 import io.curie.client.Index;
 import io.curie.client.Table;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
@@ -37,6 +38,7 @@ public final class Registry {
     try (CurieClient client =
         CurieClient.builder(getVariable("CURIE_URL"))
             .addFailoverSite(List.of(getVariable("CURIE_FAILOVER_URL")))
+            .onFailover(event -> System.err.println("failover: " + event))
             .token(getVariable("CURIE_TOKEN"))
             .build()) {
       var registry = new Registry(client);
@@ -80,13 +82,19 @@ public final class Registry {
 
   private void resolveConflict(String key) {
     CurieRecord record = getRecord(key);
+    List<RecordBody.Candidate> candidates = record.getConflicts().get(FieldPath.of("status"));
     String values =
-        record.getConflicts().get(FieldPath.of("status")).stream()
+        candidates.stream()
             .map(candidate -> candidate.value().asString())
             .sorted()
             .collect(joining(", "));
     System.out.println("conflict: " + values);
-    record.edit().set("status", "confirmed").save();
+    RecordBody.Candidate confirmed =
+        candidates.stream()
+            .filter(candidate -> candidate.value().asString().equals("confirmed"))
+            .findFirst()
+            .orElseThrow();
+    record.edit().resolve("status", confirmed).save();
     System.out.println("resolved: " + getRecord(key).getConflicts().size() + " conflicts");
   }
 
@@ -133,7 +141,7 @@ public final class Registry {
     System.err.println("other sites are included as of " + counts.asOfMillis());
   }
 
-  /** The client changes sites by itself, and the new site waits for what the client has seen. */
+  /** The client changes sites by itself, and reports if the new site lacks what it has seen. */
   private void failOver(String key) throws IOException {
     System.out.println("Stop the first site, then press Enter.");
     new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();

@@ -67,6 +67,9 @@ class Table:
                     if not (error.is_unavailable() or error.is_outcome_unknown()):
                         raise
                     may_have_applied |= method == "PATCH" and error.is_outcome_unknown()
+                    if error.code == "site_behind" and headers.pop("Curie-After", None):
+                        print("this site lacks recent changes", file=sys.stderr)
+                        self._last_version = None
                     last_error = error
                     time.sleep(RETRY_DELAY_SECONDS)
             # Only the site that received an idempotency key can recognize it.
@@ -129,17 +132,21 @@ def resolve_conflict(cases: Table, key: str) -> None:
     record = cases.get_record(key)
     values = sorted(candidate["value"] for candidate in record["conflicts"]["status"])
     print(f"conflict: {', '.join(values)}")
-    cases.update_record(
-        key, {"set": {"status": "confirmed"}, "context": record["context"]}
-    )
+    ids = [
+        candidate["id"]
+        for candidate in record["conflicts"]["status"]
+        if candidate["value"] != "confirmed"
+    ]
+    cases.update_record(key, {"discard": {"status": ids}, "context": record["context"]})
     print(f"resolved: {len(cases.get_record(key)['conflicts'])} conflicts")
 
 
 def merge_duplicate(cases: Table, key: str, duplicate_key: str) -> None:
     """No transaction spans two records, so each step is safe to repeat in one site."""
+    context = cases.get_record(duplicate_key)["context"]
     cases.update_record(
         duplicate_key,
-        {"set": {"status": "duplicate", "merged_into": key}, "require": "exists"},
+        {"set": {"status": "duplicate", "merged_into": key}, "context": context},
     )
     duplicate = cases.get_record(duplicate_key)["fields"]
     record = cases.get_record(key)

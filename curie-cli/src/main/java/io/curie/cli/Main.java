@@ -30,6 +30,7 @@ public final class Main {
           IndexCommand.class,
           RecordCommands.Get.class,
           UpdateCommand.class,
+          ResolveCommand.class,
           RecordCommands.Delete.class,
           RecordCommands.Erase.class,
           ErasureStatusCommand.class,

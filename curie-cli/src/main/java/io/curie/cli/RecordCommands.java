@@ -54,9 +54,16 @@ final class RecordCommands {
         description = "Delete only what the read with this context saw.")
     private @Nullable String context;
 
+    @Option(
+        names = "--overwrite",
+        description = "Delete whatever the site holds, without a context.")
+    private boolean overwrite;
+
     @Override
     ApiRequest createRequest() {
-      return ApiRequest.deleteRecord(table, key).withParameter("context", context);
+      return ApiRequest.deleteRecord(table, key)
+          .withParameter("context", context)
+          .withParameter("overwrite", overwrite ? true : null);
     }
   }
 

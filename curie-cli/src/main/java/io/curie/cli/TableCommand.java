@@ -20,7 +20,8 @@ final class TableCommand {
     @Option(
         names = "--require-context",
         negatable = true,
-        description = "Refuse overwrites without a context. Default: keep the table's setting.")
+        description =
+            "Replacing a value needs --context or --overwrite. Default: on for a new table.")
     private @Nullable Boolean requireContext;
 
     @Override

@@ -40,10 +40,22 @@ final class UpdateCommand extends RecordCommands.WriteCommand {
   private List<String> increments = new ArrayList<>();
 
   @Option(
+      names = "--form",
+      paramLabel = "JSON",
+      description =
+          "All inputs of a form, or - for standard input. Writes those that differ from the read.")
+  private @Nullable String form;
+
+  @Option(
       names = "--context",
       paramLabel = "CONTEXT",
       description = "Replace only what the read with this context saw.")
   private @Nullable String context;
+
+  @Option(
+      names = "--overwrite",
+      description = "Replace whatever the site holds, without a context.")
+  private boolean overwrite;
 
   @Option(names = "--require", paramLabel = "STATE", description = "exists, absent or unchanged.")
   private @Nullable String requirement;
@@ -64,7 +76,9 @@ final class UpdateCommand extends RecordCommands.WriteCommand {
           .addTo(update.withObjectProperty("increment"));
     }
     return ApiRequest.updateRecord(table, key, update)
+        .withParameter("form", form == null ? null : JsonArguments.parseObject("--form", form))
         .withParameter("context", context)
+        .withParameter("overwrite", overwrite ? true : null)
         .withParameter("require", requirement)
         .withParameter("keep", keep ? true : null);
   }

@@ -82,7 +82,7 @@ final class ApiConformanceTest {
             "PATCH T/records/k {'set':{'b':'" + value + "','c':1}} -> 413 too_large",
             "GET T/records/k?fields=c -> 200 'fields':{}",
             "POST T/multi-get {'keys':[" + "'k',".repeat(99) + "'k']} -> 413 too_large",
-            "PATCH T/records/k {'set':{'a':1}} -> 200"));
+            "PATCH T/records/k {'set':{'a':1},'overwrite':true} -> 200"));
   }
 
   @Test
@@ -139,6 +139,8 @@ final class ApiConformanceTest {
         assertThat(response.body()).as("%.200s", step).contains(fragment);
       }
       JsonNode body = Json.parse(response.body());
+      response.headers().firstValue("ETag").ifPresent(tag -> tokens.put("etag", tag));
+      body.findValuesAsText("id").forEach(id -> tokens.put("id", id));
       for (String name : List.of("context", "version", "cursor")) {
         if (body.hasNonNull(name)) {
           tokens.put(name, body.get(name).asText());

@@ -31,11 +31,35 @@ final class CommandsTest extends TlsClusterFixture {
             {"contacts":2,"dose":1.50,"mass":1e3,"postcode":"02134","symptoms":["fever"]}""");
     execute("update edits a/ü?%+ --set a=b --require absent")
         .assertFailure(1, "precondition_failed");
-    execute("delete edits a/ü?%+").assertSuccess();
+    execute("delete edits a/ü?%+").assertFailure(1, "context_required");
+    execute("delete edits a/ü?%+ --overwrite").assertSuccess();
     execute("get edits a/ü?%+").assertFailure(3, "not_found");
     execute("get missing k").assertFailure(3, "unknown_table");
     execute("erase edits erased --yes").assertSuccess();
     execute("update edits erased --set a=b").assertFailure(1, "erased");
+  }
+
+  @Test
+  void savesAStaleFormAndResolvesItsConflict() {
+    execute("table create forms").assertSuccess();
+    execute("update forms k --set lab=pending --set status=open").assertSuccess();
+    String context = execute("get forms k").parseJson().path("context").asText();
+    String newerEdit = "update forms k --set lab=positive --set status=closed";
+    execute(newerEdit).assertFailure(1, "context_required");
+    execute(newerEdit + " --overwrite").assertSuccess();
+
+    execute("update forms k --form {\"lab\":\"negative\",\"status\":\"open\"} --context " + context)
+        .assertSuccess();
+    JsonNode record = execute("get forms k").parseJson();
+    execute(
+            "resolve forms k lab --discard %s --context %s"
+                .formatted(
+                    record.at("/conflicts/lab/0/id").asText(), record.path("context").asText()))
+        .assertSuccess();
+
+    assertThat(execute("get forms k").parseJson().path("fields"))
+        .hasToString("{\"lab\":\"positive\",\"status\":\"closed\"}");
+    assertThat(execute("conflicts forms").getLines()).isEmpty();
   }
 
   @Test

@@ -195,7 +195,7 @@ final class TransferTest {
   @Test
   void partlyWrittenConflictsAreCompleted() throws IOException {
     Table table = client.getTable("partial");
-    table.create();
+    table.create(false);
     RecordContent expected = readTable("source").get("typed");
     expected.toUpdates(null).subList(0, 2).forEach(update -> table.update("typed", update));
 
@@ -207,7 +207,7 @@ final class TransferTest {
 
   private static void writeSourceTable() {
     Table source = client.getTable("source");
-    source.create();
+    source.create(false);
     for (String text : DIFFICULT_STRINGS) {
       source.update(text.isEmpty() ? "empty" : text, Update.builder().set("Text", text).build());
     }

@@ -1,6 +1,7 @@
 package io.curie.client;
 
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import java.util.ArrayList;
@@ -30,6 +31,12 @@ public final class BulkWriter {
 
   public BulkWriter delete(String key, byte @Nullable [] context) {
     operations.add(new Request.DeleteRecord(table, key, context, null));
+    return this;
+  }
+
+  /** See {@link Table#forceDelete}. */
+  public BulkWriter forceDelete(String key) {
+    operations.add(new Request.DeleteRecord(table, key, null, Requirement.NONE, true, null));
     return this;
   }
 

@@ -32,10 +32,15 @@ final class CausalHistory {
   /** Records a successful {@code response} to a request that waited for {@code awaitedVersions}. */
   void recordResponse(int siteIndex, List<byte[]> awaitedVersions, Response response) {
     if (newestVersions.size() > 1) {
-      // Arrays compare by identity, so a version that advanced meanwhile stays unconfirmed.
-      unconfirmedVersions.get(siteIndex).values().removeAll(awaitedVersions);
+      stopAwaiting(siteIndex, awaitedVersions);
       recordVersions(siteIndex, response);
     }
+  }
+
+  /** Lets requests to the site run without {@code versions}; returns whether any was awaited. */
+  boolean stopAwaiting(int siteIndex, List<byte[]> versions) {
+    // Arrays compare by identity, so a version that advanced meanwhile stays unconfirmed.
+    return unconfirmedVersions.get(siteIndex).values().removeAll(versions);
   }
 
   private void recordVersions(int siteIndex, Response response) {

@@ -2,6 +2,7 @@ package io.curie.client;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -18,4 +19,5 @@ record ClientOptions(
     long requestTimeoutNanos,
     long nodeTimeoutNanos,
     long failoverDelayNanos,
+    Consumer<FailoverEvent> failoverListener,
     int maxInFlightRequests) {}

@@ -8,6 +8,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class CurieClientBuilder {
   private Duration requestTimeout = Duration.ofSeconds(15);
   private Duration nodeTimeout = Duration.ofMillis(500);
   private Duration failoverDelay = Duration.ofSeconds(5);
+  private Consumer<FailoverEvent> failoverListener = event -> {};
   private int maxInFlightRequests = 8192;
 
   CurieClientBuilder(List<String> urls) {
@@ -90,6 +92,15 @@ public final class CurieClientBuilder {
     return this;
   }
 
+  /**
+   * Sets the receiver of failover events, which are also logged as warnings. It runs on the
+   * client's I/O thread, before any request that the event affects completes, and must not block.
+   */
+  public CurieClientBuilder onFailover(Consumer<FailoverEvent> listener) {
+    failoverListener = listener;
+    return this;
+  }
+
   /** Returns a client that connects in the background. */
   public CurieClient build() {
     List<String> schemes =
@@ -109,6 +120,7 @@ public final class CurieClientBuilder {
             requestTimeout.toNanos(),
             nodeTimeout.toNanos(),
             failoverDelay.toNanos(),
+            failoverListener,
             maxInFlightRequests));
   }
 

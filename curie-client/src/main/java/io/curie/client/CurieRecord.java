@@ -58,6 +58,11 @@ public final class CurieRecord {
     return new RecordEditor(table, this);
   }
 
+  /** Deletes what this read saw, and returns the version. A newer edit survives. */
+  public byte[] delete() {
+    return table.delete(getKey(), data.context());
+  }
+
   private RecordBody getBody() {
     RecordBody decoded = body;
     if (decoded == null) {

@@ -98,7 +98,22 @@ final class Dispatcher implements EventLoop.Handler {
   }
 
   private static boolean isOverloaded(Response response) {
-    return response instanceof Response.Failure failure && failure.code() == ErrorCode.OVERLOADED;
+    return hasCode(response, ErrorCode.OVERLOADED);
+  }
+
+  private static boolean hasCode(Response response, ErrorCode code) {
+    return response instanceof Response.Failure failure && failure.code() == code;
+  }
+
+  private void reportFailover(FailoverEvent.Type type) {
+    var event = new FailoverEvent(type, currentSiteIndex);
+    System.Logger logger = System.getLogger(CurieClient.class.getName());
+    logger.log(System.Logger.Level.WARNING, event);
+    try {
+      options.failoverListener().accept(event);
+    } catch (RuntimeException e) {
+      logger.log(System.Logger.Level.ERROR, "failover listener failed", e);
+    }
   }
 
   /** One request's attempts. After construction it is confined to the event loop. */
@@ -203,7 +218,10 @@ final class Dispatcher implements EventLoop.Handler {
       if (failureCount++ == 0) {
         firstFailureNanos = nowNanos;
       }
-      if (response instanceof Response.Failure && !isOverloaded(response)) {
+      if (hasCode(response, ErrorCode.SITE_BEHIND) && isAwaitingOtherSite()) {
+        recordService(nowNanos);
+        abandonAwaitedVersions();
+      } else if (response instanceof Response.Failure && !isOverloaded(response)) {
         sites.get(siteIndex).markTopologyStale();
         failOverIfDue(nowNanos);
       } else {
@@ -217,6 +235,21 @@ final class Dispatcher implements EventLoop.Handler {
         complete(combined);
       } else {
         delayedExecutions.add(this);
+      }
+    }
+
+    /** Returns whether {@code site_behind} is about this request, and no outage of the site. */
+    private boolean isAwaitingOtherSite() {
+      return !awaitedVersions.isEmpty()
+          || request instanceof Request.After
+          || (request instanceof Request.UpdateRecord write && write.update().context() != null)
+          || (request instanceof Request.DeleteRecord delete && delete.context() != null);
+    }
+
+    /** What a failed site has not sent within the failover delay may be missing for days. */
+    private void abandonAwaitedVersions() {
+      if (siteIndex == currentSiteIndex && history.stopAwaiting(siteIndex, awaitedVersions)) {
+        reportFailover(FailoverEvent.Type.CHANGES_MISSING);
       }
     }
 
@@ -236,9 +269,12 @@ final class Dispatcher implements EventLoop.Handler {
     /** Moves on once this request has failed, and no other has succeeded, for the whole delay. */
     private void failOverIfDue(long nowNanos) {
       long outageNanos = Math.min(nowNanos - firstFailureNanos, nowNanos - servedAtNanos);
-      if (siteIndex == currentSiteIndex && outageNanos >= options.failoverDelayNanos()) {
+      if (sites.size() > 1
+          && siteIndex == currentSiteIndex
+          && outageNanos >= options.failoverDelayNanos()) {
         currentSiteIndex = (siteIndex + 1) % sites.size();
         servedAtNanos = nowNanos;
+        reportFailover(FailoverEvent.Type.SITE_CHANGED);
       }
     }
 

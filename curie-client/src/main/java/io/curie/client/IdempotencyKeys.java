@@ -17,7 +17,13 @@ final class IdempotencyKeys {
     } else if (request instanceof Request.UpdateRecord write) {
       return new Request.UpdateRecord(write.table(), write.key(), write.update(), createKey(1));
     } else if (request instanceof Request.DeleteRecord write) {
-      return new Request.DeleteRecord(write.table(), write.key(), write.context(), createKey(1));
+      return new Request.DeleteRecord(
+          write.table(),
+          write.key(),
+          write.context(),
+          write.require(),
+          write.overwrite(),
+          createKey(1));
     } else if (request instanceof Request.EraseRecord write) {
       return new Request.EraseRecord(write.table(), write.key(), createKey(1));
     }

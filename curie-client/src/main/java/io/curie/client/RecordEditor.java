@@ -1,10 +1,15 @@
 package io.curie.client;
 
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +39,38 @@ public final class RecordEditor {
     return this;
   }
 
-  /** Calls {@link #set} for each entry, such as all inputs of a form. */
+  /**
+   * Saves the inputs of a form. Only what differs from the read is written: the changed members of
+   * an object, the added and removed elements of a set, a counter's increment. Fields keep their
+   * types, and an unchanged field keeps its conflicts.
+   */
   public RecordEditor setAll(Map<String, ?> valuesByPath) {
-    valuesByPath.forEach(this::set);
+    Map<String, ?> changed = new HashMap<>(valuesByPath);
+    changed
+        .entrySet()
+        .removeIf(
+            input ->
+                original
+                    .getField(input.getKey())
+                    .equals(Optional.of(Value.from(input.getValue()))));
+    builder.form(changed);
+    return this;
+  }
+
+  /**
+   * Resolves the conflict in a field by discarding the values other than {@code kept} that the read
+   * listed. The save fails with {@code precondition_failed} if no value would remain.
+   *
+   * @throws IllegalArgumentException unless the read listed {@code kept} for {@code path}
+   */
+  public RecordEditor resolve(String path, RecordBody.Candidate kept) {
+    FieldPath fieldPath = FieldPath.parse(path);
+    List<RecordBody.Candidate> others =
+        new ArrayList<>(original.getConflicts().getOrDefault(fieldPath, List.of()));
+    if (!others.remove(kept)) {
+      throw new IllegalArgumentException("kept is not a conflicting value of the field at path");
+    }
+    builder.discard(fieldPath, others.stream().map(RecordBody.Candidate::id).toList());
     return this;
   }
 

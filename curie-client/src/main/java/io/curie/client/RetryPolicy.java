@@ -30,6 +30,7 @@ final class RetryPolicy {
       EnumSet.of(
           ErrorCode.TYPE_MISMATCH,
           ErrorCode.PRECONDITION_FAILED,
+          ErrorCode.CONTEXT_REQUIRED,
           ErrorCode.ERASED,
           ErrorCode.TOO_LARGE,
           ErrorCode.IDEMPOTENCY_KEY_REUSED);

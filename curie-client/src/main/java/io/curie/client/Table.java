@@ -6,6 +6,7 @@ import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import java.time.Duration;
@@ -37,7 +38,10 @@ public final class Table {
     return client.await(this::createAsync);
   }
 
-  /** Declares the table; with {@code requireContext} it refuses writes that have no context. */
+  /**
+   * Declares the table. With {@code requireContext}, the default, it refuses a write that would
+   * replace a value and has neither a context nor {@code overwrite}.
+   */
   public Response.Done create(boolean requireContext) {
     return client.await(() -> createAsync(requireContext));
   }
@@ -91,7 +95,10 @@ public final class Table {
                 .toList());
   }
 
-  /** Creates or updates the record atomically. */
+  /**
+   * Creates or updates the record atomically. To replace existing values, use {@link
+   * CurieRecord#edit}, or give {@code update} a context or {@code overwrite}.
+   */
   public byte[] update(String key, Update update) {
     return update(key, update, null);
   }
@@ -114,7 +121,10 @@ public final class Table {
         new Request.UpdateRecord(name, key, update, IdempotencyKey.of(idempotencyKey)));
   }
 
-  /** Deletes what the site holds of the record. */
+  /**
+   * Deletes what the site holds of the record, in a table without {@code requireContext}. Otherwise
+   * use {@link CurieRecord#delete} or {@link #forceDelete}.
+   */
   public byte[] delete(String key) {
     return delete(key, null);
   }
@@ -130,6 +140,15 @@ public final class Table {
 
   public CompletableFuture<byte[]> deleteAsync(String key, byte @Nullable [] context) {
     return submitWrite(new Request.DeleteRecord(name, key, context, null));
+  }
+
+  /** Deletes whatever the site holds of the record, including edits that the caller never read. */
+  public byte[] forceDelete(String key) {
+    return client.await(() -> forceDeleteAsync(key));
+  }
+
+  public CompletableFuture<byte[]> forceDeleteAsync(String key) {
+    return submitWrite(new Request.DeleteRecord(name, key, null, Requirement.NONE, true, null));
   }
 
   /** Erases the record for good: concurrent and later writes of this key fail in every site. */

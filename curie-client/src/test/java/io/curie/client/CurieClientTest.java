@@ -124,7 +124,7 @@ final class CurieClientTest {
   }
 
   @Test
-  void savesOnlyEditedAndConflictingFieldsWithContext() {
+  void savesOnlyChangedInputsAndExplicitResolutionsWithContext() {
     site.handler =
         exchange ->
             exchange.respond(
@@ -137,6 +137,7 @@ final class CurieClientTest {
             record
                 .edit()
                 .setAll(Map.of("name", "x", "status", "open", "lab.result", 1))
+                .set("status", "open")
                 .add("tags", "t")
                 .save())
         .containsExactly(2);
@@ -146,7 +147,7 @@ final class CurieClientTest {
         .isEqualTo(
             Update.builder()
                 .set("status", "open")
-                .set("lab.result", 1)
+                .form(Map.of("lab.result", 1))
                 .add("tags", "t")
                 .context(CONTEXT)
                 .build());

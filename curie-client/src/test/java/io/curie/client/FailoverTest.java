@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,11 +21,13 @@ final class FailoverTest {
 
   private final MockSite firstSite = new MockSite(2);
   private final MockSite secondSite = new MockSite(2);
+  private final List<FailoverEvent> events = new CopyOnWriteArrayList<>();
   private final CurieClient client =
       firstSite
           .createClientBuilder()
           .addFailoverSite(secondSite.getUrls())
           .failoverDelay(Duration.ofMillis(100))
+          .onFailover(events::add)
           .build();
   private final Table table = client.getTable("cases");
 
@@ -51,6 +54,40 @@ final class FailoverTest {
     assertThat(((Request.After) requests.get(0)).versions())
         .containsExactly(new byte[] {(byte) 200});
     assertThat(requests.get(requests.size() - 1)).isInstanceOf(Request.UpdateRecord.class);
+  }
+
+  @Test
+  void writesInSiteThatLacksItsLastWritesAndReportsThat() {
+    firstSite.handler = exchange -> exchange.respond(MockSite.createWritten(5));
+    table.update("unreplicated", UPDATE);
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
+    secondSite.handler =
+        exchange ->
+            exchange.respond(
+                exchange.request() instanceof Request.After
+                    ? new Response.Failure(ErrorCode.SITE_BEHIND, "injected")
+                    : MockSite.createWritten(6));
+
+    List<CompletableFuture<byte[]>> writes =
+        List.of(table.updateAsync("a", UPDATE), table.updateAsync("b", UPDATE));
+
+    assertThat(writes).allSatisfy(write -> assertThat(write.join()).containsExactly(6));
+    assertThat(events)
+        .containsExactly(
+            new FailoverEvent(FailoverEvent.Type.SITE_CHANGED, 1),
+            new FailoverEvent(FailoverEvent.Type.CHANGES_MISSING, 1));
+  }
+
+  @Test
+  void staysInSiteThatLacksOnlyOneContext() {
+    firstSite.handler =
+        exchange ->
+            exchange.respond(
+                firstSite.exchanges.size() < 8
+                    ? new Response.Failure(ErrorCode.SITE_BEHIND, "injected")
+                    : MockSite.createWritten(1));
+    table.delete("a", new byte[] {1});
+    assertThat(events).isEmpty();
   }
 
   @Test

@@ -135,15 +135,23 @@ public final class CrdtRecord {
 
   /**
    * Returns what a read of this record observes, in a partition that has applied {@code sequences}.
+   *
+   * @param fields the fields that the read returns, or null for all
    */
-  public ReadContext getContext(VersionVector sequences) {
+  public ReadContext getContext(VersionVector sequences, @Nullable List<FieldPath> fields) {
     Summary summary = getSummary();
-    List<Entry> totals =
+    List<Entry> counterEntries =
         summary.totalCount() == 0
             ? List.of()
-            : Entries.filter(openReader().listOutline(), Entry::isTotal);
+            : Entries.filter(
+                openReader().listOutline(), entry -> entry.getKind() == EntryKey.COUNTER);
     return new ReadContext(
-        getFrontier(), sequences, getOldestSequences(), summary.idDigest(), totals);
+        getFrontier(),
+        sequences,
+        getOldestSequences(),
+        summary.idDigest(),
+        removeOrphanFloors(counterEntries),
+        ObservedValues.ofRead(this, fields));
   }
 
   /**
@@ -172,7 +180,7 @@ public final class CrdtRecord {
     } else {
       renderer.writeFields(entries, fields);
     }
-    return renderer.finish(hasConflicts() && !entries.hasExistenceEntry(), siteNames);
+    return renderer.finish(hasConflicts() && RecordFlags.isDeletedConcurrently(entries), siteNames);
   }
 
   /**
@@ -180,8 +188,9 @@ public final class CrdtRecord {
    *
    * @param context limits the removals to what it observed; this record must not be {@link
    *     #isBehind behind} it
-   * @throws CurieException for {@code type_mismatch}, {@code precondition_failed}, {@code
-   *     too_large}, {@code erased}, and {@code invalid_request} if a counter would overflow
+   * @throws CurieException for {@code context_required}, {@code type_mismatch}, {@code
+   *     precondition_failed}, {@code too_large}, {@code erased}, and {@code invalid_request} if a
+   *     counter would overflow
    */
   public Delta evaluate(
       Mutation mutation, @Nullable ReadContext context, Dot dot, long timestampMillis) {
@@ -199,7 +208,7 @@ public final class CrdtRecord {
       long timestampMillis,
       long restartSequence) {
     var stamp = new Stamp(dot, Math.clamp(timestampMillis, 0, Segment.MAX_TIMESTAMP));
-    return new DeltaBuilder(this, context, stamp, restartSequence).build(mutation);
+    return MutationEvaluator.evaluate(this, mutation, context, stamp, restartSequence);
   }
 
   /**
@@ -316,7 +325,8 @@ public final class CrdtRecord {
     var result =
         new CrdtRecord(splice.encode(header, frontier), null, identity, delta.getFieldMask());
     // The flags stay if the keys do, and no touched value may compete with another.
-    if (splice.changesKeys() || (hasFlag(HAS_OVERLAPS) && !splice.touchesOnlyPlainEntries())) {
+    if (splice.changesKeys()
+        || (hasFlag(HAS_OVERLAPS | HAS_CONFLICTS) && !splice.touchesOnlyPlainEntries())) {
       result.initializeFlags();
     }
     return result;

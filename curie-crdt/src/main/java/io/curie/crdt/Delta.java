@@ -3,19 +3,42 @@ package io.curie.crdt;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The immutable effect of one mutation: new entries, and the removal of each entry other than a
- * floor that has a cleared prefix and a dot in the cleared vector. Both describe only what was
- * removed at the origin, so a delta must be applied exactly once and in causal order.
+ * floor or a retained entry that has a cleared prefix and a dot in the cleared vector. Both
+ * describe only what was removed at the origin, so a delta must be applied exactly once and in
+ * causal order.
  *
  * <pre>
- * delta = version dot varint(timestamp) vector list(bytes(prefix)) list(entry)
+ * delta = version dot varint(timestamp) vector list(bytes(prefix)) list(entry) [list(retained)]
  * entry = varint(key length) varint(value length) key value
+ * retained = dot varint(ordinal)
  * </pre>
  */
 public final class Delta {
+  /** The version of a delta that has retained entries. */
+  private static final int RETAINING_VERSION = 2;
+
+  /** Identifies an entry in all sites. */
+  record EntryId(Dot dot, int ordinal) {
+    static EntryId of(Entry entry) {
+      return new EntryId(entry.getDot(), entry.ordinal());
+    }
+
+    void encode(ByteWriter writer) {
+      dot.encode(writer);
+      writer.writeVarInt(ordinal);
+    }
+
+    static EntryId decode(ByteReader reader) {
+      return new EntryId(Dot.decode(reader), reader.readVarInt());
+    }
+  }
+
   private final Stamp stamp;
   private final VersionVector clearedDots;
 
@@ -24,11 +47,20 @@ public final class Delta {
 
   private final List<Entry> entries;
 
-  Delta(Stamp stamp, VersionVector clearedDots, List<byte[]> clearedPrefixes, List<Entry> entries) {
+  /** A vector cannot remove an actor's later value of a field without its earlier ones. */
+  private final Set<EntryId> retainedIds;
+
+  Delta(
+      Stamp stamp,
+      VersionVector clearedDots,
+      List<byte[]> clearedPrefixes,
+      List<Entry> entries,
+      List<EntryId> retainedIds) {
     this.stamp = stamp;
     this.clearedDots = clearedDots;
     this.clearedPrefixes = clearedPrefixes;
     this.entries = entries;
+    this.retainedIds = retainedIds.isEmpty() ? Set.of() : new LinkedHashSet<>(retainedIds);
   }
 
   public Dot getDot() {
@@ -60,13 +92,16 @@ public final class Delta {
   }
 
   public void encode(ByteWriter writer) {
-    getDot().encode(writer.writeByte(Formats.VERSION));
+    getDot().encode(writer.writeByte(retainedIds.isEmpty() ? Formats.VERSION : RETAINING_VERSION));
     clearedDots.encode(writer.writeVarLong(getTimestampMillis()));
     writer.writeList(clearedPrefixes, (prefix, output) -> output.writeBytes(prefix));
     writer.writeVarInt(entries.size());
     for (Entry entry : entries) {
       writer.writeVarInt(entry.keyLength()).writeVarInt(entry.valueLength());
       writer.writeRaw(entry.bytes(), entry.offset(), entry.getLength());
+    }
+    if (!retainedIds.isEmpty()) {
+      writer.writeList(List.copyOf(retainedIds), EntryId::encode);
     }
   }
 
@@ -77,7 +112,7 @@ public final class Delta {
 
   /** Decodes the rest of {@code reader}, whose array the delta retains. */
   public static Delta decode(ByteReader reader) {
-    Formats.checkVersion("delta", reader);
+    int version = Formats.readVersion("delta", RETAINING_VERSION, reader);
     var stamp = new Stamp(Dot.decode(reader), reader.readVarLong());
     VersionVector clearedDots = VersionVector.decode(reader);
     List<byte[]> clearedPrefixes = reader.readList(ByteReader::readBytes);
@@ -89,9 +124,11 @@ public final class Delta {
       int offset = reader.skip(keyLength + valueLength);
       entries.add(Entry.wrap(reader.array(), offset, keyLength, valueLength, stamp, ordinal));
     }
+    List<EntryId> retainedIds =
+        version == RETAINING_VERSION ? reader.readList(EntryId::decode) : List.of();
     Formats.checkSorted("delta", entries);
     Formats.checkEnd("delta", reader);
-    return new Delta(stamp, clearedDots, clearedPrefixes, entries);
+    return new Delta(stamp, clearedDots, clearedPrefixes, entries, retainedIds);
   }
 
   /** Returns how many keys and prefixes the delta names. */
@@ -148,7 +185,8 @@ public final class Delta {
       }
       if (!entry.startsWith(clearedPrefixes.get(prefixIndex))
           || !entry.getDot().isCoveredBy(clearedDots)
-          || entry.isFloor()) {
+          || entry.isFloor()
+          || (!retainedIds.isEmpty() && retainedIds.contains(EntryId.of(entry)))) {
         kept.add(entry);
       }
     }

@@ -20,6 +20,18 @@ final class Entries {
     return kept;
   }
 
+  /** Returns the last entry of each key. */
+  static List<Entry> listDistinctKeys(List<Entry> entries) {
+    List<Entry> distinct = new ArrayList<>(entries.size());
+    for (Entry entry : entries) {
+      if (!distinct.isEmpty() && distinct.getLast().compareKey(entry) == 0) {
+        distinct.removeLast();
+      }
+      distinct.add(entry);
+    }
+    return distinct;
+  }
+
   /** Returns whether the lists have equal sizes and {@code relation} holds at each index. */
   static boolean isPairwise(
       List<Entry> left, List<Entry> right, BiPredicate<Entry, Entry> relation) {

@@ -56,6 +56,11 @@ record Entry(
     return pathLength == 0 || isFloor() ? 0 : getLength();
   }
 
+  /** Returns whether this is an existence entry that {@code keep} wrote to a record with fields. */
+  boolean confirmsFields() {
+    return pathLength == 0 && valueLength > 0;
+  }
+
   boolean isTotal() {
     return getKind() == EntryKey.COUNTER && !isFloor();
   }

@@ -134,6 +134,16 @@ final class EntryKey {
     return 1L << (hash >>> 26);
   }
 
+  /** Returns the name of the field type that has entries of {@code kind}. */
+  static String getTypeName(int kind) {
+    return switch (kind) {
+      case ELEMENT -> "set";
+      case COUNTER -> "counter";
+      case REGISTER -> "register";
+      default -> "map";
+    };
+  }
+
   private static boolean isValidKind(int kind, boolean isRoot, int suffixLength) {
     return switch (kind) {
       case MARKER -> suffixLength == 0;

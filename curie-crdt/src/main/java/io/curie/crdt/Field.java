@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 
@@ -66,17 +67,29 @@ record Field(List<Entry> entries, int pathLength) {
 
   /** Returns {@link #listValues} without those that equal an earlier one. */
   List<Field> listDistinctValues() {
-    List<Field> distinct = new ArrayList<>();
+    return groupValues().stream().map(List::getFirst).toList();
+  }
+
+  /** Returns {@link #listValues} in groups of equal values. */
+  List<List<Field>> groupValues() {
+    List<List<Field>> groups = new ArrayList<>();
     for (Field value : listValues()) {
-      boolean isDuplicate = false;
-      for (Field other : distinct) {
-        isDuplicate |= value.hasSameValue(other);
-      }
-      if (!isDuplicate) {
-        distinct.add(value);
-      }
+      groups.stream()
+          .filter(group -> value.hasSameValue(group.getFirst()))
+          .findFirst()
+          .ifPresentOrElse(
+              group -> group.add(value), () -> groups.add(new ArrayList<>(List.of(value))));
     }
-    return distinct;
+    return groups;
+  }
+
+  /** Returns the name of a single value among those of its field, which all sites agree on. */
+  String getId() {
+    if (getKind() != EntryKey.MARKER && getKind() != EntryKey.REGISTER) {
+      return EntryKey.getTypeName(getKind());
+    }
+    Dot dot = getStamp().dot();
+    return HexFormat.of().toHexDigits(Summary.hashId(dot.actor(), dot.sequence(), 0));
   }
 
   private boolean hasSameValue(Field other) {
@@ -169,9 +182,12 @@ record Field(List<Entry> entries, int pathLength) {
     return hiddenDots;
   }
 
-  /** A floor records a removal, which holds even if the object that came with it is hidden. */
+  /** Sets and counters, floors included, belong to every object of a conflict. */
   static boolean isHidden(Entry entry, Set<Dot> hiddenDots) {
-    return !hiddenDots.isEmpty() && hiddenDots.contains(entry.getDot()) && !entry.isFloor();
+    return !hiddenDots.isEmpty()
+        && hiddenDots.contains(entry.getDot())
+        && entry.getKind() != EntryKey.ELEMENT
+        && entry.getKind() != EntryKey.COUNTER;
   }
 
   static List<Entry> removeHidden(List<Entry> entries, Set<Dot> hiddenDots) {

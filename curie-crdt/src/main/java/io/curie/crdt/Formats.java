@@ -6,16 +6,21 @@ import java.util.List;
 
 /** Checks that the binary formats of records, deltas, diffs and contexts share. */
 final class Formats {
-  /** The first byte of each of these formats. */
+  /** The first byte of each of these formats, unless the format defines a later version. */
   static final int VERSION = 1;
 
   private Formats() {}
 
   static void checkVersion(String formatName, ByteReader reader) {
+    readVersion(formatName, VERSION, reader);
+  }
+
+  static int readVersion(String formatName, int maxVersion, ByteReader reader) {
     int version = reader.readByte();
-    if (version != VERSION) {
+    if (version < VERSION || version > maxVersion) {
       throw new MalformedDataException(formatName + " has the unsupported version=" + version);
     }
+    return version;
   }
 
   static void checkSorted(String formatName, List<Entry> entries) {

@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Codecs;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Requirement;
@@ -10,41 +11,46 @@ import java.util.List;
 
 /** A client's write to one record, without its context. */
 public sealed interface Mutation {
-  Mutation DELETE = new Delete();
+  Mutation DELETE = new Delete(Requirement.NONE, Protection.NONE);
   Mutation ERASE = new Erase();
 
-  /** The parts of a validated {@link Update}: no path of {@code edits} is a prefix of another. */
-  record Edit(List<FieldEdit> edits, boolean keep, Requirement require) implements Mutation {
-    private static final int TAG = 0;
+  /** What a mutation refuses to change. It is logged, so that every replay has the same result. */
+  enum Protection {
+    /** A write replaces a field of any type, and an edit of a displayed type removes the others. */
+    NONE,
 
-    /** The index of a requirement is its code. */
-    private static final List<Requirement> REQUIREMENTS =
-        List.of(Requirement.NONE, Requirement.EXISTS, Requirement.ABSENT, Requirement.UNCHANGED);
+    /** Fields keep their types, and a value that equals what the context read is not written. */
+    TYPES,
+
+    /** As {@link #TYPES}, and without a context no existing value is replaced or removed. */
+    VALUES
+  }
+
+  /** The parts of a validated {@link Update}: no path of {@code edits} is a prefix of another. */
+  record Edit(List<FieldEdit> edits, boolean keep, Requirement require, Protection protection)
+      implements Mutation {
+    private static final int TAG = 3;
+
+    /** Version 1 logged no protection. */
+    private static final int VERSION_1_TAG = 0;
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(TAG).writeList(edits, FieldEdit::encode);
-      writer.writeBoolean(keep).writeByte(REQUIREMENTS.indexOf(require));
-    }
-
-    private static Edit decode(ByteReader reader) {
-      List<FieldEdit> edits = reader.readList(FieldEdit::decode);
-      boolean keep = reader.readBoolean();
-      int code = reader.readByte();
-      if (code >= REQUIREMENTS.size()) {
-        throw new MalformedDataException("mutation has an unknown requirement");
-      }
-      return new Edit(edits, keep, REQUIREMENTS.get(code));
+      writer.writeByte(TAG).writeList(edits, FieldEdit::encode).writeBoolean(keep);
+      Codecs.writeEnum(require, writer);
+      Codecs.writeEnum(protection, writer);
     }
   }
 
   /** Removes what the writer observed. */
-  record Delete() implements Mutation {
-    private static final int TAG = 1;
+  record Delete(Requirement require, Protection protection) implements Mutation {
+    private static final int TAG = 4;
+    private static final int VERSION_1_TAG = 1;
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(TAG);
+      Codecs.writeEnum(require, writer.writeByte(TAG));
+      Codecs.writeEnum(protection, writer);
     }
   }
 
@@ -58,17 +64,39 @@ public sealed interface Mutation {
     }
   }
 
-  /** Returns {@code update} without its context, which the caller authenticates separately. */
+  /** Returns {@code update} without protection. */
   static Mutation of(Update update) {
-    return new Edit(update.edits(), update.keep(), update.require());
+    return of(update, Protection.NONE);
+  }
+
+  /** Returns {@code update} without its context, which the caller authenticates separately. */
+  static Mutation of(Update update, Protection protection) {
+    return new Edit(update.edits(), update.keep(), update.require(), protection);
+  }
+
+  /** Returns whether {@code edit} has a value to compare with what its context read. */
+  static boolean isAssignment(FieldEdit edit) {
+    return edit instanceof FieldEdit.SetValue
+        || edit instanceof FieldEdit.Put
+        || edit instanceof FieldEdit.FormInput;
   }
 
   void encode(ByteWriter writer);
 
   static Mutation decode(ByteReader reader) {
-    return switch (reader.readByte()) {
-      case Edit.TAG -> Edit.decode(reader);
-      case Delete.TAG -> DELETE;
+    int tag = reader.readByte();
+    return switch (tag) {
+      case Edit.TAG, Edit.VERSION_1_TAG ->
+          new Edit(
+              reader.readList(FieldEdit::decode),
+              reader.readBoolean(),
+              Codecs.readEnum(Requirement.values(), reader),
+              tag == Edit.TAG ? Codecs.readEnum(Protection.values(), reader) : Protection.NONE);
+      case Delete.TAG ->
+          new Delete(
+              Codecs.readEnum(Requirement.values(), reader),
+              Codecs.readEnum(Protection.values(), reader));
+      case Delete.VERSION_1_TAG -> DELETE;
       case Erase.TAG -> ERASE;
       default -> throw new MalformedDataException("mutation has an unknown tag");
     };

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import com.google.common.collect.Lists;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.Collections;
@@ -14,50 +15,70 @@ import org.jspecify.annotations.Nullable;
  * record's dots from below, and has the partition's sequences to tell a deleted dot from an unseen
  * one.
  *
- * <p>It carries the counter totals, because a later increment replaces the total that a remove with
- * this context must subtract.
+ * <p>It carries the counter totals and floors, because a later increment replaces the total that a
+ * remove with this context must subtract, and {@link ObservedValues}, to tell what a form changed.
  *
  * <pre>
  * context = version vector(frontier) vector(partition's sequences) vector(oldest sequences)
- *           long(id digest) list(bytes(segment of totals))
+ *           long(id digest) list(bytes(segment of counter entries)) observed values
  * </pre>
+ *
+ * Version 1 has neither floors nor observed values.
  */
 public final class ReadContext {
+  static final int VERSION = 2;
+
   private final VersionVector frontier;
   private final VersionVector sequences;
   private final VersionVector oldestSequences;
   private final long idDigest;
-  private final List<Entry> totals;
+  private final List<Entry> counterEntries;
+  private final @Nullable ObservedValues values;
 
   ReadContext(
       VersionVector frontier,
       VersionVector sequences,
       VersionVector oldestSequences,
       long idDigest,
-      List<Entry> totals) {
+      List<Entry> counterEntries,
+      @Nullable ObservedValues values) {
     this.frontier = frontier;
     this.sequences = sequences;
     this.oldestSequences = oldestSequences;
     this.idDigest = idDigest;
-    this.totals = totals;
+    this.counterEntries = counterEntries;
+    this.values = values;
+  }
+
+  /** Returns a context that observes nothing, and only tells whether the record is unchanged. */
+  static ReadContext ofIdDigest(long idDigest) {
+    VersionVector empty = VersionVector.EMPTY;
+    return new ReadContext(empty, empty, empty, idDigest, List.of(), null);
+  }
+
+  /** Returns a smaller context for a mutation that compares no values. */
+  public ReadContext withoutValues() {
+    return new ReadContext(frontier, sequences, oldestSequences, idDigest, counterEntries, null);
   }
 
   public void encode(ByteWriter writer) {
-    frontier.encode(writer.writeByte(Formats.VERSION));
+    frontier.encode(writer.writeByte(VERSION));
     sequences.encode(writer);
     oldestSequences.encode(writer);
-    Segments.encodeList(totals, frontier, writer.writeLong(idDigest));
+    Segments.encodeList(counterEntries, frontier, writer.writeLong(idDigest));
+    writer.writeNullable(values, ObservedValues::encode);
   }
 
   public static ReadContext decode(ByteReader reader) {
-    Formats.checkVersion("context", reader);
+    int version = Formats.readVersion("context", VERSION, reader);
     VersionVector frontier = VersionVector.decode(reader);
     return new ReadContext(
         frontier,
         VersionVector.decode(reader),
         VersionVector.decode(reader),
         reader.readLong(),
-        Segments.decodeList(reader, frontier));
+        Segments.decodeList(reader, frontier),
+        version == VERSION ? reader.readNullable(ObservedValues::decode) : null);
   }
 
   VersionVector getFrontier() {
@@ -83,7 +104,23 @@ public final class ReadContext {
 
   /** Returns the observed total of the run that {@code currentTotal} belongs to. */
   @Nullable Entry findTotal(Entry currentTotal) {
-    int index = Collections.binarySearch(totals, currentTotal, Entry::compareKey);
-    return index < 0 ? null : totals.get(index);
+    int index = Collections.binarySearch(counterEntries, currentTotal, Entry::compareKey);
+    return index < 0 ? null : counterEntries.get(index);
+  }
+
+  /** Returns the observed totals and floors of the counter whose keys start with {@code prefix}. */
+  List<Entry> listCounterEntries(byte[] prefix) {
+    return counterEntries.subList(
+        findLowerBound(prefix), findLowerBound(EntryKey.getSuccessor(prefix)));
+  }
+
+  @Nullable ObservedValues getValues() {
+    return values;
+  }
+
+  /** Returns the index of the first counter entry above {@code prefix}, which is no whole key. */
+  private int findLowerBound(byte[] prefix) {
+    return ~Collections.binarySearch(
+        Lists.transform(counterEntries, entry -> entry.compareKey(prefix)), 0);
   }
 }

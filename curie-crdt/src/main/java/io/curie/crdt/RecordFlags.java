@@ -24,7 +24,7 @@ final class RecordFlags {
 
     boolean hasConflicts =
         summary.conflictCount() > 0
-            || !entries.hasExistenceEntry()
+            || isDeletedConcurrently(entries)
             || (summary.overlapCount() > 0
                 && new Field(Entries.removeOrphanFloors(entries.listOutline(), _ -> true), 0)
                     .hasNestedConflict());
@@ -32,5 +32,14 @@ final class RecordFlags {
         | (summary.overlapCount() > 0 ? HAS_OVERLAPS : 0)
         | (hasConflicts ? HAS_CONFLICTS : 0)
         | (summary.orphanCount() > 0 ? HAS_ORPHAN_FLOORS : 0);
+  }
+
+  /**
+   * Returns whether a present record survived a concurrent delete: it has no existence entry, or
+   * nothing but existence entries that confirmed fields.
+   */
+  static boolean isDeletedConcurrently(EntryReader entries) {
+    return !entries.hasExistenceEntry()
+        || entries.scan(EntryKey.EXISTENCE_KEY, Entry::confirmsFields) == null;
   }
 }

@@ -55,9 +55,11 @@ final class Renderer {
   byte[] finish(boolean isDeleted, List<String> siteNames) {
     writer.endFields();
     collectsConflicts = false;
+    List<String> candidateIds = new ArrayList<>();
     for (List<Field> values : conflicts) {
       writer.beginConflict(values.getFirst().getPath());
       for (Field value : values) {
+        candidateIds.add(value.getId());
         Stamp stamp = value.getStamp();
         writer.beginCandidate(
             getSiteName(siteNames, Actor.getSite(stamp.dot().actor())), stamp.timestampMillis());
@@ -65,11 +67,11 @@ final class Renderer {
       }
       writer.endConflict();
     }
-    return writer.finish(isDeleted);
+    return writer.finish(isDeleted, candidateIds);
   }
 
   /** Returns the displayed entries of {@code paths} and their descendants. */
-  private static List<Entry> selectFields(EntryReader reader, List<FieldPath> paths) {
+  static List<Entry> selectFields(EntryReader reader, List<FieldPath> paths) {
     List<byte[]> prefixes = new ArrayList<>(paths.size());
     paths.forEach(path -> prefixes.add(EntryKey.encodePath(path)));
     prefixes.sort(Arrays::compareUnsigned);

@@ -109,7 +109,7 @@ record Summary(
         && !previous.hasSameValue(overlapping);
   }
 
-  private static long hashId(int actor, long sequence, int ordinal) {
+  static long hashId(int actor, long sequence, int ordinal) {
     return mixBits(mixBits(sequence) + ((long) actor << 32 | ordinal));
   }
 

@@ -33,14 +33,14 @@ final class DecoderFuzzTest {
           fuzz(
               random,
               record.toBytes(),
-              bytes -> CrdtRecord.fromBytes(bytes).getContext(VersionVector.EMPTY));
+              bytes -> CrdtRecord.fromBytes(bytes).getContext(VersionVector.EMPTY, null));
           fuzz(
               random,
               record.diff(history.chooseReplica().sequences).toBytes(),
               RecordDiff::fromBytes);
           fuzz(
               random,
-              encode(record.getContext(record.getFrontier())::encode),
+              encode(record.getContext(record.getFrontier(), null)::encode),
               bytes -> ReadContext.decode(new ByteReader(bytes)));
           Mutation mutation = history.mutations.createMutation();
           fuzz(random, encode(mutation::encode), bytes -> Mutation.decode(new ByteReader(bytes)));

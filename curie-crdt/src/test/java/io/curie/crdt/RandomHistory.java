@@ -118,6 +118,11 @@ final class RandomHistory {
         replica.clockMillis,
         known,
         read == null ? null : listOperations(read.sequences()));
+    writeDelta(replica, mutation, context);
+  }
+
+  /** Writes without the specification; only deliveries and such writes may follow. */
+  void writeDelta(Replica replica, Mutation mutation, @Nullable ReadContext context) {
     VersionVector dependencies = replica.sequences;
     deltas.add(new SentDelta(replica.write(mutation, context), dependencies));
   }

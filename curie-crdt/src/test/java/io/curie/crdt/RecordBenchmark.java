@@ -75,7 +75,7 @@ final class RecordBenchmark {
         i -> {
           CrdtRecord record = reload(records[i]);
           return record.render(null, Replica.SITE_NAMES).length
-              + authenticator.sign(key, record.getContext(record.getFrontier())).length;
+              + authenticator.sign(key, record.getContext(record.getFrontier(), null)).length;
         });
     measure("digest", i -> (int) reload(records[i]).getDigest());
     measure("extract terms", i -> index.extract(reload(records[i])).size());

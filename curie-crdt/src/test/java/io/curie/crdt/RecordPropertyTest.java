@@ -109,13 +109,13 @@ final class RecordPropertyTest {
     if (expected == null) {
       return;
     }
-    assertThat(replica.read()).isEqualTo(expected);
+    assertThat(replica.readWithoutIds()).isEqualTo(expected);
     assertThat(record.hasConflicts())
         .isEqualTo(expected.deletedConcurrently() || !expected.conflicts().isEmpty());
     List<FieldPath> filter =
         List.of(history.mutations.createPath(), history.mutations.createPath());
     assertThat(RecordBody.fromBytes(record.render(filter, Replica.SITE_NAMES)))
-        .isEqualTo(filterBody(expected, filter));
+        .isEqualTo(filterBody(replica.read(), filter));
   }
 
   private static RecordBody filterBody(RecordBody body, List<FieldPath> filter) {

@@ -215,7 +215,11 @@ final class RecordScenarioTest {
   @Test
   void requirementsAreCheckedAgainstCurrentRecord() {
     var unchanged =
-        new Mutation.Edit(builder().set("c", 1).build().edits(), false, Requirement.UNCHANGED);
+        new Mutation.Edit(
+            builder().set("c", 1).build().edits(),
+            false,
+            Requirement.UNCHANGED,
+            Mutation.Protection.NONE);
     assertFailure(
         ErrorCode.PRECONDITION_FAILED, () -> siteA.update(builder().require(Requirement.EXISTS)));
     siteA.update(builder().set("a", 1).increment("b", 1).require(Requirement.ABSENT));
@@ -274,17 +278,17 @@ final class RecordScenarioTest {
     Replica.converge(siteA, siteB, siteC);
   }
 
-  private static List<Value> listConflictValues(Replica replica, String name) {
+  static List<Value> listConflictValues(Replica replica, String name) {
     return replica.read().conflicts().getOrDefault(FieldPath.parse(name), List.of()).stream()
         .map(Candidate::value)
         .toList();
   }
 
-  private static void assertFields(Replica replica, Map<String, ?> expected) {
+  static void assertFields(Replica replica, Map<String, ?> expected) {
     assertThat(replica.readFields()).isEqualTo(Value.from(expected));
   }
 
-  private static void assertFailure(ErrorCode expected, Runnable write) {
+  static void assertFailure(ErrorCode expected, Runnable write) {
     assertThatThrownBy(write::run)
         .isInstanceOfSatisfying(
             CurieException.class, error -> assertThat(error.getCode()).isEqualTo(expected));

@@ -5,6 +5,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,12 @@ final class Replica {
 
   Delta update(Update.Builder update, ReadContext context) {
     return write(Mutation.of(update.build()), context);
+  }
+
+  /** Updates as in a table that requires contexts. */
+  Delta save(Update.Builder update, @Nullable ReadContext context) {
+    byte[] token = context == null ? null : new byte[0];
+    return write(Mutation.of(update.context(token).build(), Mutation.Protection.VALUES), context);
   }
 
   Delta write(Mutation mutation, @Nullable ReadContext context) {
@@ -78,11 +85,19 @@ final class Replica {
   }
 
   ReadContext getContext() {
-    return record.getContext(sequences);
+    return record.getContext(sequences, null);
   }
 
   boolean isBehind(ReadContext context) {
     return record.isBehind(context, sequences);
+  }
+
+  /** Returns the record without the ids of its conflicting values, which name dots. */
+  RecordBody readWithoutIds() {
+    RecordBody body = read();
+    var conflicts = new HashMap<>(body.conflicts());
+    conflicts.replaceAll((_, values) -> values.stream().map(value -> value.withId("")).toList());
+    return new RecordBody(body.fields(), conflicts, body.deletedConcurrently());
   }
 
   RecordBody read() {

@@ -5,16 +5,16 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Encodings that several types of this package share. */
-final class Codecs {
+/** Encodings that several types share. */
+public final class Codecs {
   private Codecs() {}
 
   @SuppressWarnings("EnumOrdinal") // Constants of the encoded enums are only ever appended.
-  static void writeEnum(Enum<?> constant, ByteWriter writer) {
+  public static void writeEnum(Enum<?> constant, ByteWriter writer) {
     writer.writeByte(constant.ordinal());
   }
 
-  static <E extends Enum<E>> E readEnum(E[] constants, ByteReader reader) {
+  public static <E extends Enum<E>> E readEnum(E[] constants, ByteReader reader) {
     int ordinal = reader.readByte();
     if (ordinal >= constants.length) {
       throw new MalformedDataException(

@@ -20,7 +20,9 @@ public sealed interface FieldEdit {
       case EditElements.TAG ->
           new EditElements(path, reader.readList(Value::decode), reader.readList(Value::decode));
       case Increment.TAG -> new Increment(path, reader.readSignedVarLong());
-      case Put.TAG -> Put.decode(path, reader);
+      case Put.TAG -> new Put(path, TypedValue.decode(reader), reader.readBoolean());
+      case FormInput.TAG -> new FormInput(path, TypedValue.decode(reader));
+      case Discard.TAG -> new Discard(path, reader.readList(Utf8::readString));
       default -> throw new MalformedDataException("field edit has an unknown tag");
     };
   }
@@ -139,14 +141,49 @@ public sealed interface FieldEdit {
     @Override
     public void encode(ByteWriter writer) {
       path.encode(writer.writeByte(TAG));
-      Codecs.writeEnum(value.type(), writer);
-      value.value().encode(writer);
+      value.encode(writer);
       writer.writeBoolean(isConcurrent);
     }
+  }
 
-    private static Put decode(FieldPath path, ByteReader reader) {
-      TypedValue.Type type = Codecs.readEnum(TypedValue.Type.values(), reader);
-      return new Put(path, new TypedValue(type, Value.decode(reader)), reader.readBoolean());
+  /**
+   * One input of a form. Only its difference from what the update's context read is written: the
+   * changed members of an object, the added and removed elements of a set, a counter's increment.
+   *
+   * @param value its type applies only if the field is absent
+   */
+  record FormInput(FieldPath path, TypedValue value) implements FieldEdit {
+    private static final int TAG = 6;
+
+    public FormInput {
+      if (value.type() == TypedValue.Type.PLAIN) {
+        SetValue.checkDepth(value.value(), path.segments().size());
+      }
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      path.encode(writer.writeByte(TAG));
+      value.encode(writer);
+    }
+  }
+
+  /**
+   * Removes values of a field in conflict, as far as the update's context observed them.
+   *
+   * @param ids from {@link RecordBody.Candidate#id}; those that name no value are ignored
+   */
+  record Discard(FieldPath path, List<String> ids) implements FieldEdit {
+    private static final int TAG = 7;
+
+    public Discard {
+      ids = List.copyOf(ids);
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      path.encode(writer.writeByte(TAG));
+      writer.writeList(ids, Codecs::writeString);
     }
   }
 }

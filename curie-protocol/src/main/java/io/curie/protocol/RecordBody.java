@@ -2,6 +2,7 @@ package io.curie.protocol;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,7 +11,7 @@ import java.util.TreeMap;
  * The decoded content of a record. Values use {@link ValueCodec}'s encoding:
  *
  * <pre>
- * body      = OBJECT member* END  conflict* 0  boolean(deletedConcurrently)
+ * body      = OBJECT member* END  conflict* 0  boolean(deletedConcurrently)  string(candidate id)*
  * conflict  = 1 path candidate* 0
  * candidate = 1 string(site) varint(timeMillis) value
  * </pre>
@@ -23,8 +24,20 @@ public record RecordBody(
     Value.ObjectValue fields,
     Map<FieldPath, List<Candidate>> conflicts,
     boolean deletedConcurrently) {
-  /** One value of a field in conflict, with the site that wrote it and that site's wall time. */
-  public record Candidate(Value value, String site, long timeMillis) {}
+  /**
+   * One value of a field in conflict, with the site that wrote it and that site's wall time.
+   *
+   * @param id names the value in a {@link FieldEdit.Discard}, in any site; empty if unknown
+   */
+  public record Candidate(Value value, String site, long timeMillis, String id) {
+    public Candidate(Value value, String site, long timeMillis) {
+      this(value, site, timeMillis, "");
+    }
+
+    public Candidate withId(String newId) {
+      return new Candidate(value, site, timeMillis, newId);
+    }
+  }
 
   /** Decodes what a {@link RecordBodyWriter} wrote. */
   public static RecordBody fromBytes(byte[] bytes) {
@@ -32,16 +45,23 @@ public record RecordBody(
     if (!(Value.decode(reader) instanceof Value.ObjectValue fields)) {
       throw new MalformedDataException("fields of a record are not an object");
     }
-    return new RecordBody(fields, readConflicts(reader), reader.readBoolean());
+    return decodeRest(fields, reader);
   }
 
-  /** Decodes the conflicts of a body whose fields {@code reader} has passed. */
-  public static Map<FieldPath, List<Candidate>> readConflicts(ByteReader reader) {
-    Map<FieldPath, List<Candidate>> conflicts = new TreeMap<>();
+  /** Decodes what follows the {@code fields} that {@code reader} has passed. */
+  public static RecordBody decodeRest(Value.ObjectValue fields, ByteReader reader) {
+    Map<FieldPath, List<Candidate>> conflicts = new LinkedHashMap<>();
     while (reader.readBoolean()) {
       conflicts.put(FieldPath.decode(reader), readCandidates(reader));
     }
-    return Collections.unmodifiableMap(conflicts);
+    boolean deletedConcurrently = reader.readBoolean();
+    if (reader.hasRemaining()) {
+      conflicts.replaceAll(
+          (path, candidates) ->
+              candidates.stream().map(candidate -> candidate.withId(reader.readString())).toList());
+    }
+    return new RecordBody(
+        fields, Collections.unmodifiableMap(new TreeMap<>(conflicts)), deletedConcurrently);
   }
 
   private static List<Candidate> readCandidates(ByteReader reader) {

@@ -3,6 +3,7 @@ package io.curie.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
+import java.util.List;
 
 /**
  * Writes an encoded {@link RecordBody} in one pass, copying stored names and values without
@@ -74,8 +75,15 @@ public final class RecordBodyWriter {
     writer.writeBoolean(false);
   }
 
-  /** Returns the encoded body. */
+  /** Returns the encoded body, without ids for its candidates. */
   public byte[] finish(boolean deletedConcurrently) {
-    return writer.writeBoolean(false).writeBoolean(deletedConcurrently).toByteArray();
+    return finish(deletedConcurrently, List.of());
+  }
+
+  /** Returns the encoded body; {@code candidateIds} has one id per candidate, in written order. */
+  public byte[] finish(boolean deletedConcurrently, List<String> candidateIds) {
+    writer.writeBoolean(false).writeBoolean(deletedConcurrently);
+    candidateIds.forEach(writer::writeString);
+    return writer.toByteArray();
   }
 }

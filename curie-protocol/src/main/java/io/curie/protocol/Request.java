@@ -85,21 +85,43 @@ public sealed interface Request {
     }
   }
 
-  /** Removes what {@code context} saw of a record or, without one, what the site holds. */
+  /**
+   * Removes what {@code context} saw of a record or, without one, what the site holds. {@code
+   * require} and {@code overwrite} are as in an {@link Update}.
+   */
   record DeleteRecord(
-      String table, String key, byte @Nullable [] context, @Nullable IdempotencyKey idempotencyKey)
+      String table,
+      String key,
+      byte @Nullable [] context,
+      Requirement require,
+      boolean overwrite,
+      @Nullable IdempotencyKey idempotencyKey)
       implements RecordWrite {
     // Explicit, because a compact constructor loses @Nullable on arrays in the class file.
     public DeleteRecord(
         String table,
         String key,
         byte @Nullable [] context,
+        Requirement require,
+        boolean overwrite,
         @Nullable IdempotencyKey idempotencyKey) {
       checkRecordAddress(table, key);
+      Update.checkContext(context, require, overwrite);
       this.table = table;
       this.key = key;
       this.context = context;
+      this.require = require;
+      this.overwrite = overwrite;
       this.idempotencyKey = idempotencyKey;
+    }
+
+    /** Creates a delete that has no precondition and does not ask to overwrite. */
+    public DeleteRecord(
+        String table,
+        String key,
+        byte @Nullable [] context,
+        @Nullable IdempotencyKey idempotencyKey) {
+      this(table, key, context, Requirement.NONE, false, idempotencyKey);
     }
   }
 
@@ -246,7 +268,7 @@ public sealed interface Request {
   /**
    * Declares a table for all sites, idempotently; returns {@link Response.Done}.
    *
-   * @param requireContext null keeps the setting of an existing table; a new one has false
+   * @param requireContext null keeps the setting of an existing table; a new one has true
    */
   record PutTable(String table, @Nullable Boolean requireContext) implements TableRequest {
     public PutTable {

@@ -24,6 +24,7 @@ import io.curie.protocol.Request.UpdateRecord;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,12 @@ final class RequestCodec {
   private static final int AFTER_TAG = 21;
   private static final int DIGEST_BYTES = 16;
   private static final TaggedCodec<Request> CODEC = new TaggedCodec<>("request");
+
+  // The flags of a delete.
+  private static final int CONTEXT_FLAG = 1;
+  private static final int OVERWRITE_FLAG = 2;
+  private static final int REQUIREMENT_SHIFT = 2;
+  private static final List<Requirement> REQUIREMENTS = List.of(Requirement.values());
 
   static {
     registerWrites();
@@ -84,19 +91,7 @@ final class RequestCodec {
                 Utf8.readString(in),
                 Update.decode(in),
                 readIdempotencyKey(in)));
-    CODEC.register(
-        2,
-        DeleteRecord.class,
-        (request, out) -> {
-          out.writeString(request.table()).writeString(request.key());
-          Codecs.writeNullableBytes(request.context(), out);
-        },
-        in ->
-            new DeleteRecord(
-                Utf8.readString(in),
-                Utf8.readString(in),
-                Codecs.readNullableBytes(in),
-                readIdempotencyKey(in)));
+    CODEC.register(2, DeleteRecord.class, RequestCodec::writeDelete, RequestCodec::readDelete);
     CODEC.register(
         3,
         EraseRecord.class,
@@ -112,6 +107,34 @@ final class RequestCodec {
                 Utf8.readString(in),
                 in.readList(RequestCodec::readBulkOperation),
                 readIdempotencyKey(in)));
+  }
+
+  private static void writeDelete(DeleteRecord request, ByteWriter writer) {
+    byte[] context = request.context();
+    writer.writeString(request.table()).writeString(request.key());
+    writer.writeByte(
+        (context != null ? CONTEXT_FLAG : 0)
+            | (request.overwrite() ? OVERWRITE_FLAG : 0)
+            | (REQUIREMENTS.indexOf(request.require()) << REQUIREMENT_SHIFT));
+    if (context != null) {
+      writer.writeBytes(context);
+    }
+  }
+
+  private static DeleteRecord readDelete(ByteReader reader) {
+    String table = Utf8.readString(reader);
+    String key = Utf8.readString(reader);
+    int flags = reader.readByte();
+    if (flags >>> REQUIREMENT_SHIFT >= REQUIREMENTS.size()) {
+      throw new MalformedDataException("delete has an unknown flag");
+    }
+    return new DeleteRecord(
+        table,
+        key,
+        (flags & CONTEXT_FLAG) != 0 ? reader.readBytes() : null,
+        REQUIREMENTS.get(flags >>> REQUIREMENT_SHIFT),
+        (flags & OVERWRITE_FLAG) != 0,
+        readIdempotencyKey(reader));
   }
 
   private static void registerRecordReads() {

@@ -9,6 +9,9 @@ import java.util.TreeSet;
  * {@code equals}: elements are sorted and distinct, and a counter is written as a plain integer.
  */
 public record TypedValue(Type type, Value value) {
+  /** Covers 64 bits, and keeps a short text from expanding into a long integer. */
+  private static final int MAX_COUNTER_EXPONENT = 18;
+
   /** How a field merges. The ordinal is the type's code on the wire. */
   public enum Type {
     /** A register, or a map if the value is an object. */
@@ -30,6 +33,15 @@ public record TypedValue(Type type, Value value) {
     return new TypedValue(Type.PLAIN, value);
   }
 
+  void encode(ByteWriter writer) {
+    Codecs.writeEnum(type, writer);
+    value.encode(writer);
+  }
+
+  static TypedValue decode(ByteReader reader) {
+    return new TypedValue(Codecs.readEnum(Type.values(), reader), Value.decode(reader));
+  }
+
   private static Value normalizeSet(Value value) {
     if (!(value instanceof Value.ArrayValue array)) {
       throw CurieException.invalidRequest("a set must be an array");
@@ -47,6 +59,9 @@ public record TypedValue(Type type, Value value) {
   private static Value normalizeCounter(Value value) {
     if (value instanceof Value.NumberValue number) {
       BigDecimal amount = number.toBigDecimal();
+      if (amount.signum() != 0 && amount.scale() < -MAX_COUNTER_EXPONENT) {
+        throw CurieException.invalidRequest("a counter's exponent exceeds " + MAX_COUNTER_EXPONENT);
+      }
       if (amount.stripTrailingZeros().scale() <= 0) {
         return new Value.NumberValue(amount.toBigInteger().toString());
       }

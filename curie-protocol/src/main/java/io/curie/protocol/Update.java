@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,15 +15,26 @@ import org.jspecify.annotations.Nullable;
  * @param edits sorted by path; no path equals or is nested in another
  * @param keep whether to confirm a record that survived a concurrent delete
  * @param context from an earlier read of the record; limits the update to replacing what it saw
+ * @param overwrite whether an update without a context may replace existing values
  */
 public record Update(
-    List<FieldEdit> edits, boolean keep, byte @Nullable [] context, Requirement require) {
+    List<FieldEdit> edits,
+    boolean keep,
+    byte @Nullable [] context,
+    Requirement require,
+    boolean overwrite) {
+  private static final int KEEP_FLAG = 1;
+  private static final int OVERWRITE_FLAG = 2;
   private static final Comparator<FieldEdit> PATH_ORDER = Comparator.comparing(FieldEdit::path);
   private static final Requirement[] REQUIREMENTS = Requirement.values();
 
   // Explicit, because a compact constructor loses @Nullable on arrays in the class file.
   public Update(
-      List<FieldEdit> edits, boolean keep, byte @Nullable [] context, Requirement require) {
+      List<FieldEdit> edits,
+      boolean keep,
+      byte @Nullable [] context,
+      Requirement require,
+      boolean overwrite) {
     checkEntryCount(edits);
     FieldEdit[] sorted = edits.toArray(new FieldEdit[0]);
     Arrays.sort(sorted, PATH_ORDER);
@@ -33,12 +45,33 @@ public record Update(
       }
     }
     this.edits = List.of(sorted);
-    if (require == Requirement.UNCHANGED && context == null) {
-      throw CurieException.invalidRequest("require=unchanged needs a context");
+    checkContext(context, require, overwrite);
+    if (context == null) {
+      for (FieldEdit edit : sorted) {
+        if (edit instanceof FieldEdit.Discard) {
+          throw CurieException.invalidRequest("discard needs a context");
+        }
+      }
     }
     this.keep = keep;
     this.context = context;
     this.require = require;
+    this.overwrite = overwrite;
+  }
+
+  /** Creates an update that does not ask to overwrite. */
+  public Update(
+      List<FieldEdit> edits, boolean keep, byte @Nullable [] context, Requirement require) {
+    this(edits, keep, context, require, false);
+  }
+
+  static void checkContext(byte @Nullable [] context, Requirement require, boolean overwrite) {
+    if (require == Requirement.UNCHANGED && context == null) {
+      throw CurieException.invalidRequest("require=unchanged needs a context");
+    }
+    if (overwrite && context != null) {
+      throw CurieException.invalidRequest("overwrite cannot be combined with a context or an ETag");
+    }
   }
 
   private static void checkEntryCount(List<FieldEdit> edits) {
@@ -46,6 +79,12 @@ public record Update(
     for (FieldEdit edit : edits) {
       if (edit instanceof FieldEdit.EditElements elements) {
         entryCount += elements.added().size() + elements.removed().size();
+      } else if (edit instanceof FieldEdit.FormInput input) {
+        entryCount += countEntries(input.value());
+      } else if (edit instanceof FieldEdit.Put put) {
+        entryCount += countEntries(put.value());
+      } else if (edit instanceof FieldEdit.Discard discard) {
+        entryCount += 1 + discard.ids().size();
       } else {
         entryCount += edit instanceof FieldEdit.SetValue set ? countEntries(set.value()) : 1;
       }
@@ -57,6 +96,12 @@ public record Update(
               + " fields and set elements; the limit is "
               + Limits.MAX_UPDATE_ENTRY_COUNT);
     }
+  }
+
+  private static long countEntries(TypedValue typed) {
+    return typed.type() == TypedValue.Type.SET
+        ? typed.value().asList().size()
+        : countEntries(typed.value());
   }
 
   private static long countEntries(Value value) {
@@ -74,17 +119,24 @@ public record Update(
   }
 
   public void encode(ByteWriter writer) {
-    writer.writeList(edits, FieldEdit::encode).writeBoolean(keep);
+    writer.writeList(edits, FieldEdit::encode);
+    writer.writeByte((keep ? KEEP_FLAG : 0) | (overwrite ? OVERWRITE_FLAG : 0));
     Codecs.writeNullableBytes(context, writer);
     Codecs.writeEnum(require, writer);
   }
 
   public static Update decode(ByteReader reader) {
+    List<FieldEdit> edits = reader.readList(FieldEdit::decode);
+    int flags = reader.readByte();
+    if (flags > (KEEP_FLAG | OVERWRITE_FLAG)) {
+      throw new MalformedDataException("update has an unknown flag");
+    }
     return new Update(
-        reader.readList(FieldEdit::decode),
-        reader.readBoolean(),
+        edits,
+        (flags & KEEP_FLAG) != 0,
         Codecs.readNullableBytes(reader),
-        Codecs.readEnum(REQUIREMENTS, reader));
+        Codecs.readEnum(REQUIREMENTS, reader),
+        (flags & OVERWRITE_FLAG) != 0);
   }
 
   /**
@@ -95,6 +147,7 @@ public record Update(
     private final List<FieldEdit> edits = new ArrayList<>();
     private final Map<FieldPath, Elements> elementsByPath = new HashMap<>();
     private boolean keep;
+    private boolean overwrite;
     private byte @Nullable [] context;
     private Requirement require = Requirement.NONE;
 
@@ -147,6 +200,36 @@ public record Update(
       return this;
     }
 
+    /**
+     * Adds the inputs of a form, of which only the differences from the {@link #context}'s read are
+     * written. A {@link Set} creates a set if its field is absent.
+     */
+    public Builder form(Map<String, ?> inputsByPath) {
+      inputsByPath.forEach(
+          (path, input) -> {
+            var type = input instanceof Set<?> ? TypedValue.Type.SET : TypedValue.Type.PLAIN;
+            formInput(FieldPath.parse(path), new TypedValue(type, Value.from(input)));
+          });
+      return this;
+    }
+
+    public Builder formInput(FieldPath path, TypedValue value) {
+      edits.add(new FieldEdit.FormInput(path, value));
+      return this;
+    }
+
+    /** Discards the conflicting values with these {@code ids}; needs their read's context. */
+    public Builder discard(FieldPath path, List<String> ids) {
+      edits.add(new FieldEdit.Discard(path, ids));
+      return this;
+    }
+
+    /** Lets an update without a context replace whatever the site holds. */
+    public Builder overwrite(boolean overwrite) {
+      this.overwrite = overwrite;
+      return this;
+    }
+
     public Builder keep(boolean keep) {
       this.keep = keep;
       return this;
@@ -167,7 +250,7 @@ public record Update(
       elementsByPath.forEach(
           (path, elements) ->
               allEdits.add(new FieldEdit.EditElements(path, elements.added(), elements.removed())));
-      return new Update(allEdits, keep, context, require);
+      return new Update(allEdits, keep, context, require, overwrite);
     }
 
     private Elements getElements(FieldPath path) {

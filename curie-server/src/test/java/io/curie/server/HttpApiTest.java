@@ -110,7 +110,7 @@ final class HttpApiTest {
       GET    | T/records?limit=&cursor=      |                                  | Scan[table=cases, limit=100, cursor=null, fields=null, segment=ScanSegment[index=0, count=1]]
       GET    | T/conflicts?limit=10000       |                                  | ListConflicts[table=cases, limit=10000, cursor=null]
       GET    | T/changes?wait_s=0.5          |                                  | ReadChanges[table=cases, limit=100, cursor=null, waitMillis=500]
-      DELETE | T/records/erase               |                                  | DeleteRecord[table=cases, key=erase, context=null, idempotencyKey=null]
+      DELETE | T/records/erase               |                                  | DeleteRecord[table=cases, key=erase, context=null, require=NONE, overwrite=false, idempotencyKey=null]
       POST   | T/records/k/erase             | {}                               | EraseRecord[table=cases, key=k, idempotencyKey=null]
       POST   | T/multi-get                   | {"keys":["a"],"fields":null}     | MultiGet[table=cases, keys=[a], fields=null]
       PUT    | /v1/tables/t                  | {"require_context":true}         | PutTable[table=t, requireContext=true]

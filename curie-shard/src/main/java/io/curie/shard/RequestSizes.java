@@ -37,6 +37,9 @@ final class RequestSizes {
       case FieldEdit.EditElements elements ->
           estimateBytes(elements.added()) + estimateBytes(elements.removed());
       case FieldEdit.Put put -> OBJECT_BYTES + estimateBytes(put.value().value());
+      case FieldEdit.FormInput input -> OBJECT_BYTES + estimateBytes(input.value().value());
+      case FieldEdit.Discard discard ->
+          OBJECT_BYTES + discard.ids().stream().mapToLong(id -> OBJECT_BYTES + id.length()).sum();
       case FieldEdit.Unset _, FieldEdit.Increment _ -> OBJECT_BYTES;
     };
   }

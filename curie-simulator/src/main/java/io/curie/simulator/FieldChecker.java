@@ -132,6 +132,7 @@ final class FieldChecker {
           case FieldEdit.EditElements elements -> elements.removed().contains(value);
           case FieldEdit.Increment _ -> false;
           case FieldEdit.Put put -> !put.isConcurrent();
+          case FieldEdit.FormInput _, FieldEdit.Discard _ -> false;
         };
   }
 
@@ -143,7 +144,7 @@ final class FieldChecker {
           case FieldEdit.Increment increment -> Value.of(increment.amount());
           case FieldEdit.EditElements elements ->
               elements.added().isEmpty() ? null : elements.added().getFirst();
-          case FieldEdit.Unset _ -> null;
+          case FieldEdit.Unset _, FieldEdit.FormInput _, FieldEdit.Discard _ -> null;
           case FieldEdit.Put put -> put.value().value();
         };
       }

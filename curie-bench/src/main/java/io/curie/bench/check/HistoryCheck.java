@@ -186,7 +186,9 @@ public final class HistoryCheck {
     List<Call> readinessProbes =
         new ArrayList<>(List.of(CaseWorkload.createQuery(CaseWorkload.INDEX, "open")));
     for (Table table : Table.values()) {
-      first.sendUnrecorded(Call.of(Call.Kind.PUT_TABLE, table, "")).requireBody();
+      first
+          .sendUnrecorded(Call.of(Call.Kind.PUT_TABLE, table, "").with("/require_context", false))
+          .requireBody();
       readinessProbes.add(Call.of(Call.Kind.GET, table, "absent"));
     }
     first.sendUnrecorded(CaseWorkload.createIndexDefinition(CaseWorkload.INDEX)).requireBody();

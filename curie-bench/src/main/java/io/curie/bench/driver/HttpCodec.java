@@ -177,7 +177,9 @@ final class HttpCodec {
     for (FieldEdit edit : update.edits()) {
       String field = edit.path().toString();
       switch (edit) {
-        case FieldEdit.Put _ -> throw new IllegalArgumentException("put edits have no HTTP form");
+        case FieldEdit.Put _, FieldEdit.FormInput _, FieldEdit.Discard _ ->
+            throw new IllegalArgumentException(
+                "no workload uses " + edit.getClass().getSimpleName());
         case FieldEdit.SetValue set -> getSection.apply("set").put(field, set.value());
         case FieldEdit.Unset _ -> unsetFields.add(field);
         case FieldEdit.Increment increment ->

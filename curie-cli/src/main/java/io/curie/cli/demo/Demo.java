@@ -13,6 +13,7 @@ import io.curie.support.Parallel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -52,7 +53,7 @@ public final class Demo {
     }
 
     announce("Loading " + Cases.COUNT + " cases in site0, indexed by postcode and status");
-    sites.getFirst().send(ApiRequest.createTable(TABLE, false));
+    sites.getFirst().send(ApiRequest.createTable(TABLE, /* requireContext= */ null));
     sites.getFirst().send(ApiRequest.createIndex(TABLE, INDEX, List.of("postcode", "status")));
     writeCases(0, _ -> true, Cases::createRegistration);
     waitForConvergence();
@@ -85,13 +86,23 @@ public final class Demo {
     announce("Verified: no edit was lost, no deleted case came back, and all five sites agree");
   }
 
+  /** Reads the cases, and writes each that exists with the context of its read. */
   private void writeCases(int site, IntPredicate filter, IntFunction<JsonNode> createUpdate)
       throws IOException {
+    List<Integer> numbers = IntStream.range(0, Cases.COUNT).filter(filter).boxed().toList();
+    Map<String, String> contextsByKey = new HashMap<>();
+    scanCases(site)
+        .forEach(
+            record ->
+                contextsByKey.put(record.path("key").asText(), record.path("context").asText()));
     List<JsonNode> operations = new ArrayList<>();
-    for (int number : IntStream.range(0, Cases.COUNT).filter(filter).toArray()) {
-      JsonNode update = createUpdate.apply(number);
+    for (int number : numbers) {
+      String key = Cases.getKey(number);
       operations.add(
-          Json.createObject().put("key", Cases.getKey(number)).setAll(update.withObject("")));
+          Json.createObject()
+              .put("key", key)
+              .put("context", contextsByKey.get(key))
+              .setAll(createUpdate.apply(number).withObject("")));
     }
     sites.get(site).writeAll(TABLE, operations);
   }
@@ -125,13 +136,18 @@ public final class Demo {
     output.accept(table.toString());
   }
 
-  /** Compares a site with the outcome that the edits imply. */
-  private void checkSite(int site) throws IOException {
+  private List<JsonNode> scanCases(int site) throws IOException {
     List<JsonNode> records = new ArrayList<>();
     sites
         .get(site)
         .forEachPage(
             ApiRequest.scanRecords(TABLE), page -> page.path("records").forEach(records::add));
+    return records;
+  }
+
+  /** Compares a site with the outcome that the edits imply. */
+  private void checkSite(int site) throws IOException {
+    List<JsonNode> records = scanCases(site);
     for (JsonNode record : records) {
       check(
           record.path("key") + " merged as expected in site" + site,

@@ -4,11 +4,15 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.ScanSegment;
+import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.server.json.JsonRequests;
 import io.curie.server.json.JsonValues;
+import io.curie.server.json.JsonWrites;
+import io.curie.server.json.WriteCondition;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -25,6 +29,7 @@ final class Arguments {
   private final List<String> path;
   private final Map<String, String> query;
   private final HttpHeaders headers;
+  private final ConditionalHeaders conditionalHeaders;
   private final ByteBuffer body;
   private final Map<Integer, Response.Failure> invalidBulkOperations = new TreeMap<>();
 
@@ -32,6 +37,7 @@ final class Arguments {
     this.route = route;
     this.headers = headers;
     this.body = body;
+    conditionalHeaders = new ConditionalHeaders(headers);
     path = target.splitPath();
     query = target.parseQuery(route.queryParameters());
   }
@@ -40,6 +46,9 @@ final class Arguments {
     Request request = route.parser().apply(this);
     // Ignoring a body that the route did not consume, such as a delete's context, could lose data.
     JsonRequests.checkEmpty(parseOptionalBody());
+    if (request instanceof Request.Bulk || request instanceof Request.EraseRecord) {
+      conditionalHeaders.checkAbsent();
+    }
     List<byte[]> versions = new ArrayList<>();
     for (String header : headers.getAll("Curie-After")) {
       for (String version : header.split(",", -1)) {
@@ -52,16 +61,28 @@ final class Arguments {
   /** Returns the valid operations; {@link #completeResponse} reports the others. */
   List<Request.RecordWrite> parseBulkOperations() {
     String table = getTable();
-    List<Value> operations = JsonRequests.splitBulk(parseBody());
+    List<Value> operations = JsonWrites.splitBulk(parseBody());
     List<Request.RecordWrite> writes = new ArrayList<>();
     for (int i = 0; i < operations.size(); i++) {
       try {
-        writes.add(JsonRequests.parseBulkOperation(table, operations.get(i)));
+        writes.add(JsonWrites.parseBulkOperation(table, operations.get(i)));
       } catch (CurieException e) {
         invalidBulkOperations.put(i, Response.Failure.of(e));
       }
     }
     return writes;
+  }
+
+  Request parseUpdate() {
+    Update update = JsonWrites.parseUpdate(parseBody(), conditionalHeaders::applyTo);
+    return new Request.UpdateRecord(getTable(), getKey(), update, findIdempotencyKey());
+  }
+
+  Request parseDelete() {
+    var condition = new WriteCondition(findContext(), Requirement.NONE, getFlag("overwrite"));
+    return conditionalHeaders
+        .applyTo(condition)
+        .toDelete(getTable(), getKey(), findIdempotencyKey());
   }
 
   Response completeResponse(Response response) {
@@ -106,7 +127,7 @@ final class Arguments {
   }
 
   /** An empty context is an error, because a delete without one removes more. */
-  byte @Nullable [] findContext() {
+  private byte @Nullable [] findContext() {
     String text = query.get("context");
     return text == null ? null : JsonValues.parseOpaque("context", text);
   }
@@ -132,6 +153,14 @@ final class Arguments {
   long getWaitMillis() {
     Value.NumberValue seconds = findNumber("wait_s");
     return seconds == null ? 0 : Math.round(seconds.toBigDecimal().doubleValue() * 1000);
+  }
+
+  private boolean getFlag(String name) {
+    return switch (query.getOrDefault(name, "false")) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw CurieException.invalidRequest(name + " must be true or false");
+    };
   }
 
   private int getInteger(String name, int defaultValue) {

@@ -46,7 +46,9 @@ final class HttpReplies {
     var status = HttpResponseStatus.valueOf(JsonResponses.getHttpStatus(response));
     FullHttpResponse reply =
         create(status, HttpHeaderValues.APPLICATION_JSON, content.toByteArray());
-    if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
+    if (response instanceof Response.Found found) {
+      reply.headers().set(HttpHeaderNames.ETAG, ConditionalHeaders.formatEntityTag(found.record()));
+    } else if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
       reply.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     } else if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)
         || status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {

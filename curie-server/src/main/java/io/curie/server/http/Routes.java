@@ -25,15 +25,7 @@ final class Routes {
               RECORD,
               in -> new Request.Get(in.getTable(), in.getKey(), in.findFields()),
               "fields"),
-          new Route(
-              PATCH,
-              RECORD,
-              in ->
-                  new Request.UpdateRecord(
-                      in.getTable(),
-                      in.getKey(),
-                      JsonRequests.parseUpdate(in.parseBody()),
-                      in.findIdempotencyKey())),
+          new Route(PATCH, RECORD, Arguments::parseUpdate),
           new Route(
               POST,
               INDEX + "/query",
@@ -42,13 +34,7 @@ final class Routes {
               POST,
               INDEX + "/count",
               in -> JsonRequests.parseCount(in.getTable(), in.getIndex(), in.parseOptionalBody())),
-          new Route(
-              DELETE,
-              RECORD,
-              in ->
-                  new Request.DeleteRecord(
-                      in.getTable(), in.getKey(), in.findContext(), in.findIdempotencyKey()),
-              "context"),
+          new Route(DELETE, RECORD, Arguments::parseDelete, "context", "overwrite"),
           new Route(
               POST,
               RECORD + "/erase",

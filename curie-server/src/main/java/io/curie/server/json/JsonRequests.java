@@ -6,22 +6,14 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
-import io.curie.protocol.Requirement;
-import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts request bodies. Each method throws {@link CurieException} naming the faulty member. */
 public final class JsonRequests {
-  private static final List<String> UPDATE_MEMBERS =
-      List.of("set", "unset", "add", "remove", "increment", "keep", "context", "require");
-  private static final List<String> BULK_UPDATE_MEMBERS =
-      Stream.concat(Stream.of("key", "delete"), UPDATE_MEMBERS.stream()).toList();
-  private static final List<String> BULK_DELETE_MEMBERS = List.of("key", "delete", "context");
   private static final List<String> QUERY_MEMBERS =
       List.of("where", "limit", "cursor", "fields", "order");
   private static final List<String> CONDITION_MEMBERS = List.of("gt", "gte", "lt", "lte", "in");
@@ -31,58 +23,6 @@ public final class JsonRequests {
   /** Checks the body of an operation that takes no members. */
   public static void checkEmpty(Value body) {
     new JsonObject("body", body, List.of());
-  }
-
-  public static Update parseUpdate(Value body) {
-    return parseUpdate(new JsonObject("body", body, UPDATE_MEMBERS));
-  }
-
-  private static Update parseUpdate(JsonObject object) {
-    Update.Builder update = Update.builder();
-    object.getMap("set").forEach((name, value) -> update.set(FieldPath.parse(name), value));
-    object
-        .getMap("add")
-        .forEach(
-            (name, value) ->
-                update.add(FieldPath.parse(name), JsonObject.toList("each member of add", value)));
-    object
-        .getMap("remove")
-        .forEach(
-            (name, value) ->
-                update.remove(
-                    FieldPath.parse(name), JsonObject.toList("each member of remove", value)));
-    object
-        .getMap("increment")
-        .forEach(
-            (name, value) ->
-                update.increment(name, JsonObject.toLong("each member of increment", value)));
-    List<FieldPath> unsetPaths = object.findPaths("unset");
-    if (unsetPaths != null) {
-      unsetPaths.forEach(update::unset);
-    }
-    String requirement = object.findString("require");
-    if (requirement != null) {
-      update.require(Requirement.parse(requirement));
-    }
-    return update.keep(object.getFlag("keep")).context(object.findOpaque("context")).build();
-  }
-
-  /** Returns the operations of a bulk's body, each for {@link #parseBulkOperation}. */
-  public static List<Value> splitBulk(Value body) {
-    Value member = new JsonObject("body", body, List.of("operations")).get("operations");
-    List<Value> operations = JsonObject.toList("operations", member);
-    Limits.checkItemCount("operation count", operations.size());
-    return operations;
-  }
-
-  public static Request.RecordWrite parseBulkOperation(String table, Value operation) {
-    var object = new JsonObject("operation", operation, BULK_UPDATE_MEMBERS);
-    String key = JsonObject.toString("key", object.get("key"));
-    if (!object.getFlag("delete")) {
-      return new Request.UpdateRecord(table, key, parseUpdate(object), null);
-    }
-    var deletion = new JsonObject("operation with delete", operation, BULK_DELETE_MEMBERS);
-    return new Request.DeleteRecord(table, key, deletion.findOpaque("context"), null);
   }
 
   public static Request.MultiGet parseMultiGet(String table, Value body) {

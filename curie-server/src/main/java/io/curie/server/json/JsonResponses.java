@@ -7,6 +7,7 @@ import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
+import io.curie.protocol.Value;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes responses as the HTTP API's JSON. */
 public final class JsonResponses {
+  private static final Value.ObjectValue NO_FIELDS = new Value.ObjectValue(Map.of());
+
   private static final int OK = 200;
   private static final int MULTI_STATUS = 207;
 
@@ -161,9 +164,9 @@ public final class JsonResponses {
     json.writeStringField("key", record.key());
     json.writeFieldName("fields");
     JsonValues.writeEncoded(body, json);
+    RecordBody rest = RecordBody.decodeRest(NO_FIELDS, body);
     json.writeObjectFieldStart("conflicts");
-    for (Map.Entry<FieldPath, List<RecordBody.Candidate>> conflict :
-        RecordBody.readConflicts(body).entrySet()) {
+    for (Map.Entry<FieldPath, List<RecordBody.Candidate>> conflict : rest.conflicts().entrySet()) {
       writeObjects(
           conflict.getKey().toString(),
           conflict.getValue(),
@@ -172,10 +175,11 @@ public final class JsonResponses {
             JsonValues.write(candidate.value(), json);
             json.writeStringField("site", candidate.site());
             json.writeStringField("time", JsonValues.formatTime(candidate.timeMillis()));
+            json.writeStringField("id", candidate.id());
           });
     }
     json.writeEndObject();
-    json.writeBooleanField("deleted_concurrently", body.readBoolean());
+    json.writeBooleanField("deleted_concurrently", rest.deletedConcurrently());
     writeOpaque("context", record.context());
     writeOpaque("version", record.version());
   }

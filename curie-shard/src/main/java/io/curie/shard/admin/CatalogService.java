@@ -59,7 +59,7 @@ public final class CatalogService {
   }
 
   public void putTable(Request.PutTable request, Consumer<Response> callback) {
-    var table = new Catalog.Table(request.table(), Boolean.TRUE.equals(request.requireContext()));
+    var table = new Catalog.Table(request.table(), !Boolean.FALSE.equals(request.requireContext()));
     boolean isDefault = request.requireContext() == null;
     withCurrentCatalog(
         callback,

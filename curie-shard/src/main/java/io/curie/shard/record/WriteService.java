@@ -1,20 +1,14 @@
 package io.curie.shard.record;
 
 import io.curie.crdt.ContextAuthenticator;
-import io.curie.crdt.Mutation;
-import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.WriteCommand;
 import io.curie.partition.WriteId;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
-import io.curie.protocol.ErrorCode;
-import io.curie.protocol.FieldEdit;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
-import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
-import io.curie.protocol.Update;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -22,7 +16,6 @@ import io.curie.shard.rpc.SiteClient;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Turns write requests into commands and sends them to their partitions' leaders. */
 public final class WriteService {
@@ -32,13 +25,13 @@ public final class WriteService {
   }
 
   private final SiteClient siteClient;
-  private final ContextAuthenticator contextAuthenticator;
+  private final WriteCommandFactory commandFactory;
   private final UUID keySource;
   private long nextKeyNumber;
 
   public WriteService(SiteClient siteClient, ContextAuthenticator contextAuthenticator) {
     this.siteClient = siteClient;
-    this.contextAuthenticator = contextAuthenticator;
+    commandFactory = new WriteCommandFactory(contextAuthenticator);
     RandomGenerator random = siteClient.environment().random();
     keySource = new UUID(random.nextLong(), random.nextLong());
   }
@@ -65,56 +58,16 @@ public final class WriteService {
       int operationIndex,
       Consumer<? super Response.WriteResult> callback) {
     var key = RecordKey.of(table.name(), operation.key());
-    ReadContext context;
+    WriteCommand command;
     try {
-      context = authenticateContext(table, key, operation);
+      command = commandFactory.createCommand(table, key, operation, ids.get(operationIndex, key));
     } catch (CurieException e) {
       callback.accept(Response.Failure.of(e));
       return;
     }
-    var command =
-        new WriteCommand(key, toMutation(operation), context, ids.get(operationIndex, key));
     int partition = siteClient.getPartition(table.name(), operation.key());
     var request = new ReplicaRequest.WriteRecord(partition, command);
     new LeaderWrite(siteClient, request, callback).startAttempt();
-  }
-
-  private @Nullable ReadContext authenticateContext(
-      Catalog.Table table, RecordKey key, Request.RecordWrite operation) {
-    byte[] token =
-        switch (operation) {
-          case Request.UpdateRecord update -> update.update().context();
-          case Request.DeleteRecord delete -> delete.context();
-          case Request.EraseRecord _ -> null;
-        };
-    if (token != null) {
-      return contextAuthenticator.verify(key, token);
-    }
-    if (table.requiresContext() && needsContext(operation)) {
-      throw new CurieException(
-          ErrorCode.CONTEXT_REQUIRED,
-          "table " + table.name() + " requires a context, or require=absent to create a record");
-    }
-    return null;
-  }
-
-  /** A creation has no earlier read and replaces nothing, and an erasure ignores all contexts. */
-  private static boolean needsContext(Request.RecordWrite operation) {
-    return operation instanceof Request.UpdateRecord update
-        ? update.update().require() != Requirement.ABSENT && !replacesNothing(update.update())
-        : operation instanceof Request.DeleteRecord;
-  }
-
-  private static boolean replacesNothing(Update update) {
-    return !update.keep() && FieldEdit.Put.areAllConcurrent(update.edits());
-  }
-
-  private static Mutation toMutation(Request.RecordWrite operation) {
-    return switch (operation) {
-      case Request.UpdateRecord update -> Mutation.of(update.update());
-      case Request.DeleteRecord _ -> Mutation.DELETE;
-      case Request.EraseRecord _ -> Mutation.ERASE;
-    };
   }
 
   /** A request without a key gets one here, because this service retries it too. */

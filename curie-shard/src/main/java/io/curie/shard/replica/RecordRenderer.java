@@ -18,10 +18,11 @@ public record RecordRenderer(
     if (!record.isPresent()) {
       return null;
     }
+    List<FieldPath> projection = fields == null || fields.isEmpty() ? null : fields;
     return new RecordData(
         key.getKey(),
-        record.render(fields == null || fields.isEmpty() ? null : fields, siteNames),
-        contextAuthenticator.sign(key, record.getContext(partition.getSequences())),
+        record.render(projection, siteNames),
+        contextAuthenticator.sign(key, record.getContext(partition.getSequences(), projection)),
         tokens.signVersion(partition.getVersion()));
   }
 }

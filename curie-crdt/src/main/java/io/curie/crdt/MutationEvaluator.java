@@ -1,0 +1,220 @@
+package io.curie.crdt;
+
+import io.curie.crdt.Mutation.Protection;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.TypedValue;
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates one mutation against a record. Logs are replayed through it, so the result of a logged
+ * mutation must never change.
+ */
+final class MutationEvaluator {
+  /** Bounds the work of an update that repeats a long path for each of many elements. */
+  static final long MAX_EXPANDED_PATH_BYTES = 4L * Limits.MAX_BODY_BYTES;
+
+  /** The value of an existence entry that {@link Entry#confirmsFields}. */
+  private static final byte[] CONFIRMS_FIELDS = {1};
+
+  private final CrdtRecord record;
+  private final EntryReader reader;
+  private final @Nullable ReadContext context;
+  private final Protection protection;
+  private final boolean followsRead;
+  private final DeltaBuilder delta;
+
+  private MutationEvaluator(
+      CrdtRecord record,
+      @Nullable ReadContext context,
+      Requirement requirement,
+      Protection protection,
+      Stamp stamp,
+      long restartSequence) {
+    checkRequirement(record, context, requirement);
+    this.record = record;
+    this.protection = protection;
+    reader = record.openReader();
+    // An entity tag names no dots, but proves that its read observed the whole present record.
+    boolean isEntityTag =
+        requirement == Requirement.UNCHANGED
+            && context != null
+            && context.getFrontier().size() == 0;
+    this.context = isEntityTag ? null : context;
+    followsRead = context != null;
+    boolean mayReplace = followsRead || protection != Protection.VALUES;
+    delta = new DeltaBuilder(record, this.context, mayReplace, stamp, restartSequence);
+  }
+
+  static Delta evaluate(
+      CrdtRecord record,
+      Mutation mutation,
+      @Nullable ReadContext context,
+      Stamp stamp,
+      long restartSequence) {
+    if (record.isErased() && !(mutation instanceof Mutation.Erase)) {
+      throw new CurieException(ErrorCode.ERASED, "record was erased");
+    }
+    return switch (mutation) {
+      case Mutation.Edit edit ->
+          new MutationEvaluator(
+                  record, context, edit.require(), edit.protection(), stamp, restartSequence)
+              .evaluateEdits(edit);
+      case Mutation.Delete(Requirement requirement, Protection protection) ->
+          new MutationEvaluator(record, context, requirement, protection, stamp, restartSequence)
+              .evaluateDelete();
+      case Mutation.Erase _ -> {
+        var erasure = new DeltaBuilder(record, null, true, stamp, restartSequence);
+        if (!record.isErased()) {
+          erasure.add(EntryKey.ERASURE_KEY, DeltaBuilder.NO_VALUE);
+        }
+        yield erasure.build();
+      }
+    };
+  }
+
+  private static void checkRequirement(
+      CrdtRecord record, @Nullable ReadContext context, Requirement requirement) {
+    String failure =
+        switch (requirement) {
+          case NONE -> null;
+          case EXISTS -> record.isPresent() ? null : "require=exists, but the record is absent";
+          case ABSENT -> record.isPresent() ? "require=absent, but the record exists" : null;
+          case UNCHANGED ->
+              context != null && context.getIdDigest() == record.getSummary().idDigest()
+                  ? null
+                  : "require=unchanged, but the record changed since the context was read";
+        };
+    if (failure != null) {
+      throw new CurieException(ErrorCode.PRECONDITION_FAILED, failure);
+    }
+  }
+
+  private Delta evaluateDelete() {
+    delta.replace(EntryKey.ROOT_PATH);
+    return delta.build();
+  }
+
+  private Delta evaluateEdits(Mutation.Edit mutation) {
+    // A context comes from a read that found the record, so its update follows a concurrent delete.
+    boolean mayCreate = context == null || mutation.require() == Requirement.ABSENT;
+    if (FieldEdit.Put.areAllConcurrent(mutation.edits())) {
+      mayCreate = false;
+      delta.advanceTimestamp();
+    }
+    var assigner =
+        new ValueAssigner(
+            new Baseline(record, context, mutation.edits()), reader, delta, followsRead);
+    for (FieldEdit edit : mutation.edits()) {
+      switch (edit) {
+        case FieldEdit.Unset _ -> delta.replace(EntryKey.encodePath(edit.path()));
+        case FieldEdit.SetValue set -> setValue(assigner, edit, TypedValue.plain(set.value()));
+        case FieldEdit.Put put when !put.isConcurrent() -> setValue(assigner, edit, put.value());
+        case FieldEdit.Put put -> delta.addTypedValue(EntryKey.encodePath(put.path()), put.value());
+        case FieldEdit.FormInput input -> assigner.saveInput(resolvePath(edit), input.value());
+        case FieldEdit.Discard discard -> ConflictResolver.discardValues(discard, reader, delta);
+        case FieldEdit.EditElements elements -> editElements(resolvePath(edit), elements);
+        case FieldEdit.Increment increment -> {
+          byte[] path = resolvePath(edit);
+          resolveKind(path, EntryKey.COUNTER, "increment");
+          delta.incrementCounter(path, BigInteger.valueOf(increment.amount()));
+        }
+      }
+    }
+    updateExistenceEntry(mayCreate && !record.isPresent(), mutation.keep());
+    return delta.build();
+  }
+
+  /**
+   * The entry of a {@code keep} records that it confirmed fields. If a concurrent delete removes
+   * them all, the record is thereby listed as a conflict again, instead of remaining empty.
+   */
+  private void updateExistenceEntry(boolean isCreation, boolean keep) {
+    if (isCreation || (keep && protection == Protection.NONE)) {
+      writeExistenceEntry(DeltaBuilder.NO_VALUE);
+    } else if (keep || (reader.hasExistenceEntry() && reader.getEntry(0).confirmsFields())) {
+      if (record.isPresent() && delta.getResultDataSize() == 0) {
+        writeExistenceEntry(DeltaBuilder.NO_VALUE);
+      } else if (keep) {
+        writeExistenceEntry(CONFIRMS_FIELDS);
+      }
+    }
+  }
+
+  private void writeExistenceEntry(byte[] value) {
+    delta.clear(EntryKey.EXISTENCE_KEY);
+    delta.add(EntryKey.EXISTENCE_KEY, value);
+  }
+
+  private void setValue(ValueAssigner assigner, FieldEdit edit, TypedValue value) {
+    byte[] path = resolvePath(edit);
+    if (protection == Protection.NONE) {
+      delta.clear(path);
+      delta.addTypedValue(path, value);
+    } else {
+      assigner.setValue(path, value);
+    }
+  }
+
+  /** Returns the encoded path of {@code edit}, each of whose ancestors must be a map or absent. */
+  private byte[] resolvePath(FieldEdit edit) {
+    byte[] path = EntryKey.ROOT_PATH;
+    for (String name : edit.path().segments()) {
+      Entry first = path.length == 0 ? null : reader.findFirst(path);
+      if (first != null && first.getKindAt(path.length) > EntryKey.CHILD) {
+        throw createTypeError("a dotted name", EntryKey.MARKER, first.getKindAt(path.length));
+      }
+      path = EntryKey.appendName(path, name);
+    }
+    return path;
+  }
+
+  private void editElements(byte[] path, FieldEdit.EditElements edit) {
+    if ((long) path.length * (edit.added().size() + edit.removed().size())
+        > MAX_EXPANDED_PATH_BYTES) {
+      throw CurieException.tooLarge("field name of add or remove is too long for its elements");
+    }
+    resolveKind(path, EntryKey.ELEMENT, "add or remove");
+    for (Entry element : delta.createElements(path, edit.removed())) {
+      delta.clear(element.copyPrefix(element.keyLength()));
+    }
+    for (Entry element : delta.createElements(path, edit.added())) {
+      delta.clear(element.copyPrefix(element.keyLength()));
+      delta.add(element);
+    }
+  }
+
+  /**
+   * Checks that the field is absent or has a value of {@code kind}. Without protection, an edit of
+   * the displayed value removes the conflicting values of other types.
+   */
+  private void resolveKind(byte[] path, int kind, String operation) {
+    Entry first = reader.findFirst(path);
+    if (first == null) {
+      return;
+    }
+    if (first.getKindAt(path.length) != kind) {
+      if (reader.findFirst(EntryKey.appendKind(path, kind)) == null) {
+        throw createTypeError(operation, kind, first.getKindAt(path.length));
+      }
+    } else if (protection == Protection.NONE) {
+      for (int otherKind = kind + 1; otherKind <= EntryKey.REGISTER; otherKind++) {
+        delta.clear(EntryKey.appendKind(path, otherKind));
+      }
+    }
+  }
+
+  private static CurieException createTypeError(String operation, int expected, int actual) {
+    return new CurieException(
+        ErrorCode.TYPE_MISMATCH,
+        operation
+            + " needs a "
+            + EntryKey.getTypeName(expected)
+            + ", but the field is a "
+            + EntryKey.getTypeName(actual));
+  }
+}

@@ -1,0 +1,229 @@
+package io.curie.crdt;
+
+import com.google.common.hash.Hashing;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FieldPath;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * 64-bit fingerprints of what a read displayed. A record keeps no replaced values, so only they can
+ * tell a stale input of a form from one that the user changed. Not thread-safe.
+ *
+ * <p>There is one fingerprint for each register with its value, each set element, the type of each
+ * map, set and counter, the content summary of each map and set, and each field in conflict.
+ *
+ * <pre>
+ * observed values = boolean(has all elements) bytes(long*)
+ * </pre>
+ */
+final class ObservedValues {
+  /** Keeps a context within the limit on a request line. */
+  static final int MAX_COUNT = 4096;
+
+  /** Follows a path like a kind, but is not one. */
+  private static final int CONFLICT = EntryKey.ERASURE + 1;
+
+  private final boolean hasAllElements;
+  private final byte[] encoded;
+
+  /** Built on first use, because most contexts are never used for a write. */
+  private long @Nullable [] sorted;
+
+  private ObservedValues(boolean hasAllElements, byte[] encoded) {
+    this.hasAllElements = hasAllElements;
+    this.encoded = encoded;
+  }
+
+  /**
+   * Returns what a read of {@code fields}, or of all if that is null, displays. Beyond {@link
+   * #MAX_COUNT} fingerprints it omits the set elements, and returns null if that is not enough.
+   */
+  static @Nullable ObservedValues ofRead(CrdtRecord record, @Nullable List<FieldPath> fields) {
+    EntryReader reader = record.openReader();
+    var collector = new Collector(MAX_COUNT, record.hasConflicts());
+    if (fields != null) {
+      collector.addMembers(new Field(Renderer.selectFields(reader, fields), 0));
+    } else {
+      collector.addAllFields(reader, record.hasOrphanFloors());
+    }
+    return collector.isFull() ? null : collector.finish();
+  }
+
+  /** Returns all that the sorted {@code entries}, which have no orphan floor, display. */
+  static ObservedValues ofEntries(List<Entry> entries) {
+    var collector = new Collector(Integer.MAX_VALUE, true);
+    collector.addMembers(new Field(entries, 0));
+    return collector.finish();
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeBoolean(hasAllElements).writeBytes(encoded);
+  }
+
+  static ObservedValues decode(ByteReader reader) {
+    return new ObservedValues(reader.readBoolean(), reader.readBytes());
+  }
+
+  /** Returns whether {@link #containsElement} is exact; otherwise it is always false. */
+  boolean hasAllElements() {
+    return hasAllElements;
+  }
+
+  boolean containsRegister(Entry register) {
+    return encoded.length > 0 && contains(hashRegister(register));
+  }
+
+  boolean containsElement(Entry element) {
+    return contains(hashElement(element));
+  }
+
+  boolean containsConflict(byte[] path) {
+    return contains(hashType(path, CONFLICT));
+  }
+
+  /** Returns whether the field displayed {@code kind}: MARKER for a map, ELEMENT or COUNTER. */
+  boolean containsType(byte[] path, int kind) {
+    return encoded.length > 0 && contains(hashType(path, kind));
+  }
+
+  boolean containsMap(byte[] path, int memberCount) {
+    return contains(hashContent(hashType(path, EntryKey.MARKER), memberCount));
+  }
+
+  /** Returns whether the field displayed a set of exactly the sorted {@code elements}. */
+  boolean containsSet(byte[] path, List<Entry> elements) {
+    long sum = Arrays.stream(hashElements(elements)).sum();
+    return contains(hashContent(hashType(path, EntryKey.ELEMENT), sum));
+  }
+
+  private boolean contains(long fingerprint) {
+    if (sorted == null) {
+      sorted = new long[encoded.length / Long.BYTES];
+      ByteBuffer.wrap(encoded).asLongBuffer().get(sorted);
+      Arrays.sort(sorted);
+    }
+    return Arrays.binarySearch(sorted, fingerprint) >= 0;
+  }
+
+  private static long hashRegister(Entry register) {
+    return hashBytes(register.bytes(), register.offset(), register.getLength());
+  }
+
+  private static long hashElement(Entry element) {
+    return hashBytes(element.bytes(), element.offset(), element.keyLength());
+  }
+
+  /** Concurrent adds give an element several adjacent entries, which count once. */
+  private static long[] hashElements(List<Entry> elements) {
+    long[] hashes = new long[elements.size()];
+    int count = 0;
+    for (Entry element : elements) {
+      long hash = hashElement(element);
+      if (count == 0 || hashes[count - 1] != hash) {
+        hashes[count++] = hash;
+      }
+    }
+    return count == hashes.length ? hashes : Arrays.copyOf(hashes, count);
+  }
+
+  private static long hashType(byte[] path, int kind) {
+    return hashContent(hashBytes(path, 0, path.length), kind);
+  }
+
+  private static long hashContent(long hash, long content) {
+    return Summary.mixBits(hash + content);
+  }
+
+  private static long hashBytes(byte[] bytes, int offset, int length) {
+    return Hashing.farmHashFingerprint64().hashBytes(bytes, offset, length).asLong();
+  }
+
+  /** Visits the displayed values of fields. */
+  private static final class Collector {
+    private final long maxBytes;
+    private final boolean hasConflicts;
+    private final ByteWriter fields = new ByteWriter(256);
+    private final List<long[]> sets = new ArrayList<>();
+    private long elementCount;
+
+    Collector(int maxCount, boolean hasConflicts) {
+      maxBytes = (long) maxCount * Long.BYTES;
+      this.hasConflicts = hasConflicts;
+    }
+
+    boolean isFull() {
+      return fields.size() > maxBytes;
+    }
+
+    /** Hashes the plain entries in place, and decodes only the others. */
+    void addAllFields(EntryReader reader, boolean hasOrphanFloors) {
+      List<Entry> others = new ArrayList<>();
+      for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount(); segmentIndex++) {
+        Segment segment = reader.getSegment(segmentIndex);
+        long plain = reader.getPlainEntries(segmentIndex);
+        others.addAll(segment.select(~plain));
+        for (; plain != 0; plain &= plain - 1) {
+          int index = Long.numberOfTrailingZeros(plain);
+          int offset = segment.getKeyOffset(index);
+          fields.writeLong(
+              hashBytes(segment.getBytes(), offset, segment.getEndOffset(index) - offset));
+        }
+        if (isFull()) {
+          return;
+        }
+      }
+      addMembers(
+          new Field(hasOrphanFloors ? Entries.removeOrphanFloors(others, _ -> true) : others, 0));
+    }
+
+    /** Returns the number of members. */
+    int addMembers(Field map) {
+      List<Field> members = map.listChildren();
+      for (int index = 0; index < members.size() && !isFull(); index++) {
+        addField(members.get(index));
+      }
+      return members.size();
+    }
+
+    private void addField(Field field) {
+      Field value = field.getDisplayedValue();
+      Entry first = value.entries().getFirst();
+      long pathHash = hashBytes(first.bytes(), first.offset(), field.pathLength());
+      if (hasConflicts && !field.isSingleValued() && field.listDistinctValues().size() > 1) {
+        fields.writeLong(hashContent(pathHash, CONFLICT));
+      }
+      if (value.getKind() == EntryKey.REGISTER) {
+        fields.writeLong(hashRegister(first));
+        return;
+      }
+      long typeHash = hashContent(pathHash, value.isMap() ? EntryKey.MARKER : value.getKind());
+      fields.writeLong(typeHash);
+      if (value.isMap()) {
+        int memberCount = addMembers(value);
+        fields.writeLong(hashContent(typeHash, memberCount));
+      } else if (value.getKind() == EntryKey.ELEMENT) {
+        long[] elements = hashElements(value.entries());
+        fields.writeLong(hashContent(typeHash, Arrays.stream(elements).sum()));
+        sets.add(elements);
+        elementCount += elements.length;
+      }
+    }
+
+    ObservedValues finish() {
+      boolean hasAllElements = fields.size() + elementCount * Long.BYTES <= maxBytes;
+      if (hasAllElements) {
+        for (long[] elements : sets) {
+          for (long element : elements) {
+            fields.writeLong(element);
+          }
+        }
+      }
+      return new ObservedValues(hasAllElements, fields.toByteArray());
+    }
+  }
+}

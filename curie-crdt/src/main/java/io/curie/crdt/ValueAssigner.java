@@ -1,0 +1,301 @@
+package io.curie.crdt;
+
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Limits;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Value;
+import io.curie.protocol.ValueCodec;
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Assigns JSON values to fields without changing their types. JSON shows a set as an array and a
+ * counter as a number, so such a value becomes the edits that lead to it from the {@link Baseline}.
+ */
+final class ValueAssigner {
+  private final Baseline baseline;
+  private final EntryReader reader;
+  private final DeltaBuilder delta;
+  private final boolean followsRead;
+  private long expandedPathBytes;
+  private long elementCount;
+
+  /** Without {@code followsRead}, {@link #setValue} writes a value even if the field has it. */
+  ValueAssigner(Baseline baseline, EntryReader reader, DeltaBuilder delta, boolean followsRead) {
+    this.baseline = baseline;
+    this.reader = reader;
+    this.delta = delta;
+    this.followsRead = followsRead;
+  }
+
+  /** Replaces all observed values of the field, unless the read saw just {@code value}. */
+  void setValue(byte[] path, TypedValue value) {
+    if (!followsRead && reader.findFirst(path) == null) {
+      delta.addTypedValue(path, value);
+    } else if (!followsRead || !isUnchanged(path, value.value())) {
+      replaceValue(path, value, /* hasConcurrentObject= */ false);
+    }
+  }
+
+  /** Writes the leaves in which {@code input} differs from the value that the read displayed. */
+  void saveInput(byte[] path, TypedValue input) {
+    Value value = input.value();
+    if (isUnchangedRegister(path, value)) {
+      return;
+    }
+    List<Integer> kinds = baseline.listKinds(path).stream().limit(1).toList();
+    if (kinds.isEmpty()) {
+      if (isBlank(value)) {
+        return;
+      }
+      baseline.checkFieldsAreKnown();
+    } else if (value instanceof Value.NullValue && kinds.getFirst() != EntryKey.REGISTER) {
+      removeDisplayed(path);
+      return;
+    }
+    switch (chooseKind(path, input, kinds)) {
+      case EntryKey.ELEMENT -> assignElements(path, value);
+      case EntryKey.COUNTER -> assignCounter(path, value, kinds.isEmpty());
+      case EntryKey.REGISTER -> assignRegister(path, value);
+      default -> {
+        if (kinds.contains(EntryKey.REGISTER)) {
+          delta.replace(EntryKey.appendKind(path, EntryKey.REGISTER));
+        }
+        listOtherMembers(path, value.asMap()).forEach(this::removeDisplayed);
+        value
+            .asMap()
+            .forEach((name, member) -> saveInput(appendName(path, name), TypedValue.plain(member)));
+      }
+    }
+  }
+
+  private void replaceValue(byte[] path, TypedValue typed, boolean hasConcurrentObject) {
+    List<Integer> kinds = baseline.listKinds(path);
+    int kind = chooseKind(path, typed, kinds);
+    for (int otherKind : kinds) {
+      if (otherKind != kind) {
+        delta.replace(EntryKey.appendKind(path, otherKind));
+        if (otherKind == EntryKey.MARKER) {
+          delta.replace(EntryKey.appendKind(path, EntryKey.CHILD));
+        }
+      }
+    }
+    switch (kind) {
+      case EntryKey.ELEMENT -> assignElements(path, typed.value());
+      case EntryKey.COUNTER -> assignCounter(path, typed.value(), kinds.isEmpty());
+      case EntryKey.REGISTER -> assignRegister(path, typed.value());
+      default -> replaceObject(path, typed.value().asMap(), hasConcurrentObject);
+    }
+  }
+
+  /**
+   * Writes a whole object. An unchanged member that was replaced or removed since the read is left
+   * out, unless another whole object is concurrent: then each must be complete by itself.
+   */
+  private void replaceObject(
+      byte[] path, Map<String, Value> members, boolean hasConcurrentAncestor) {
+    byte[] markerKey = EntryKey.appendKind(path, EntryKey.MARKER);
+    boolean hasConcurrentObject =
+        hasConcurrentAncestor || !reader.list(markerKey).stream().allMatch(delta::isObserved);
+    delta.replace(markerKey);
+    delta.add(markerKey, DeltaBuilder.NO_VALUE);
+    listOtherMembers(path, members).forEach(delta::replace);
+    members.forEach(
+        (name, member) -> {
+          byte[] memberPath = appendName(path, name);
+          if (hasConcurrentObject
+              || !baseline.listEntries(memberPath).isEmpty()
+              || !isUnchanged(memberPath, member)) {
+            replaceValue(memberPath, TypedValue.plain(member), hasConcurrentObject);
+          }
+        });
+  }
+
+  /** Removes what the read displayed of a field. A read of some fields displays only those. */
+  private void removeDisplayed(byte[] path) {
+    ObservedValues values = baseline.getValues();
+    if (values.containsType(path, EntryKey.MARKER)) {
+      delta.replace(EntryKey.appendKind(path, EntryKey.MARKER));
+      listOtherMembers(path, Map.of())
+          .forEach(values.containsConflict(path) ? delta::replace : this::removeDisplayed);
+    } else if (values.containsType(path, EntryKey.ELEMENT)) {
+      delta.replace(EntryKey.appendKind(path, EntryKey.ELEMENT));
+    } else if (values.containsType(path, EntryKey.COUNTER)) {
+      delta.replace(EntryKey.appendKind(path, EntryKey.COUNTER));
+    } else {
+      byte[] key = EntryKey.appendKind(path, EntryKey.REGISTER);
+      if (baseline.listEntries(key).stream().anyMatch(values::containsRegister)) {
+        delta.replace(key);
+      }
+    }
+  }
+
+  private void assignRegister(byte[] path, Value value) {
+    delta.replace(EntryKey.appendKind(path, EntryKey.REGISTER));
+    delta.add(delta.createRegister(path, value));
+  }
+
+  private void assignElements(byte[] path, Value array) {
+    elementCount += array.asList().size();
+    if (elementCount > Limits.MAX_UPDATE_ENTRY_COUNT) {
+      throw CurieException.tooLarge(
+          "update has more than " + Limits.MAX_UPDATE_ENTRY_COUNT + " set elements");
+    }
+    List<Entry> elements = createElements(path, array);
+    ObservedValues values = baseline.getValues();
+    if (values.containsSet(path, elements)) {
+      return;
+    }
+    List<Entry> remaining = baseline.listEntries(EntryKey.appendKind(path, EntryKey.ELEMENT));
+    for (Entry element : Entries.listDistinctKeys(remaining)) {
+      if (!containsKey(elements, element)) {
+        delta.replace(element.copyPrefix(element.keyLength()));
+      }
+    }
+    List<Entry> added =
+        Entries.filter(
+            elements,
+            element -> !containsKey(remaining, element) && !values.containsElement(element));
+    if (!added.isEmpty()) {
+      baseline.checkElementsAreKnown(path, remaining);
+      added.forEach(delta::add);
+    }
+  }
+
+  private void assignCounter(byte[] path, Value number, boolean wasAbsent) {
+    BigInteger amount =
+        ((Value.NumberValue) number)
+            .toBigDecimal()
+            .toBigInteger()
+            .subtract(baseline.getCounterValue(path));
+    if (wasAbsent) {
+      delta.incrementCounter(path, amount);
+    } else if (amount.signum() != 0) {
+      delta.checkMayReplace();
+      delta.incrementCounter(path, amount);
+    }
+  }
+
+  /** Returns whether the read displayed exactly {@code value}, with no conflict in it. */
+  private boolean isUnchanged(byte[] path, Value value) {
+    ObservedValues values = baseline.getValues();
+    if (values.containsConflict(path)) {
+      return false;
+    }
+    if (value instanceof Value.ObjectValue object) {
+      return values.containsMap(path, object.members().size())
+          && object.members().entrySet().stream()
+              .allMatch(
+                  member -> isUnchanged(appendName(path, member.getKey()), member.getValue()));
+    }
+    if (values.containsType(path, EntryKey.ELEMENT)) {
+      return canHold(EntryKey.ELEMENT, value)
+          && values.containsSet(path, createElements(path, value));
+    }
+    if (values.containsType(path, EntryKey.COUNTER)) {
+      return value.equals(Value.from(baseline.getCounterValue(path)));
+    }
+    return isUnchangedRegister(path, value);
+  }
+
+  private boolean isUnchangedRegister(byte[] path, Value value) {
+    return canHold(EntryKey.REGISTER, value)
+        && baseline.getValues().containsRegister(delta.createRegister(path, value));
+  }
+
+  /**
+   * Returns the first of the observed {@code kinds} that can hold the value. A field that was
+   * absent joins a set or counter that was created since, and otherwise gets the value's own type.
+   */
+  private int chooseKind(byte[] path, TypedValue typed, List<Integer> kinds) {
+    Value value = typed.value();
+    for (int kind : kinds) {
+      if (canHold(kind, value)) {
+        return kind;
+      }
+    }
+    if (!kinds.isEmpty() && !(kinds.getFirst() == EntryKey.REGISTER && isNull(path))) {
+      throw new CurieException(
+          ErrorCode.TYPE_MISMATCH,
+          "value does not fit its field, which is a "
+              + EntryKey.getTypeName(kinds.getFirst())
+              + "; unset the field first to change its type");
+    }
+    Entry newer = reader.findFirst(path);
+    if (newer != null && canHold(newer.getKindAt(path.length), value)) {
+      return newer.getKindAt(path.length);
+    }
+    return switch (typed.type()) {
+      case SET -> EntryKey.ELEMENT;
+      case COUNTER -> EntryKey.COUNTER;
+      case PLAIN -> value instanceof Value.ObjectValue ? EntryKey.MARKER : EntryKey.REGISTER;
+    };
+  }
+
+  /** Returns whether the observed registers are all null, which an object may replace. */
+  private boolean isNull(byte[] path) {
+    return baseline.listEntries(EntryKey.appendKind(path, EntryKey.REGISTER)).stream()
+        .allMatch(register -> register.readValue().readByte() == ValueCodec.NULL);
+  }
+
+  /** Returns the paths of the map's observed members that {@code members} lacks. */
+  private List<byte[]> listOtherMembers(byte[] path, Map<String, Value> members) {
+    var map = new Field(reader.list(EntryKey.appendKind(path, EntryKey.CHILD)), path.length);
+    return map.listChildren().stream()
+        .filter(child -> !members.containsKey(child.getPath().segments().getLast()))
+        .map(child -> child.entries().getFirst().copyPrefix(child.pathLength()))
+        .toList();
+  }
+
+  private List<Entry> createElements(byte[] path, Value array) {
+    countExpandedPaths(path, array.asList().size());
+    return Entries.listDistinctKeys(delta.createElements(path, array.asList()));
+  }
+
+  private byte[] appendName(byte[] path, String name) {
+    countExpandedPaths(path, 1);
+    return EntryKey.appendName(path, name);
+  }
+
+  /** Unchanged values add nothing to the delta, so its size limit does not bound their work. */
+  private void countExpandedPaths(byte[] path, int count) {
+    expandedPathBytes += (long) path.length * count;
+    if (expandedPathBytes > MutationEvaluator.MAX_EXPANDED_PATH_BYTES) {
+      throw CurieException.tooLarge("field names are too long for their members and elements");
+    }
+  }
+
+  private static boolean canHold(int kind, Value value) {
+    return switch (kind) {
+      case EntryKey.ELEMENT ->
+          value instanceof Value.ArrayValue array
+              && array.elements().stream()
+                  .allMatch(
+                      each ->
+                          each instanceof Value.StringValue || each instanceof Value.NumberValue);
+      case EntryKey.COUNTER ->
+          value instanceof Value.NumberValue number
+              && number.toBigDecimal().stripTrailingZeros().scale() <= 0;
+      case EntryKey.REGISTER -> !(value instanceof Value.ObjectValue);
+      default -> value instanceof Value.ObjectValue;
+    };
+  }
+
+  /** Returns whether {@code value} is how a form shows an absent field. */
+  private static boolean isBlank(Value value) {
+    return switch (value) {
+      case Value.NullValue _ -> true;
+      case Value.StringValue text -> text.value().isEmpty();
+      case Value.ArrayValue array -> array.elements().isEmpty();
+      case Value.ObjectValue object -> object.members().isEmpty();
+      default -> false;
+    };
+  }
+
+  private static boolean containsKey(List<Entry> sorted, Entry entry) {
+    return Collections.binarySearch(sorted, entry, Entry::compareKey) >= 0;
+  }
+}

@@ -1,0 +1,295 @@
+package io.curie.crdt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.Mutation.Protection;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.RecordBody.Candidate;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Protected writes, forms and discards, on the records that random histories produce. */
+final class ProtectedWritePropertyTest {
+  @Test
+  void unchangedFormWritesNothingWhateverHappenedSinceItsRead() {
+    forEachRecord(
+        (history, replica) -> {
+          Replica read = replica.copy();
+          runSteps(history, 20);
+          Update.Builder form = Update.builder();
+          Update.Builder assignments = Update.builder();
+          for (var field : read.readFields().asMap().entrySet()) {
+            FieldPath path = FieldPath.of(field.getKey());
+            form.formInput(path, TypedValue.plain(field.getValue()));
+            if (read.read().conflicts().keySet().stream()
+                .noneMatch(each -> each.startsWith(path))) {
+              assignments.set(path, field.getValue());
+            }
+          }
+          assertThat(replica.save(form, read.getContext()).isEmpty()).isTrue();
+          assertThat(replica.save(assignments, read.getContext()).isEmpty()).isTrue();
+        });
+  }
+
+  @Test
+  void changedFormEqualsTheEditsThatItsUserMade() {
+    forEachRecord(
+        (history, replica) -> {
+          Replica read = replica.copy();
+          runSteps(history, history.random.nextInt(20));
+          var content = RecordContent.fromBody(read.record.render(null, Replica.SITE_NAMES));
+          Update.Builder edits = Update.builder();
+          Value form = editLeaves(List.of(), read.readFields(), content, edits, history.random);
+          Replica expected = replica.copy();
+          Replica actual = replica.copy();
+          actual.save(Update.builder().form(form.asMap()), read.getContext());
+          // An explicit edit fails if its field or an ancestor has another type by now.
+          if (tryWrite(() -> expected.save(edits, read.getContext()))) {
+            assertThat(actual.record.getDigest()).isEqualTo(expected.record.getDigest());
+          }
+        });
+  }
+
+  /** Returns {@code value} with random leaves changed, and adds these changes to {@code edits}. */
+  private static Value editLeaves(
+      List<String> segments,
+      Value value,
+      RecordContent content,
+      Update.Builder edits,
+      Random random) {
+    if (value instanceof Value.ObjectValue object) {
+      Map<String, Value> members = new HashMap<>(object.members());
+      members.replaceAll(
+          (name, member) ->
+              editLeaves(
+                  Stream.concat(segments.stream(), Stream.of(name)).toList(),
+                  member,
+                  content,
+                  edits,
+                  random));
+      return new Value.ObjectValue(members);
+    }
+    if (random.nextBoolean()) {
+      return value;
+    }
+    var path = new FieldPath(segments);
+    Value input = Value.of("input");
+    return switch (content.fields().getOrDefault(path, List.of()).getFirst().type()) {
+      case PLAIN -> {
+        edits.set(path, input);
+        yield input;
+      }
+      case COUNTER -> {
+        edits.increment(path, 7);
+        yield Value.of(value.asLong() + 7);
+      }
+      case SET -> {
+        List<Value> elements = new ArrayList<>(value.asList());
+        edits.remove(path, List.of(elements.set(0, input))).add(path, List.of(input));
+        yield Value.from(elements);
+      }
+    };
+  }
+
+  @Test
+  void writeWithoutContextRemovesOnlyTheElementsThatItNames() {
+    forEachRecord(
+        (history, replica) -> {
+          for (int count = 0; count < 20; count++) {
+            List<Entry> before = replica.record.openReader().listAll();
+            Mutation mutation = protect(history.mutations.createMutation());
+            tryWrite(() -> replica.write(mutation, null));
+            for (Entry entry : before) {
+              List<Entry> after =
+                  replica.record.openReader().list(entry.copyPrefix(entry.keyLength()));
+              if (entry.getKind() == EntryKey.REGISTER) {
+                assertThat(after).anyMatch(entry::hasSameValue);
+              } else if (!entry.isFloor() && !editsElementsOf(mutation, entry)) {
+                assertThat(after).isNotEmpty();
+              }
+            }
+          }
+        });
+  }
+
+  @Test
+  void discardLeavesTheKeptValueAndAllElseAndIsIdempotent() {
+    forEachRecord(
+        (_, replica) -> {
+          RecordBody before = replica.read();
+          before
+              .conflicts()
+              .forEach(
+                  (path, candidates) -> {
+                    for (Candidate kept : candidates) {
+                      Replica resolved = replica.copy();
+                      Update.Builder discard = discardOthers(path, candidates, kept);
+                      resolved.save(discard, replica.getContext());
+                      RecordBody after = resolved.read();
+                      assertThat(after.fields().get(path)).isEqualTo(kept.value());
+                      assertThat(after.conflicts()).doesNotContainKey(path);
+                      assertThat(resolved.save(discard, replica.getContext()).isEmpty()).isTrue();
+                      if (kept.equals(candidates.getFirst())) {
+                        assertThat(after.fields()).isEqualTo(before.fields());
+                        var others = new HashMap<>(before.conflicts());
+                        others.keySet().removeIf(path::startsWith);
+                        assertThat(after.conflicts()).containsAllEntriesOf(others);
+                      }
+                    }
+                  });
+        });
+  }
+
+  @Test
+  void oppositeResolutionsInTwoSitesLeaveAValue() {
+    forEachRecord(
+        (history, replica) ->
+            replica
+                .read()
+                .conflicts()
+                .forEach(
+                    (path, candidates) -> {
+                      // A map of only counters cannot be renewed either; see
+                      // journal/safe-writes.md.
+                      if (candidates.stream()
+                          .map(Candidate::id)
+                          .toList()
+                          .containsAll(List.of("map", "counter"))) {
+                        return;
+                      }
+                      Replica first = replica.copy();
+                      var second = new Replica((Actor.getSite(first.actor) + 1) % 5);
+                      second.join(first);
+                      for (Replica site : List.of(first, second)) {
+                        Candidate kept = candidates.get(history.random.nextInt(candidates.size()));
+                        site.save(discardOthers(path, candidates, kept), replica.getContext());
+                      }
+                      first.join(second);
+                      assertThat(first.read().fields().get(path)).isNotNull();
+                    }));
+  }
+
+  @Test
+  void deltasAndJoinsOfProtectedWritesConverge() {
+    forEachRecord(
+        (history, _) -> {
+          for (int step = 0; step < 40; step++) {
+            Replica replica = history.chooseReplica();
+            Replica read = replica.copy();
+            history.deliverDeltas(replica, history.random.nextInt(8));
+            Mutation mutation = createProtectedMutation(history, read);
+            tryWrite(() -> history.writeDelta(replica, mutation, read.getContext()));
+            if (replica.record.isPresent()) {
+              RecordBody body = replica.read();
+              assertThat(replica.record.hasConflicts())
+                  .isEqualTo(body.deletedConcurrently() || !body.conflicts().isEmpty());
+            }
+          }
+          Replica joined = history.chooseReplica().copy();
+          history.replicas.forEach(joined::join);
+          for (Replica replica : history.replicas) {
+            history.deliverDeltas(replica, Integer.MAX_VALUE);
+            assertThat(replica.record.getDigest()).isEqualTo(joined.record.getDigest());
+            assertThat(replica.record.hasConflicts()).isEqualTo(joined.record.hasConflicts());
+            assertThat(replica.record.getSummary())
+                .isEqualTo(Summary.of(replica.record.openReader().listAll()));
+          }
+        });
+  }
+
+  private static Mutation createProtectedMutation(RandomHistory history, Replica read) {
+    Random random = history.random;
+    List<FieldEdit> edits = new ArrayList<>();
+    if (read.record.hasConflicts() && random.nextInt(3) == 0) {
+      read.read()
+          .conflicts()
+          .forEach(
+              (path, candidates) -> {
+                if (edits.isEmpty() || !path.startsWith(edits.getLast().path())) {
+                  String id = candidates.get(random.nextInt(candidates.size())).id();
+                  edits.add(new FieldEdit.Discard(path, List.of(id)));
+                }
+              });
+      return new Mutation.Edit(edits, edits.isEmpty(), Requirement.NONE, Protection.VALUES);
+    }
+    Mutation mutation = protect(history.mutations.createMutation());
+    if (!(mutation instanceof Mutation.Edit update) || random.nextBoolean()) {
+      return mutation;
+    }
+    for (FieldEdit edit : update.edits()) {
+      edits.add(
+          edit instanceof FieldEdit.SetValue(FieldPath path, Value value)
+              ? new FieldEdit.FormInput(path, TypedValue.plain(value))
+              : edit);
+    }
+    return new Mutation.Edit(edits, update.keep(), Requirement.NONE, Protection.VALUES);
+  }
+
+  private static Mutation protect(Mutation mutation) {
+    return mutation instanceof Mutation.Edit edit
+        ? new Mutation.Edit(edit.edits(), edit.keep(), edit.require(), Protection.VALUES)
+        : new Mutation.Delete(Requirement.NONE, Protection.VALUES);
+  }
+
+  private static boolean editsElementsOf(Mutation mutation, Entry entry) {
+    return mutation instanceof Mutation.Edit update
+        && update.edits().stream()
+            .filter(FieldEdit.EditElements.class::isInstance)
+            .map(edit -> EntryKey.appendKind(EntryKey.encodePath(edit.path()), EntryKey.ELEMENT))
+            .anyMatch(entry::startsWith);
+  }
+
+  private static Update.Builder discardOthers(
+      FieldPath path, List<Candidate> candidates, Candidate kept) {
+    return Update.builder()
+        .discard(
+            path,
+            candidates.stream().filter(each -> !each.equals(kept)).map(Candidate::id).toList());
+  }
+
+  /** Returns false if a protection refused the write. */
+  private static boolean tryWrite(Runnable write) {
+    try {
+      write.run();
+      return true;
+    } catch (CurieException e) {
+      assertThat(e.getCode())
+          .isIn(ErrorCode.TYPE_MISMATCH, ErrorCode.CONTEXT_REQUIRED, ErrorCode.PRECONDITION_FAILED);
+      return false;
+    }
+  }
+
+  private static void forEachRecord(BiConsumer<RandomHistory, Replica> property) {
+    Seeds.runEach(
+        300,
+        seed -> {
+          var history = new RandomHistory(seed);
+          runSteps(history, 50);
+          Replica replica = history.chooseReplica();
+          if (replica.record.isPresent()) {
+            property.accept(history, replica);
+          }
+        });
+  }
+
+  private static void runSteps(RandomHistory history, int stepCount) {
+    for (int step = 0; step < stepCount; step++) {
+      history.runStep(history.chooseReplica());
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package io.curie.crdt;
+
+import static io.curie.crdt.RecordScenarioTest.assertFailure;
+import static io.curie.crdt.RecordScenarioTest.assertFields;
+import static io.curie.protocol.Update.builder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ProtectedWriteScenarioTest {
+  private final Replica siteA = new Replica(0);
+  private final Replica siteB = new Replica(1);
+
+  @ParameterizedTest(name = "usesForm={0}")
+  @ValueSource(booleans = {true, false})
+  void staleInputsRevertNothing(boolean usesForm) {
+    siteA.update(
+        builder()
+            .set("name", "Ana")
+            .set("status", "open")
+            .set("phone", "555")
+            .set("address", Map.of("city", "Rome", "flat", 1))
+            .add("symptoms", "cough", "fever")
+            .increment("contacts", 2));
+    converge();
+    ReadContext context = siteA.getContext();
+    Map<String, Object> inputs = new HashMap<>(siteA.readFields().asMap());
+    siteB.update(
+        builder()
+            .set("status", "closed")
+            .unset("phone")
+            .set("address.city", "Oslo")
+            .remove("symptoms", "cough")
+            .add("symptoms", "ache")
+            .increment("contacts", 10));
+    converge();
+
+    inputs.putAll(
+        Map.of(
+            "name",
+            "Anna",
+            "address",
+            Map.of("city", "Rome", "flat", 2),
+            "symptoms",
+            List.of("rash", "cough"),
+            "contacts",
+            3));
+    Update.Builder assignments = builder();
+    inputs.forEach(assignments::set);
+    siteA.save(usesForm ? builder().form(inputs) : assignments, context);
+    siteA.save(builder().add("symptoms", "zoster").increment("contacts", 1), null);
+
+    assertFields(
+        siteA,
+        Map.of(
+            "name",
+            "Anna",
+            "status",
+            "closed",
+            "address",
+            Map.of("city", "Oslo", "flat", 2),
+            "symptoms",
+            List.of("ache", "rash", "zoster"),
+            "contacts",
+            14));
+    assertThat(siteA.record.hasConflicts()).isFalse();
+  }
+
+  @Test
+  void formRemovesOnlyMembersThatItsReadDisplayed() {
+    siteA.update(builder().set("address", Map.of("city", "Rome", "flat", 1, "unread", 0)));
+    ReadContext context =
+        siteA.record.getContext(
+            siteA.sequences, FieldPath.parseAll(List.of("address.city", "address.flat")));
+    siteA.update(builder().set("address.newer", 0));
+    siteA.save(builder().form(Map.of("address", Map.of("city", "Rome"))), context);
+    assertFields(siteA, Map.of("address", Map.of("city", "Rome", "newer", 0, "unread", 0)));
+  }
+
+  @Test
+  void formSkipsBlankInputsOfAbsentFieldsAndCreatesDeclaredSets() {
+    siteA.update(builder().set("note", "old").increment("contacts", 1));
+    ReadContext context = siteA.getContext();
+    siteA.update(builder().set("phone", "555").add("tags", "newer"));
+    siteA.save(
+        builder()
+            .form(
+                Map.of(
+                    "note",
+                    "",
+                    "contacts",
+                    Value.NULL,
+                    "phone",
+                    "",
+                    "tags",
+                    List.of("mine"),
+                    "symptoms",
+                    Set.of("rash"))),
+        context);
+    siteA.save(builder().add("symptoms", "zoster"), null);
+    assertFields(
+        siteA,
+        Map.of(
+            "note",
+            "",
+            "phone",
+            "555",
+            "tags",
+            List.of("mine", "newer"),
+            "symptoms",
+            List.of("rash", "zoster")));
+  }
+
+  @Test
+  void inputThatALargeContextCannotClassifyIsRefused() {
+    List<Integer> elements =
+        new ArrayList<>(IntStream.range(0, ObservedValues.MAX_COUNT).boxed().toList());
+    siteA.update(builder().add("ids", elements.toArray()).set("status", "open"));
+    ReadContext context = siteA.getContext();
+    List<Integer> extended = new ArrayList<>(elements);
+    extended.add(-1);
+    siteA.update(builder().add("ids", -2));
+    siteA.save(builder().form(Map.of("ids", extended)), context);
+    siteA.update(builder().remove("ids", 0));
+
+    siteA.save(builder().form(Map.of("ids", elements, "status", "closed")), context);
+    assertFailure(
+        ErrorCode.PRECONDITION_FAILED,
+        () -> siteA.save(builder().form(Map.of("ids", extended)), context));
+    elements.set(0, -1);
+    elements.addFirst(-2);
+    assertFields(siteA, Map.of("ids", elements, "status", "closed"));
+  }
+
+  @Test
+  void contextWithoutValuesComparesWithTheObservedEntriesThatRemain() {
+    siteA.update(builder().set("a", 1).set("b", 1).set("c", 1));
+    ReadContext context = siteA.getContext().withoutValues();
+    siteA.update(builder().set("c", 2));
+    assertFailure(
+        ErrorCode.PRECONDITION_FAILED, () -> siteA.save(builder().form(Map.of("c", 1)), context));
+    assertThat(siteA.save(builder().form(Map.of("a", 1, "b", 3)), context).getEntries()).hasSize(1);
+    assertFields(siteA, Map.of("a", 1, "b", 3, "c", 2));
+  }
+
+  @Test
+  void fieldsKeepTheirTypesAndTheirConflictingTypes() {
+    siteA.update(builder().add("set", "x").increment("map.counter", 1).set("text", "t"));
+    siteB.update(builder().set("set", "register"));
+    converge();
+    for (Update.Builder update :
+        List.of(
+            builder().set("map.counter", "2"),
+            builder().set("map", Map.of("counter", 1.5)),
+            builder().set("map", 1),
+            builder().set("text", Map.of()))) {
+      assertFailure(ErrorCode.TYPE_MISMATCH, () -> siteA.save(update, siteA.getContext()));
+    }
+    siteA.save(builder().add("set", "y"), null);
+    assertThat(RecordScenarioTest.listConflictValues(siteA, "set"))
+        .containsExactly(Value.from(List.of("x", "y")), Value.of("register"));
+  }
+
+  @Test
+  void objectThatIsNotDisplayedStillEditsItsSetsAndCounters() {
+    siteA.update(builder().add("lab.tests", "a").increment("lab.count", 5));
+    converge();
+    siteA.save(
+        builder().set("lab", Map.of("name", "A", "tests", List.of("a", "b"), "count", 6)),
+        siteA.getContext());
+    siteB.clockMillis += 100;
+    siteB.save(
+        builder().set("lab", Map.of("name", "B", "tests", List.of("a"), "count", 7)),
+        siteB.getContext());
+    converge();
+    assertFields(siteA, Map.of("lab", Map.of("name", "B", "tests", List.of("a", "b"), "count", 8)));
+  }
+
+  @Test
+  void staleDiscardRestoresNothingAndSparesNewerValues() {
+    siteA.update(builder().add("f", "x", "y"));
+    siteB.update(builder().set("f", "first"));
+    siteA.join(siteB);
+    ReadContext context = siteA.getContext();
+    Update.Builder discard = createDiscard("f", 1);
+    siteA.save(builder().remove("f", "x"), null);
+    assertThat(siteA.save(discard, context).getEntries()).isEmpty();
+    siteA.receive(siteB.update(builder().set("f", "second")));
+    siteA.save(discard, context);
+    assertThat(RecordScenarioTest.listConflictValues(siteA, "f"))
+        .containsExactly(Value.from(List.of("y")), Value.of("second"));
+  }
+
+  @Test
+  void discardOfTheLastValueIsRefused() {
+    siteA.update(builder().set("f", 1));
+    siteB.update(builder().set("f", 2));
+    converge();
+    ReadContext context = siteA.getContext();
+    Update.Builder opposite = createDiscard("f", 0);
+    siteA.save(createDiscard("f", 1), context);
+    assertFailure(ErrorCode.PRECONDITION_FAILED, () -> siteA.save(opposite, context));
+  }
+
+  @Test
+  void keepConcurrentWithDeleteStaysListedUntilConfirmed() {
+    siteB.receive(siteA.update(builder().set("a", 1)));
+    siteA.write(Mutation.DELETE, null);
+    siteB.update(builder().set("b", 2));
+    converge();
+    siteA.save(builder().keep(true), siteA.getContext());
+    assertThat(siteA.record.hasConflicts()).isFalse();
+    Replica emptied = siteA.copy();
+    emptied.save(builder().unset("b"), emptied.getContext());
+    assertThat(emptied.record.hasConflicts()).isFalse();
+
+    siteA.receive(siteB.write(Mutation.DELETE, siteB.getContext()));
+    converge();
+    for (Replica site : List.of(siteA, siteB)) {
+      assertThat(site.record.hasConflicts()).isTrue();
+      assertThat(site.read().deletedConcurrently()).isTrue();
+    }
+    siteB.receive(siteA.save(builder().keep(true), siteA.getContext()));
+    assertThat(siteB.record.hasConflicts()).isFalse();
+  }
+
+  private Update.Builder createDiscard(String name, int index) {
+    FieldPath path = FieldPath.of(name);
+    return builder()
+        .discard(
+            path, List.of(siteA.read().conflicts().getOrDefault(path, List.of()).get(index).id()));
+  }
+
+  private void converge() {
+    Replica.converge(siteA, siteB);
+  }
+}

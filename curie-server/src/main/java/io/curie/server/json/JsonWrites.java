@@ -1,0 +1,139 @@
+package io.curie.server.json;
+
+import io.curie.protocol.CurieException;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the bodies of writes. Each method throws {@link CurieException} naming the faulty
+ * member.
+ */
+public final class JsonWrites {
+  private static final List<String> UPDATE_MEMBERS =
+      List.of(
+          "set",
+          "unset",
+          "add",
+          "remove",
+          "increment",
+          "form",
+          "types",
+          "discard",
+          "keep",
+          "context",
+          "require",
+          "overwrite");
+  private static final List<String> BULK_UPDATE_MEMBERS =
+      Stream.concat(Stream.of("key", "delete"), UPDATE_MEMBERS.stream()).toList();
+  private static final List<String> BULK_DELETE_MEMBERS =
+      List.of("key", "delete", "context", "require", "overwrite");
+
+  private JsonWrites() {}
+
+  /** Parses an update, whose condition {@code applyHeaders} completes. */
+  public static Update parseUpdate(Value body, UnaryOperator<WriteCondition> applyHeaders) {
+    var object = new JsonObject("body", body, UPDATE_MEMBERS);
+    return parseEdits(object, applyHeaders.apply(parseCondition(object)));
+  }
+
+  /** Returns the operations of a bulk's body, each for {@link #parseBulkOperation}. */
+  public static List<Value> splitBulk(Value body) {
+    Value member = new JsonObject("body", body, List.of("operations")).get("operations");
+    List<Value> operations = JsonObject.toList("operations", member);
+    Limits.checkItemCount("operation count", operations.size());
+    return operations;
+  }
+
+  public static Request.RecordWrite parseBulkOperation(String table, Value operation) {
+    var object = new JsonObject("operation", operation, BULK_UPDATE_MEMBERS);
+    String key = JsonObject.toString("key", object.get("key"));
+    if (!object.getFlag("delete")) {
+      return new Request.UpdateRecord(table, key, parseEdits(object, parseCondition(object)), null);
+    }
+    var deletion = new JsonObject("operation with delete", operation, BULK_DELETE_MEMBERS);
+    return parseCondition(deletion).toDelete(table, key, null);
+  }
+
+  private static WriteCondition parseCondition(JsonObject object) {
+    String requirement = object.findString("require");
+    return new WriteCondition(
+        object.findOpaque("context"),
+        requirement == null ? Requirement.NONE : Requirement.parse(requirement),
+        object.getFlag("overwrite"));
+  }
+
+  private static Update parseEdits(JsonObject object, WriteCondition condition) {
+    Update.Builder update = Update.builder();
+    forEachField(object, "set", update::set);
+    forEachField(
+        object,
+        "add",
+        (path, value) -> update.add(path, JsonObject.toList("each member of add", value)));
+    forEachField(
+        object,
+        "remove",
+        (path, value) -> update.remove(path, JsonObject.toList("each member of remove", value)));
+    forEachField(
+        object,
+        "increment",
+        (path, value) ->
+            update.increment(path, JsonObject.toLong("each member of increment", value)));
+    forEachField(
+        object,
+        "discard",
+        (path, value) ->
+            update.discard(path, JsonObject.toStrings("each member of discard", value)));
+    List<FieldPath> unsetPaths = object.findPaths("unset");
+    if (unsetPaths != null) {
+      unsetPaths.forEach(update::unset);
+    }
+    parseForm(object.getMap("form"), object.getMap("types"), update);
+    return update
+        .keep(object.getFlag("keep"))
+        .context(condition.context())
+        .require(condition.require())
+        .overwrite(condition.overwrite())
+        .build();
+  }
+
+  private static void forEachField(
+      JsonObject object, String member, BiConsumer<FieldPath, Value> action) {
+    object.getMap(member).forEach((name, value) -> action.accept(FieldPath.parse(name), value));
+  }
+
+  private static void parseForm(
+      Map<String, Value> inputs, Map<String, Value> types, Update.Builder update) {
+    if (!inputs.keySet().containsAll(types.keySet())) {
+      throw CurieException.invalidRequest("each member of types must be a member of form");
+    }
+    inputs.forEach(
+        (name, value) ->
+            update.formInput(
+                FieldPath.parse(name),
+                value instanceof Value.NullValue
+                    ? TypedValue.plain(value)
+                    : new TypedValue(parseType(types.get(name)), value)));
+  }
+
+  private static TypedValue.Type parseType(@Nullable Value name) {
+    if (name == null) {
+      return TypedValue.Type.PLAIN;
+    }
+    return switch (JsonObject.toString("each member of types", name)) {
+      case "set" -> TypedValue.Type.SET;
+      case "counter" -> TypedValue.Type.COUNTER;
+      default -> throw CurieException.invalidRequest("each member of types must be set or counter");
+    };
+  }
+}

@@ -1,0 +1,78 @@
+package io.curie.shard.record;
+
+import io.curie.crdt.ContextAuthenticator;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.Mutation.Protection;
+import io.curie.crdt.ReadContext;
+import io.curie.crdt.RecordKey;
+import io.curie.partition.WriteCommand;
+import io.curie.partition.WriteId;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Update;
+import io.curie.shard.catalog.Catalog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the command of a write, with all that its evaluation needs from the table's definition.
+ */
+record WriteCommandFactory(ContextAuthenticator contextAuthenticator) {
+  /**
+   * Returns the command of {@code operation}.
+   *
+   * @throws CurieException if its context is not authentic
+   */
+  WriteCommand createCommand(
+      Catalog.Table table, RecordKey key, Request.RecordWrite operation, WriteId id) {
+    return switch (operation) {
+      case Request.UpdateRecord request -> {
+        Update update = request.update();
+        Protection protection = chooseProtection(table, update);
+        boolean comparesValues =
+            update.context() != null
+                && protection != Protection.NONE
+                && update.edits().stream().anyMatch(Mutation::isAssignment);
+        ReadContext context = parseContext(key, update.context(), update.require(), comparesValues);
+        yield new WriteCommand(key, Mutation.of(update, protection), context, id);
+      }
+      case Request.DeleteRecord delete -> {
+        boolean isProtected = table.requiresContext() && !delete.overwrite();
+        var mutation =
+            new Mutation.Delete(
+                delete.require(), isProtected ? Protection.VALUES : Protection.NONE);
+        ReadContext context =
+            parseContext(key, delete.context(), delete.require(), /* comparesValues= */ false);
+        yield new WriteCommand(key, mutation, context, id);
+      }
+      case Request.EraseRecord _ -> new WriteCommand(key, Mutation.ERASE, null, id);
+    };
+  }
+
+  /** Saving a form and resolving a conflict follow the same rules in every table. */
+  private static Protection chooseProtection(Catalog.Table table, Update update) {
+    if (table.requiresContext()) {
+      return update.overwrite() ? Protection.TYPES : Protection.VALUES;
+    }
+    for (FieldEdit edit : update.edits()) {
+      if (edit instanceof FieldEdit.FormInput || edit instanceof FieldEdit.Discard) {
+        return Protection.TYPES;
+      }
+    }
+    return update.keep() && update.edits().isEmpty() ? Protection.TYPES : Protection.NONE;
+  }
+
+  private @Nullable ReadContext parseContext(
+      RecordKey key, byte @Nullable [] token, Requirement requirement, boolean comparesValues) {
+    if (token == null) {
+      return null;
+    }
+    if (requirement == Requirement.UNCHANGED
+        && token.length == ContextAuthenticator.ENTITY_TAG_BYTES) {
+      return ContextAuthenticator.parseEntityTag(key, token);
+    }
+    ReadContext context = contextAuthenticator.verify(key, token);
+    return comparesValues ? context : context.withoutValues();
+  }
+}
