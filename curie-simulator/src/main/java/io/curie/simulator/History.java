@@ -188,7 +188,7 @@ final class History {
   }
 
   Write.Context createContext(RecordData record) {
-    return new Write.Context(record.context(), getTrace(record));
+    return new Write.Context(record.context(), getTrace(record), record.decodeBody());
   }
 
   private boolean mayBeDeleted(int site, KeyHistory key, Write write) {

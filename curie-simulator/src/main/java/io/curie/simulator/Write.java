@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.IdempotencyKey;
+import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
@@ -23,7 +24,7 @@ final class Write {
   }
 
   /** A read whose context a later write can use. */
-  record Context(byte[] token, Set<Write> trace) {}
+  record Context(byte[] token, Set<Write> trace, RecordBody body) {}
 
   final int id;
   final int site;
@@ -31,6 +32,10 @@ final class Write {
   final String key;
   final Kind kind;
   final List<FieldEdit> edits;
+
+  /** What the request holds: {@link #edits}, or a form that must have the same effect. */
+  private final List<FieldEdit> requestEdits;
+
   final Requirement requirement;
   final @Nullable Context context;
   final long startNanos;
@@ -60,9 +65,14 @@ final class Write {
     this.causes = causes;
     key = content.key();
     kind = content.kind();
-    edits = content.edits();
     requirement = content.requirement();
     context = content.context();
+    Form form =
+        context != null && kind == Kind.UPDATE && id % 3 == 0
+            ? new Form(context.body(), content.edits())
+            : null;
+    edits = form == null ? content.edits() : form.expectedEdits;
+    requestEdits = form == null ? edits : form.inputs;
     wipeCount = cluster.getWipeCount(site);
     startNanos = cluster.getEvents().getNowNanos();
   }
@@ -73,7 +83,7 @@ final class Write {
       case DELETE -> new Request.DeleteRecord(Schema.TABLE, key, token, idempotencyKey);
       case ERASE -> new Request.EraseRecord(Schema.TABLE, key, idempotencyKey);
       case UPDATE -> {
-        List<FieldEdit> allEdits = new ArrayList<>(edits);
+        List<FieldEdit> allEdits = new ArrayList<>(requestEdits);
         allEdits.add(new FieldEdit.EditElements(Schema.TRACE, List.of(Value.of(id)), List.of()));
         var update = new Update(allEdits, false, token, requirement);
         yield new Request.UpdateRecord(Schema.TABLE, key, update, idempotencyKey);

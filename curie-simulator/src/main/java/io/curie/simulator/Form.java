@@ -1,0 +1,74 @@
+package io.curie.simulator;
+
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.RecordBody.Candidate;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A user's edits as a web application sends them: with every other field that it read, which must
+ * have no effect, and with a discard of the hidden values of {@link Schema#NOTE}.
+ */
+final class Form {
+  /** What the request holds. */
+  final List<FieldEdit> inputs = new ArrayList<>();
+
+  /** What the request must do. */
+  final List<FieldEdit> expectedEdits = new ArrayList<>();
+
+  private final RecordBody read;
+
+  Form(RecordBody read, List<FieldEdit> edits) {
+    this.read = read;
+    edits.forEach(this::addEdit);
+    for (FieldPath path : Schema.FIELDS) {
+      Value value = read.fields().get(path);
+      if (value != null
+          && !path.equals(Schema.TRACE)
+          && edits.stream().noneMatch(edit -> edit.path().startsWith(path))) {
+        addUneditedField(path, value);
+      }
+    }
+  }
+
+  private void addEdit(FieldEdit edit) {
+    Value before = read.fields().get(edit.path());
+    TypedValue after =
+        switch (edit) {
+          case FieldEdit.SetValue set when set.value().isScalar() -> TypedValue.plain(set.value());
+          case FieldEdit.Increment(_, long amount) ->
+              new TypedValue(
+                  TypedValue.Type.COUNTER,
+                  Value.of((before == null ? 0 : before.asLong()) + amount));
+          case FieldEdit.EditElements set -> {
+            List<Value> elements = new ArrayList<>(before == null ? List.of() : before.asList());
+            elements.removeAll(set.removed());
+            elements.addAll(set.added());
+            yield new TypedValue(TypedValue.Type.SET, Value.from(elements));
+          }
+          default -> null;
+        };
+    inputs.add(after == null ? edit : new FieldEdit.FormInput(edit.path(), after));
+    if (after == null || !after.value().equals(before)) {
+      expectedEdits.add(edit);
+    }
+  }
+
+  private void addUneditedField(FieldPath path, Value value) {
+    List<Candidate> conflict = read.conflicts().get(path);
+    if (conflict == null || !path.equals(Schema.NOTE)) {
+      inputs.add(new FieldEdit.FormInput(path, TypedValue.plain(value)));
+      return;
+    }
+    List<Candidate> hidden = conflict.subList(1, conflict.size());
+    inputs.add(new FieldEdit.Discard(path, hidden.stream().map(Candidate::id).toList()));
+    // Notes are unique, so a discard removes values as if they were the elements of a set.
+    expectedEdits.add(
+        new FieldEdit.EditElements(
+            path, List.of(), hidden.stream().map(Candidate::value).toList()));
+  }
+}
