@@ -5,12 +5,16 @@ import io.curie.storage.StoreKeys;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** A cursor in key order. It reads a leaf's block only when it needs one of its postings. */
+/**
+ * A cursor over the visible postings in key order, without their tags. It reads a leaf's block only
+ * when it needs one of its postings.
+ */
 final class AscendingCursor implements PostingCursor {
   private final PostingView view;
   private final LeafList leaves;
   private final StepBudget budget;
   private final byte[] end;
+  private final boolean includesHidden;
 
   /** No remaining posting is below this key. */
   private byte[] start;
@@ -21,6 +25,14 @@ final class AscendingCursor implements PostingCursor {
   private @Nullable BlockMerger postings;
 
   AscendingCursor(PostingView view, TermRange range, StepBudget budget) {
+    this(view, range, budget, false);
+  }
+
+  /**
+   * If {@code includesHidden}, {@link #next} returns the postings of both {@link RecordVersions}.
+   */
+  AscendingCursor(PostingView view, TermRange range, StepBudget budget, boolean includesHidden) {
+    this.includesHidden = includesHidden;
     this.view = view;
     this.budget = budget;
     leaves = view.leaves();
@@ -38,7 +50,7 @@ final class AscendingCursor implements PostingCursor {
     Posting posting = reader.toPosting();
     reader.advance();
     budget.chargePosting();
-    return posting;
+    return posting.hasTag() ? posting.withTag(0) : posting;
   }
 
   @Override
@@ -65,7 +77,7 @@ final class AscendingCursor implements PostingCursor {
     long postingCount = 0;
     while (true) {
       BlockMerger leafPostings = readLeaf();
-      if (!leaves.get(leafIndex).mayHaveFlags(stopFlags)) {
+      if (!leaves.get(leafIndex).mayHaveFlags(stopFlags | Posting.TAGS)) {
         postingCount += leafPostings.countBelow(bound, partitions);
       }
       for (BlockReader posting = leafPostings.peek();
@@ -74,7 +86,7 @@ final class AscendingCursor implements PostingCursor {
         if ((posting.getFlags() & stopFlags) != 0 || !posting.isBelow(bound)) {
           return postingCount;
         }
-        postingCount += partitions.get(posting.getPartition()) ? 1 : 0;
+        postingCount += partitions.get(posting.getPartition()) && view.isVisible(posting) ? 1 : 0;
         posting.advance();
       }
       if (!hasNextLeafBelow(bound)) {
@@ -86,19 +98,37 @@ final class AscendingCursor implements PostingCursor {
       boolean selectsAll = leaves.isCoveredBy(partitions);
       while (++leafIndex < lastIndex && !leaves.get(leafIndex).mayHaveFlags(stopFlags)) {
         Leaf leaf = leaves.get(leafIndex);
-        postingCount += selectsAll ? leaf.getPostingCount() : leaf.countPostings(partitions);
+        postingCount +=
+            selectsAll && !leaf.mayHaveFlags(Posting.TAGS)
+                ? leaf.getPostingCount()
+                : view.countPostings(leafIndex, partitions);
       }
     }
   }
 
   private @Nullable BlockReader findNext() {
-    BlockReader posting = readLeaf().peek();
+    BlockReader posting = findNextInLeaf();
     while (posting == null && hasNextLeafBelow(end)) {
       leafIndex++;
       postings = null;
-      posting = readLeaf().peek();
+      posting = findNextInLeaf();
     }
     return posting != null && posting.isBelow(end) ? posting : null;
+  }
+
+  private @Nullable BlockReader findNextInLeaf() {
+    if (includesHidden) {
+      return readLeaf().peek();
+    }
+    if (postings == null && view.hasOnlyHiddenPostings(leafIndex)) {
+      return null;
+    }
+    BlockReader posting = readLeaf().peek();
+    while (posting != null && !view.isVisible(posting)) {
+      posting.advance();
+      posting = readLeaf().peek();
+    }
+    return posting;
   }
 
   private BlockMerger readLeaf() {

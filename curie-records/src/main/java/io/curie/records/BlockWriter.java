@@ -56,6 +56,10 @@ final class BlockWriter {
     return Arrays.copyOf(key, Arrays.mismatch(key, 0, key.length, lastKey, 0, lastKeyLength) + 1);
   }
 
+  boolean endsWith(byte[] key) {
+    return Arrays.equals(key, 0, key.length, lastKey, 0, lastKeyLength);
+  }
+
   int getSizeBytes() {
     return output.size();
   }

@@ -5,44 +5,78 @@ import io.curie.crdt.Delta;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreReader;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A record's row: an earlier version, followed by the deltas that were applied since. Appending a
- * delta spares flushes and compactions the rest of the record; see journal/delta-chains.md.
+ * A record's row: an earlier version, followed by the changes that were applied since. Appending a
+ * change spares flushes and compactions the rest of the record; see journal/delta-chains.md.
+ *
+ * <p>A reader skips the prepared changes of a {@link Generation} that is not visible. The deltas
+ * apply to both versions of the record.
  *
  * <pre>
- * row = bytes(record) bytes(delta)*
+ * row      = bytes(record) (bytes(delta) | prepared)*
+ * prepared = 0x00 varlong(generation) varint(ordinal) (0x00 bytes(record) | 0x01 bytes(join))
  * </pre>
  *
- * @param record the result of the deltas
+ * @param record the result of the visible changes
  * @param weight the approximate size of the row, which stands for the cost of reading it
+ * @param preparedCount the number of prepared changes, which is the ordinal of the next one
+ * @param hasHiddenChange whether a prepared change was skipped
  */
-record DeltaChain(CrdtRecord record, int weight) {
+record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasHiddenChange) {
   /** A row may outweigh its record by this fraction, which is about four edits of 2 KB. */
   private static final int RECORD_TO_EXCESS_RATIO = 3;
 
   private static final int MAX_EXCESS_WEIGHT = 6 << 10;
 
+  /** Each join decodes and encodes the whole record. */
+  private static final int MAX_RETAINED_JOIN_COUNT = 2;
+
   /** Returns the chain of a row that has only {@code record}. */
   static DeltaChain of(CrdtRecord record) {
-    return new DeltaChain(record, record.getSizeBytes());
+    return new DeltaChain(record, record.getSizeBytes(), 0, false);
+  }
+
+  /** Decodes the version of {@code row} that is visible in {@code reader}. */
+  static DeltaChain decode(StoreReader reader, byte[] storeKey, byte @Nullable [] row) {
+    return decode(
+        row,
+        () -> Generation.read(reader, StoreKeys.readPartition(storeKey, 0)).getVisibleNumber());
+  }
+
+  /** Decodes {@code row} with all its changes, also the hidden ones. */
+  static DeltaChain decodePrepared(byte @Nullable [] row) {
+    return decode(row, () -> Long.MAX_VALUE);
   }
 
   /** Decodes {@code row}, which is null for an empty record. */
-  static DeltaChain decode(byte @Nullable [] row) {
+  static DeltaChain decode(byte @Nullable [] row, LongSupplier visibleGeneration) {
     if (row == null) {
       return of(CrdtRecord.EMPTY);
     }
     var reader = new ByteReader(row);
     DeltaChain chain = of(CrdtRecord.fromBytes(reader.readBytes()));
-    // The store may repeat deltas. Those of one actor have increasing sequences.
+    // The store may repeat changes. The deltas of one actor have increasing sequences.
     VersionVector applied = VersionVector.EMPTY;
     while (reader.hasRemaining()) {
-      Delta delta = Delta.fromBytes(reader.readBytes());
+      byte[] encodedDelta = reader.readBytes();
+      if (encodedDelta.length == 0) {
+        chain = chain.applyPreparedChange(reader, visibleGeneration.getAsLong());
+        continue;
+      }
+      Delta delta = Delta.fromBytes(encodedDelta);
       if (!delta.getDot().isCoveredBy(applied)) {
         applied = applied.with(delta.getDot().actor(), delta.getDot().sequence());
-        chain = new DeltaChain(chain.record.apply(delta), chain.weight + delta.estimateSize());
+        chain =
+            new DeltaChain(
+                chain.record.apply(delta),
+                chain.weight + delta.estimateSize(),
+                chain.preparedCount,
+                chain.hasHiddenChange);
       }
     }
     return chain;
@@ -52,8 +86,20 @@ record DeltaChain(CrdtRecord record, int weight) {
     return prependLength(record.toBytes());
   }
 
+  static byte[] encodeRow(RecordVersions versions, long generation) {
+    byte[] prepared = encodePreparedChange(generation, 0, false, versions.prepared().toBytes());
+    return StoreKeys.concatenate(encodeRow(versions.current()), prepared);
+  }
+
   static byte[] encodeSuffix(Delta delta) {
     return prependLength(delta.toBytes());
+  }
+
+  /** Encodes {@code join} as the next prepared change of this chain's row. */
+  byte[] encodeSuffix(RecordJoin join, long generation) {
+    var content = new ByteWriter(join.diff().length + 128);
+    join.encode(content);
+    return encodePreparedChange(generation, preparedCount, true, content.toByteArray());
   }
 
   /** Returns whether to replace the row by the record alone, for speed or to drop erased data. */
@@ -61,6 +107,38 @@ record DeltaChain(CrdtRecord record, int weight) {
     int recordBytes = record.getSizeBytes();
     return record.isErased()
         || weight - recordBytes > Math.min(recordBytes / RECORD_TO_EXCESS_RATIO, MAX_EXCESS_WEIGHT);
+  }
+
+  /** Like {@link #needsReplacement}, for a write-back, which would have to read the row first. */
+  boolean needsRewrite() {
+    return !record.isPresent()
+        || record.isSegmented()
+        || preparedCount > MAX_RETAINED_JOIN_COUNT
+        || weight > 2 * record.getSizeBytes();
+  }
+
+  private DeltaChain applyPreparedChange(ByteReader reader, long visibleGeneration) {
+    long generation = reader.readVarLong();
+    int ordinal = reader.readVarInt();
+    boolean isJoin = reader.readBoolean();
+    byte[] content = reader.readBytes();
+    if (ordinal < preparedCount) {
+      return this;
+    }
+    if (generation > visibleGeneration) {
+      return new DeltaChain(record, weight, ordinal + 1, true);
+    }
+    CrdtRecord after =
+        isJoin
+            ? RecordJoin.decode(new ByteReader(content)).applyTo(record)
+            : CrdtRecord.fromBytes(content);
+    return new DeltaChain(after, weight + content.length, ordinal + 1, false);
+  }
+
+  private static byte[] encodePreparedChange(
+      long generation, int ordinal, boolean isJoin, byte[] content) {
+    var writer = new ByteWriter(content.length + 16).writeByte(0).writeVarLong(generation);
+    return writer.writeVarInt(ordinal).writeBoolean(isJoin).writeBytes(content).toByteArray();
   }
 
   private static byte[] prependLength(byte[] bytes) {

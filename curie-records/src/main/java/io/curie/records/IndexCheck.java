@@ -104,7 +104,8 @@ public final class IndexCheck implements IndexTask {
           return;
         }
         lastStoreKey = cursor.getKey();
-        CrdtRecord record = DeltaChain.decode(cursor.getValue()).record();
+        CrdtRecord record =
+            DeltaChain.decode(view.store(), lastStoreKey, cursor.getValue()).record();
         for (Posting posting : layout.listPostings(lastStoreKey, record)) {
           checksum += hash(posting);
           if (isSecondPass && !isStored(posting, budget)) {
@@ -138,7 +139,7 @@ public final class IndexCheck implements IndexTask {
 
   private long sumLeafCounts() {
     return IntStream.range(0, view.leaves().size())
-        .mapToLong(index -> view.leaves().get(index).countPostings(partitions))
+        .mapToLong(index -> view.countPostings(index, partitions))
         .sum();
   }
 

@@ -1,10 +1,10 @@
 package io.curie.records;
 
-import io.curie.crdt.CrdtRecord;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Where;
+import io.curie.records.WriteBackEntry.Tagged;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import io.curie.storage.ValueCache;
@@ -39,6 +39,7 @@ public final class IndexStore {
   private static final int MAX_PREFETCHED_RANGE_COUNT = 32;
 
   private final Store store;
+  private final BitSet publishedPartitions;
   private final long bufferBytes;
   private final ValueCache blockCache;
   private final TermLog termLog;
@@ -48,7 +49,8 @@ public final class IndexStore {
   /**
    * Buffered changes get half of {@code memoryBytes}, up to a limit, and cached blocks the rest.
    */
-  IndexStore(Store store, long memoryBytes) {
+  IndexStore(Store store, long memoryBytes, BitSet publishedPartitions) {
+    this.publishedPartitions = publishedPartitions;
     this.store = store;
     bufferBytes = Math.min(memoryBytes / 2, MAX_BUFFER_BYTES);
     blockCache = new ValueCache(memoryBytes - bufferBytes, MAX_BLOCK_BYTES / 4);
@@ -139,7 +141,8 @@ public final class IndexStore {
 
   /**
    * Passes on the {@link TermEntry}s of a bounded number of postings, from {@code position}, which
-   * is empty at first. From now on, the {@link TermLog} has the additions to {@code prefix}.
+   * is empty at first. From now on, the {@link TermLog} has the additions to {@code prefix}. Both
+   * include the postings of {@link PreparedRecords}, so a publication adds no term.
    *
    * @return the position of the next step, or null at the end
    * @throws IllegalStateException if the index is not {@linkplain #isReady ready}
@@ -196,9 +199,21 @@ public final class IndexStore {
     setDefinitions(definitions);
   }
 
-  void update(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
+  /** Follows a change of a record, and returns its tagged postings. */
+  List<Tagged> update(byte[] storeKey, RecordVersions before, RecordVersions after) {
+    List<Tagged> tagged = new ArrayList<>();
     for (IndexWriter writer : writers) {
-      writer.update(storeKey, before, after);
+      writer.update(storeKey, before, after, tagged);
+    }
+    return tagged;
+  }
+
+  /** Has no effect if the posting's index has been dropped. */
+  void removeTag(Tagged tagged) {
+    for (IndexWriter writer : writers) {
+      if (writer.getLayout().getId() == tagged.indexId()) {
+        writer.removeTag(tagged.posting());
+      }
     }
   }
 
@@ -247,7 +262,7 @@ public final class IndexStore {
   private IndexWriter openWriter(IndexLayout layout, byte @Nullable [] buildPosition) {
     byte[] idPrefix = new ByteWriter().writeVarInt(layout.getId()).toByteArray();
     int blockBytes = Math.clamp(bufferBytes / MIN_BLOCKS_PER_BUFFER, 64, MAX_BLOCK_BYTES);
-    var tree = new PostingTree(store, blockCache, idPrefix, blockBytes);
+    var tree = new PostingTree(store, blockCache, idPrefix, blockBytes, publishedPartitions);
     return new IndexWriter(layout, store, tree, termLog, buildPosition);
   }
 

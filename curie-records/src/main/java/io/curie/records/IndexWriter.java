@@ -3,6 +3,7 @@ package io.curie.records;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermRange;
+import io.curie.records.WriteBackEntry.Tagged;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
@@ -52,12 +53,33 @@ final class IndexWriter {
     return buildPosition;
   }
 
-  void update(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
+  /** Follows a change of a record, and adds its tagged postings to {@code tagged}. */
+  void update(byte[] storeKey, RecordVersions before, RecordVersions after, List<Tagged> tagged) {
     IndexTerms terms = layout.getTerms();
-    if (layout.isInTable(storeKey)
-        && terms.mayDiffer(before, after)
-        && StoreKeys.isBelow(storeKey, buildPosition)) {
-      replacePostings(layout.listPostings(storeKey, before), layout.listPostings(storeKey, after));
+    CrdtRecord base = before.current();
+    if (!layout.isInTable(storeKey)
+        || !(terms.mayDiffer(base, after.current())
+            || terms.mayDiffer(base, before.prepared())
+            || terms.mayDiffer(base, after.prepared()))
+        || !StoreKeys.isBelow(storeKey, buildPosition)) {
+      return;
+    }
+    List<Posting> currentBefore = layout.listPostings(storeKey, base);
+    List<Posting> currentAfter =
+        terms.mayDiffer(base, after.current())
+            ? layout.listPostings(storeKey, after.current())
+            : currentBefore;
+    List<Posting> postings = addPreparedPostings(storeKey, after, currentAfter);
+    replacePostings(addPreparedPostings(storeKey, before, currentBefore), postings);
+    collectTagged(postings, tagged);
+  }
+
+  /** Keeps {@code posting} without its tag if it is visible, and removes it otherwise. */
+  void removeTag(Posting posting) {
+    tree.applyChange(posting.toRemoval());
+    if (Posting.isVisible(
+        posting.flags(), posting.getPartition(), tree.getView().publishedPartitions())) {
+      tree.applyChange(posting.withTag(0));
     }
   }
 
@@ -78,10 +100,10 @@ final class IndexWriter {
           buildPosition = getNextTableStart(storeKey);
           return;
         }
-        CrdtRecord record = DeltaChain.decode(cursor.getValue()).record();
-        layout.listPostings(storeKey, record).forEach(tree::applyChange);
+        byte[] row = cursor.getValue();
+        addRow(storeKey, row);
         buildPosition = StoreKeys.getSuccessor(storeKey);
-        budget.chargeRow(record.getSizeBytes());
+        budget.chargeRow(row.length);
       }
     }
   }
@@ -93,7 +115,9 @@ final class IndexWriter {
     }
     var budget = new StepBudget();
     var range = new TermRange(position, IndexReader.OVERFLOW_RANGE.toExclusive());
-    var cursor = new AscendingCursor(tree.getView().withoutCache(), range, budget);
+    var cursor =
+        new AscendingCursor(
+            tree.getView().withoutCache(), range, budget, /* includesHidden= */ true);
     for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
       if (budget.isExhausted() && StoreKeys.isBelow(position, posting.key())) {
         return posting.key();
@@ -107,6 +131,50 @@ final class IndexWriter {
     tree.drop();
     if (!loggedPrefixes.isEmpty()) {
       termLog.clear(); // Its readers would not notice that these prefixes are no longer logged.
+    }
+  }
+
+  private void addRow(byte[] storeKey, byte[] row) {
+    DeltaChain chain = DeltaChain.decode(store, storeKey, row);
+    List<Posting> postings = layout.listPostings(storeKey, chain.record());
+    if (chain.hasHiddenChange()
+        && Generation.read(store, StoreKeys.readPartition(storeKey, 0)).phase()
+            == Generation.Phase.PREPARING) {
+      var versions = new RecordVersions(chain.record(), DeltaChain.decodePrepared(row).record());
+      postings = addPreparedPostings(storeKey, versions, postings);
+      List<Tagged> tagged = new ArrayList<>();
+      collectTagged(postings, tagged);
+      WriteBackEntry.addPostings(store, storeKey, tagged);
+    }
+    postings.forEach(tree::applyChange);
+  }
+
+  /** Returns the sorted postings of both versions, given those of the {@code current} one. */
+  private List<Posting> addPreparedPostings(
+      byte[] storeKey, RecordVersions versions, List<Posting> current) {
+    if (!layout.getTerms().mayDiffer(versions.current(), versions.prepared())) {
+      return current;
+    }
+    List<Posting> prepared = layout.listPostings(storeKey, versions.prepared());
+    List<Posting> postings = new ArrayList<>();
+    for (Posting posting : current) {
+      boolean isInBoth = Collections.binarySearch(prepared, posting) >= 0;
+      postings.add(isInBoth ? posting : posting.withTag(Posting.ONLY_CURRENT));
+    }
+    for (Posting posting : prepared) {
+      if (Collections.binarySearch(current, posting) < 0) {
+        postings.add(posting.withTag(Posting.ONLY_PREPARED));
+      }
+    }
+    postings.sort(null);
+    return postings;
+  }
+
+  private void collectTagged(List<Posting> postings, List<Tagged> tagged) {
+    for (Posting posting : postings) {
+      if (posting.hasTag()) {
+        tagged.add(new Tagged(layout.getId(), posting));
+      }
     }
   }
 

@@ -120,8 +120,8 @@ final class Leaf {
     PartitionCounts.addPartitionsTo(counts, partitions);
   }
 
-  int countPostings(BitSet partitions) {
-    return PartitionCounts.sum(counts, partitions);
+  int countPostings(BitSet partitions, BitSet publishedPartitions) {
+    return PartitionCounts.sum(counts, partitions, publishedPartitions);
   }
 
   /** Returns this leaf, or a copy if a snapshot from before {@code treeGeneration} may share it. */
@@ -175,7 +175,7 @@ final class Leaf {
 
   private void addToSummary(int partition, int postingFlags) {
     int change = (postingFlags & Posting.REMOVAL) == 0 ? 1 : -1;
-    int[] updated = PartitionCounts.add(counts, partition, change);
+    int[] updated = PartitionCounts.add(counts, partition, postingFlags, change);
     postingCount += change;
     if (updated.length != counts.length) {
       counts = updated; // Conditional, because a reference store into an old object is expensive.

@@ -76,6 +76,11 @@ final class LeafList {
     return others.isEmpty();
   }
 
+  /** Returns a superset of the partitions that have a posting, which must not be modified. */
+  BitSet getPartitions() {
+    return partitions;
+  }
+
   /** Must accompany each change to a leaf. */
   void addPartition(int partition) {
     partitions.set(partition);

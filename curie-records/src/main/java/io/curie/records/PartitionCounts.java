@@ -6,24 +6,27 @@ import java.util.BitSet;
 
 /**
  * Posting counts per partition, as a bare array to save a cache miss for each leaf that a count
- * sums. A cell has the partition in its upper 16 bits and the count in the lower ones; the size of
- * a leaf keeps the count far below that limit.
+ * sums. A cell has the partition in its upper 16 bits, then the {@link Posting#TAGS}, and the count
+ * in 14 bits; the size of a leaf keeps the count far below that limit.
  */
 final class PartitionCounts {
-  private static final int COUNT_MASK = 0xFFFF;
+  private static final int COUNT_BITS = 14;
+  private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
+  private static final int CELL_TO_FLAGS_SHIFT = Posting.TAG_SHIFT - COUNT_BITS;
 
   private PartitionCounts() {}
 
   /** Adds {@code change} to a count, and returns {@code cells} or a longer copy. */
-  static int[] add(int[] cells, int partition, int change) {
+  static int[] add(int[] cells, int partition, int flags, int change) {
+    int emptyCell = partition << Short.SIZE | (flags & Posting.TAGS) >>> CELL_TO_FLAGS_SHIFT;
     int index = 0;
-    while (index < cells.length && cells[index] >>> Short.SIZE != partition) {
+    while (index < cells.length && (cells[index] & ~COUNT_MASK) != emptyCell) {
       index++;
     }
     int[] result = cells;
     if (index == cells.length) {
       result = Arrays.copyOf(cells, index + 1);
-      result[index] = partition << Short.SIZE;
+      result[index] = emptyCell;
     }
     if ((result[index] & COUNT_MASK) + change < 0) {
       throw new StoreCorruptedException("an index counts fewer postings than were removed", null);
@@ -46,10 +49,13 @@ final class PartitionCounts {
     return postingCount;
   }
 
-  static int sum(int[] cells, BitSet partitions) {
+  /** Counts the visible postings of {@code partitions}. */
+  static int sum(int[] cells, BitSet partitions, BitSet publishedPartitions) {
     int postingCount = 0;
     for (int cell : cells) {
-      if (partitions.get(cell >>> Short.SIZE)) {
+      int partition = cell >>> Short.SIZE;
+      if (partitions.get(partition)
+          && Posting.isVisible(cell << CELL_TO_FLAGS_SHIFT, partition, publishedPartitions)) {
         postingCount += cell & COUNT_MASK;
       }
     }

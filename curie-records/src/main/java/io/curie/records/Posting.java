@@ -3,19 +3,36 @@ package io.curie.records;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * One record under one term, or the removal of that. Postings sort by key, then by flags without
  * {@link #REMOVAL}, so a posting and its removal compare as equal.
  *
  * @param key the term, the record's partition as two bytes, and its key without the table
- * @param flags {@link #REMOVAL}, {@link #OVERFLOW}, and two flags per field of the index
+ * @param flags {@link #REMOVAL}, {@link #OVERFLOW}, two flags per field of the index, and {@link
+ *     #TAGS}
  */
 record Posting(byte[] key, int termLength, int flags) implements Comparable<Posting> {
   static final int REMOVAL = 1;
 
   /** The term is {@link io.curie.crdt.IndexTerms#OVERFLOW_TERM}. */
   static final int OVERFLOW = 2;
+
+  /** Follows the flags of eight fields, the most that an index has. */
+  static final int TAG_SHIFT = 18;
+
+  static final int ONLY_CURRENT = 1 << TAG_SHIFT;
+  static final int ONLY_PREPARED = 2 << TAG_SHIFT;
+
+  /** Marks a posting that only one of the {@link RecordVersions} has. */
+  static final int TAGS = ONLY_CURRENT | ONLY_PREPARED;
+
+  /** Returns whether readers see a posting of {@code partition} that has {@code flags}. */
+  static boolean isVisible(int flags, int partition, BitSet publishedPartitions) {
+    return (flags & TAGS) == 0
+        || ((flags & ONLY_PREPARED) != 0) == publishedPartitions.get(partition);
+  }
 
   /**
    * Returns the flag that says that the record has a lower value in the field than this posting's
@@ -35,6 +52,15 @@ record Posting(byte[] key, int termLength, int flags) implements Comparable<Post
 
   boolean hasTerm(byte[] term) {
     return Arrays.equals(key, 0, termLength, term, 0, term.length);
+  }
+
+  boolean hasTag() {
+    return (flags & TAGS) != 0;
+  }
+
+  /** {@code tag} is one of {@link #TAGS}, or 0 for none. */
+  Posting withTag(int tag) {
+    return new Posting(key, termLength, (flags & ~TAGS) | tag);
   }
 
   Posting toRemoval() {

@@ -9,6 +9,7 @@ import io.curie.storage.StoreTable;
 import io.curie.storage.ValueCache;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Queue;
 
 /**
@@ -55,12 +56,17 @@ final class PostingTree {
   private int generation;
 
   /** Opens the tree whose keys start with {@code idPrefix}, as the last checkpoint left it. */
-  PostingTree(Store store, ValueCache blockCache, byte[] idPrefix, int maxBlockBytes) {
+  PostingTree(
+      Store store,
+      ValueCache blockCache,
+      byte[] idPrefix,
+      int maxBlockBytes,
+      BitSet publishedPartitions) {
     this.store = store;
     this.blockCache = blockCache;
     this.maxBlockBytes = maxBlockBytes;
     headerPrefix = concatenate(idPrefix, new byte[] {'h'});
-    view = new PostingView(store, blockCache, idPrefix, leaves);
+    view = new PostingView(store, blockCache, idPrefix, leaves, publishedPartitions);
     loadLeaves();
     long lastPosition = 0;
     for (int leafIndex = 0; leafIndex < leaves.size(); leafIndex++) {
@@ -89,7 +95,12 @@ final class PostingTree {
   /** Returns the postings and records as of this call. Leaves are copied on their next change. */
   PostingView openSnapshot() {
     generation++;
-    return new PostingView(store.openSnapshot(), null, view.idPrefix(), leaves.copy());
+    return new PostingView(
+        store.openSnapshot(),
+        null,
+        view.idPrefix(),
+        leaves.copy(),
+        (BitSet) view.publishedPartitions().clone());
   }
 
   /** Announces a read of the blocks at both ends of {@code range}; see {@link Store#prefetch}. */
@@ -255,12 +266,17 @@ final class PostingTree {
     }
   }
 
-  /** Consumes the postings of {@code reader} up to {@code endOffset}, or more if those are few. */
+  /**
+   * Consumes the postings of {@code reader} up to {@code endOffset}, or more if those are few. No
+   * bound could separate the postings that two {@link RecordVersions} have under one key.
+   */
   private BlockWriter copyPart(BlockReader reader, long endOffset) {
     var part = new BlockWriter(maxBlockBytes);
     int postingCount = 0;
     while (reader.isValid()
-        && (postingCount++ < MIN_SPLIT_POSTING_COUNT || reader.getEndOffset() <= endOffset)) {
+        && (postingCount++ < MIN_SPLIT_POSTING_COUNT
+            || reader.getEndOffset() <= endOffset
+            || part.endsWith(reader.toPosting().key()))) {
       reader.appendTo(part);
       reader.advance();
     }

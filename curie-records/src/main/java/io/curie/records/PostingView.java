@@ -7,6 +7,7 @@ import io.curie.storage.StoreReader;
 import io.curie.storage.StoreSnapshot;
 import io.curie.storage.StoreTable;
 import io.curie.storage.ValueCache;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +15,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param store has the blocks, and the records that the postings agree with
  * @param cache holds recently read blocks of the live tree, or is null
+ * @param publishedPartitions see {@link Posting#isVisible}
  */
-record PostingView(StoreReader store, @Nullable ValueCache cache, byte[] idPrefix, LeafList leaves)
+record PostingView(
+    StoreReader store,
+    @Nullable ValueCache cache,
+    byte[] idPrefix,
+    LeafList leaves,
+    BitSet publishedPartitions)
     implements AutoCloseable {
   private static final byte[] EMPTY_BLOCK = {};
 
   /** Returns this view for reads that should neither use the cache nor fill it. */
   PostingView withoutCache() {
-    return new PostingView(store, null, idPrefix, leaves);
+    return new PostingView(store, null, idPrefix, leaves, publishedPartitions);
   }
 
   /** Returns the postings of a leaf: its block with its changes. */
@@ -32,6 +39,20 @@ record PostingView(StoreReader store, @Nullable ValueCache cache, byte[] idPrefi
             ? EMPTY_BLOCK
             : readBlock(encodeBlockKey(leaves.getLowerBound(leafIndex)));
     return new BlockMerger(block, leaf.sortChanges());
+  }
+
+  boolean isVisible(BlockReader posting) {
+    return Posting.isVisible(posting.getFlags(), posting.getPartition(), publishedPartitions);
+  }
+
+  /** Counts the visible postings of {@code partitions} in a leaf, without reading its block. */
+  int countPostings(int leafIndex, BitSet partitions) {
+    return leaves.get(leafIndex).countPostings(partitions, publishedPartitions);
+  }
+
+  boolean hasOnlyHiddenPostings(int leafIndex) {
+    return leaves.get(leafIndex).mayHaveFlags(Posting.TAGS)
+        && countPostings(leafIndex, leaves.getPartitions()) == 0;
   }
 
   byte[] encodeBlockKey(byte[] lowerBound) {

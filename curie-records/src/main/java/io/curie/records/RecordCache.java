@@ -2,6 +2,7 @@ package io.curie.records;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
+import io.curie.storage.StoreKeys;
 import io.curie.storage.ValueCache;
 import java.util.LinkedHashMap;
 import java.util.Objects;
@@ -12,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Recently used records. Most are cached as bytes, which cost the garbage collector nothing. A
  * segmented record can be cached as an object, so that an update shares its unchanged segments
  * instead of copying them.
+ *
+ * <p>The entry of a record that has a hidden {@linkplain PreparedRecords prepared} version is
+ * marked, because a publication outdates it. That version has its own entry if it was written
+ * recently.
  */
 final class RecordCache {
   private static final int MAX_COPIED_BYTES = 16 << 10;
@@ -20,7 +25,12 @@ final class RecordCache {
   /** The heap that an object may need beyond its encoding, for its parsed segments. */
   private static final int OBJECT_OVERHEAD_BYTES = 8 << 10;
 
-  /** An entry's tag is the weight of its chain. */
+  private static final int IS_PREPARED = Integer.MIN_VALUE;
+
+  /** No table's name starts with this byte, which is not valid in UTF-8. */
+  private static final byte[] PREPARED_KEY_PREFIX = {(byte) 0xFF};
+
+  /** An entry's tag is the weight of its chain, with {@link #IS_PREPARED}. */
   private final ValueCache encodedRecords;
 
   /** In order of access. No key is also in {@link #encodedRecords}. */
@@ -34,8 +44,9 @@ final class RecordCache {
     encodedRecords = new ValueCache(capacityBytes - maxObjectBytes, EXPECTED_ENTRY_BYTES);
   }
 
-  static boolean isLarge(CrdtRecord record) {
-    return record.getSizeBytes() > MAX_COPIED_BYTES;
+  /** A segmented record that is being edited is neither encoded nor decoded for each edit. */
+  static boolean isKeptAsObject(CrdtRecord before, CrdtRecord after) {
+    return isLarge(after) || (before.isSegmented() && after.isSegmented());
   }
 
   @Nullable CrdtRecord get(RecordKey key) {
@@ -50,7 +61,15 @@ final class RecordCache {
   /** Returns the {@link DeltaChain#weight} of {@code key}, or 0 if it is empty or not cached. */
   int getWeight(RecordKey key) {
     DeltaChain chain = objects.get(key);
-    return chain == null ? encodedRecords.getTag(key.toBytes()) : chain.weight();
+    return chain == null ? encodedRecords.getTag(key.toBytes()) & ~IS_PREPARED : chain.weight();
+  }
+
+  /** Returns whether {@code key} is cached with {@link DeltaChain#hasHiddenChange}. */
+  boolean isPrepared(RecordKey key) {
+    DeltaChain chain = objects.get(key);
+    return chain == null
+        ? (encodedRecords.getTag(key.toBytes()) & IS_PREPARED) != 0
+        : chain.hasHiddenChange();
   }
 
   /** Caches a record that was just read. */
@@ -58,25 +77,46 @@ final class RecordCache {
     if (isLarge(chain.record())) {
       putObject(key, chain);
     } else {
-      encodedRecords.put(key.toBytes(), chain.record().toBytes(), chain.weight());
+      encodedRecords.put(key.toBytes(), chain.record().toBytes(), getTag(chain));
     }
   }
 
   /** Leaves an uncached record uncached, so that bulk writes do not evict the records in use. */
-  void replaceBytes(RecordKey key, DeltaChain chain) {
-    removeObject(key);
-    encodedRecords.replace(key.toBytes(), chain.record().toBytes(), chain.weight());
+  void update(RecordKey key, CrdtRecord before, DeltaChain after) {
+    if (isKeptAsObject(before, after.record())) {
+      putObject(key, after);
+    } else {
+      removeObject(key);
+      encodedRecords.replace(key.toBytes(), after.record().toBytes(), getTag(after));
+    }
   }
 
-  void putObject(RecordKey key, DeltaChain chain) {
-    DeltaChain previous = objects.put(key, chain);
-    if (previous == null) {
-      encodedRecords.remove(key.toBytes());
+  /** Notes that the prepared version of {@code key} has changed, and {@code current} has not. */
+  void markPrepared(RecordKey key, DeltaChain current) {
+    if (current.hasHiddenChange()) {
+      removePrepared(key);
+    } else if (contains(key)) {
+      update(key, current.record(), new DeltaChain(current.record(), current.weight(), 0, true));
     }
-    objectBytes += getHeapBytes(chain) - getHeapBytes(previous);
-    while (objectBytes > maxObjectBytes) {
-      objectBytes -= getHeapBytes(Objects.requireNonNull(objects.pollFirstEntry()).getValue());
+  }
+
+  void removeIfPrepared(RecordKey key) {
+    if (isPrepared(key)) {
+      remove(key);
     }
+  }
+
+  @Nullable CrdtRecord getPrepared(RecordKey key) {
+    return get(getPreparedKey(key));
+  }
+
+  void putPrepared(RecordKey key, CrdtRecord record) {
+    removePrepared(key);
+    add(getPreparedKey(key), DeltaChain.of(record));
+  }
+
+  void removePrepared(RecordKey key) {
+    remove(getPreparedKey(key));
   }
 
   boolean contains(RecordKey key) {
@@ -88,8 +128,31 @@ final class RecordCache {
     removeObject(key);
   }
 
+  private void putObject(RecordKey key, DeltaChain chain) {
+    DeltaChain previous = objects.put(key, chain);
+    if (previous == null) {
+      encodedRecords.remove(key.toBytes());
+    }
+    objectBytes += getHeapBytes(chain) - getHeapBytes(previous);
+    while (objectBytes > maxObjectBytes) {
+      objectBytes -= getHeapBytes(Objects.requireNonNull(objects.pollFirstEntry()).getValue());
+    }
+  }
+
   private void removeObject(RecordKey key) {
     objectBytes -= getHeapBytes(objects.remove(key));
+  }
+
+  private static boolean isLarge(CrdtRecord record) {
+    return record.getSizeBytes() > MAX_COPIED_BYTES;
+  }
+
+  private static int getTag(DeltaChain chain) {
+    return chain.weight() | (chain.hasHiddenChange() ? IS_PREPARED : 0);
+  }
+
+  private static RecordKey getPreparedKey(RecordKey key) {
+    return RecordKey.fromBytes(StoreKeys.concatenate(PREPARED_KEY_PREFIX, key.toBytes()));
   }
 
   private static int getHeapBytes(@Nullable DeltaChain chain) {

@@ -3,6 +3,7 @@ package io.curie.records;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.storage.KeyRange;
+import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
@@ -10,17 +11,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates in key order over a partition's stored records, including those that are not {@linkplain
- * CrdtRecord#isPresent present}. It bypasses the record cache and follows the rules of {@link
- * StoreCursor}.
+ * CrdtRecord#isPresent present}. A record is empty if its row has only a hidden version. It
+ * bypasses the record cache and follows the rules of {@link StoreCursor}.
  */
 public final class RecordCursor implements AutoCloseable {
   private final StoreCursor cursor;
+  private final Generation generation;
 
   /** A null {@code table} means all tables, and a null {@code after} starts at the first key. */
   public RecordCursor(
       StoreReader reader, int partition, @Nullable String table, @Nullable RecordKey after) {
     KeyRange range = RecordKeys.getRange(new byte[0], partition, table, after);
     cursor = range.openCursor(reader, StoreTable.RECORDS, false);
+    generation = Generation.read(reader, partition);
+  }
+
+  /**
+   * Loads the first {@code maxBytes} of a cursor over all tables; see {@link Store#prefetchRange}.
+   */
+  public static void prefetch(
+      Store store, int partition, @Nullable RecordKey after, long maxBytes, Runnable onLoaded) {
+    KeyRange range = RecordKeys.getRange(new byte[0], partition, null, after);
+    store.prefetchRange(StoreTable.RECORDS, range.from(), range.toExclusive(), maxBytes, onLoaded);
   }
 
   public boolean next() {
@@ -32,7 +44,7 @@ public final class RecordCursor implements AutoCloseable {
   }
 
   public CrdtRecord getRecord() {
-    return DeltaChain.decode(cursor.getValue()).record();
+    return DeltaChain.decode(cursor.getValue(), generation::getVisibleNumber).record();
   }
 
   @Override

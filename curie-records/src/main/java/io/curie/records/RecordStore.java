@@ -9,6 +9,7 @@ import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,32 +18,55 @@ import org.jspecify.annotations.Nullable;
  * must always be used with the same partition. Not thread-safe.
  */
 public final class RecordStore {
-  private static final int CONFLICT_LIST_ID = 0;
-  private static final int ORPHAN_FLOOR_LIST_ID = 1;
+  private static final int CLEAR_STEP_KEY_COUNT = 32;
 
   private final Store store;
   private final RecordCache cache;
-  private final IndexStore indexes;
-  private final RecordList conflictList;
-  private final RecordList orphanFloorList;
+  private final Generations generations;
+  private final RecordRows rows;
+  private final DerivedData derived;
+  private final PreparedRecords prepared;
+  private final WriteBack writeBack;
 
   /** {@code cacheBytes} bounds the heap that cached records and indexes use together. */
   public RecordStore(Store store, long cacheBytes) {
     long indexBytes = cacheBytes / 4;
     this.store = store;
     cache = new RecordCache(cacheBytes - indexBytes);
-    indexes = new IndexStore(store, indexBytes);
-    conflictList = new RecordList(store, CONFLICT_LIST_ID, CrdtRecord::hasConflicts);
-    orphanFloorList = new RecordList(store, ORPHAN_FLOOR_LIST_ID, CrdtRecord::hasOrphanFloors);
+    generations = new Generations(store);
+    rows = new RecordRows(store, cache, generations);
+    derived =
+        new DerivedData(
+            store, new IndexStore(store, indexBytes, generations.getPublishedPartitions()));
+    prepared = new PreparedRecords(rows, derived);
+    writeBack = new WriteBack(rows, derived);
   }
 
   /** Reads a record without the cache, for example from a snapshot. */
   public static CrdtRecord read(StoreReader reader, int partition, RecordKey key) {
-    return readChain(reader, partition, key).record();
+    byte[] storeKey = RecordKeys.encode(partition, key);
+    return DeltaChain.decode(reader, storeKey, reader.get(StoreTable.RECORDS, storeKey)).record();
+  }
+
+  /** Returns the key in {@link StoreTable#METADATA} of the row for {@link #installGeneration}. */
+  public static byte[] getGenerationKey(int partition) {
+    return Generation.encodeKey(partition);
+  }
+
+  public Store getStore() {
+    return store;
   }
 
   public IndexStore getIndexes() {
-    return indexes;
+    return derived.indexes();
+  }
+
+  public PreparedRecords getPrepared() {
+    return prepared;
+  }
+
+  public WriteBack getWriteBack() {
+    return writeBack;
   }
 
   /** Returns false if {@link #prefetch} would do nothing. */
@@ -72,50 +96,54 @@ public final class RecordStore {
 
   /** Returns the record, or {@link CrdtRecord#EMPTY}. */
   public CrdtRecord get(int partition, RecordKey key) {
-    CrdtRecord record = cache.get(key);
-    if (record == null) {
-      DeltaChain chain = readChain(store, partition, key);
-      record = chain.record();
-      cache.add(key, chain);
-    }
-    return record;
+    return rows.get(partition, key);
   }
 
   /**
    * Applies {@code delta} to {@code before}, which must be what {@link #get} returns, and returns
-   * the result. That is {@code before} itself if the delta has no effect.
+   * the result. That is {@code before} itself if the delta has no effect. A prepared version of the
+   * record gets the delta too.
    */
   public CrdtRecord apply(int partition, RecordKey key, CrdtRecord before, Delta delta) {
+    if (prepared.contains(partition, key)) {
+      return prepared.applyToBoth(partition, key, before, delta);
+    }
     CrdtRecord after = before.apply(delta);
     if (after.equals(before)) {
       return before;
     }
 
     byte[] storeKey = RecordKeys.encode(partition, key);
-    int weight = cache.getWeight(key);
-    var chain = new DeltaChain(after, weight + delta.estimateSize());
-    if (weight > 0
-        && !chain.needsReplacement()
-        && store.tryAppend(StoreTable.RECORDS, storeKey, DeltaChain.encodeSuffix(delta))) {
-      updateCache(key, before, chain);
-    } else {
-      replaceRow(storeKey, key, before, after);
+    writeBack.writeKey(partition, storeKey);
+    if (!rows.tryAppend(storeKey, key, before, after, delta, false)) {
+      rows.replace(storeKey, key, before, after);
     }
-    updateDerivedData(storeKey, before, after);
+    derived.update(storeKey, before, after);
     return after;
   }
 
-  /** Replaces {@code before}, which must be what {@link #get} returns, with {@code after}. */
-  public void put(int partition, RecordKey key, CrdtRecord before, CrdtRecord after) {
-    byte[] storeKey = RecordKeys.encode(partition, key);
-    replaceRow(storeKey, key, before, after);
-    updateDerivedData(storeKey, before, after);
+  /** Replaces the record, and its prepared version, with their results of {@code function}. */
+  public void transform(int partition, RecordKey key, UnaryOperator<CrdtRecord> function) {
+    CrdtRecord before = get(partition, key);
+    if (prepared.contains(partition, key)) {
+      prepared.transformBoth(partition, key, before, function);
+    } else {
+      put(partition, key, before, function.apply(before));
+    }
   }
 
   /**
-   * Returns up to {@code limit} stored records of {@code table} that follow {@code after},
-   * including those that are not {@linkplain CrdtRecord#isPresent present}.
+   * Replaces {@code before}, which must be what {@link #get} returns, with {@code after}. The
+   * record must have no prepared version.
    */
+  public void put(int partition, RecordKey key, CrdtRecord before, CrdtRecord after) {
+    byte[] storeKey = RecordKeys.encode(partition, key);
+    writeBack.writeKey(partition, storeKey);
+    rows.replace(storeKey, key, before, after);
+    derived.update(storeKey, before, after);
+  }
+
+  /** Returns up to {@code limit} records of a {@link RecordCursor}. */
   public RecordBatch scan(int partition, String table, @Nullable RecordKey after, int limit) {
     try (var cursor = new RecordCursor(store, partition, table, after)) {
       return RecordBatch.collect(
@@ -128,12 +156,49 @@ public final class RecordStore {
    */
   public List<RecordKey> listConflictKeys(
       int partition, String table, @Nullable RecordKey after, int limit) {
-    return conflictList.listKeys(partition, table, after, limit);
+    return derived.conflicts().listKeys(partition, generations.get(partition), table, after, limit);
   }
 
   /** Returns, in order, up to {@code limit} keys after {@code after} that have orphan floors. */
   public List<RecordKey> listOrphanFloorKeys(int partition, @Nullable RecordKey after, int limit) {
-    return orphanFloorList.listKeys(partition, null, after, limit);
+    return derived
+        .orphanFloors()
+        .listKeys(partition, generations.get(partition), null, after, limit);
+  }
+
+  /** Starts to fill a cleared partition from a replica; see {@link #getGenerationKey}. */
+  public void installGeneration(int partition, byte[] row) {
+    generations.put(partition, Generation.fromBytes(row));
+  }
+
+  /**
+   * Adds a replica's row of {@link StoreTable#RECORDS}, after its generation.
+   *
+   * @return whether a version of the record is erased
+   */
+  public boolean installRecordRow(int partition, byte[] storeKey, byte[] row) {
+    store.insert(StoreTable.RECORDS, storeKey, row);
+    cache.remove(RecordKeys.decode(storeKey, 0));
+    DeltaChain chain = rows.decode(partition, row);
+    if (chain.hasHiddenChange() && !writeBack.isPending(partition)) {
+      DeltaChain preparedChain = DeltaChain.decodePrepared(row);
+      prepared.installRow(storeKey, chain.record(), preparedChain);
+      return preparedChain.record().isErased();
+    }
+    derived.update(storeKey, CrdtRecord.EMPTY, chain.record());
+    return chain.record().isErased();
+  }
+
+  /** Adds a replica's row of {@link StoreTable#STAGING}, after its records. */
+  public void installStagingRow(int partition, byte[] storeKey, byte[] row) {
+    switch (generations.get(partition).phase()) {
+      case PREPARING -> {} // Installing the record has written an entry for this shard's indexes.
+      case PUBLISHED, DISCARDED -> {
+        var entry = WriteBackEntry.withoutTags(WriteBackEntry.fromBytes(row).needsRewrite());
+        store.put(StoreTable.STAGING, storeKey, entry.toBytes());
+      }
+      case COMPLETE -> store.put(StoreTable.STAGING, storeKey, row); // A diff of format version 1.
+    }
   }
 
   /**
@@ -142,60 +207,29 @@ public final class RecordStore {
    * @return true if no record is left
    */
   public boolean clearPartitionStep(int partition) {
+    prepared.discard(partition);
+    if (writeBack.isPending(partition)) {
+      writeBack.writeNext(partition, CLEAR_STEP_KEY_COUNT);
+      return false;
+    }
     byte[] prefix = StoreKeys.getPartitionPrefix(partition);
     byte[] clearedEnd = prefix;
     var budget = new StepBudget();
     try (StoreCursor cursor = store.openPrefixCursor(StoreTable.RECORDS, prefix)) {
       while (!budget.isExhausted() && cursor.next()) {
         byte[] storeKey = cursor.getKey();
-        CrdtRecord record = DeltaChain.decode(cursor.getValue()).record();
+        CrdtRecord record = rows.decode(partition, cursor.getValue()).record();
         cache.remove(RecordKeys.decode(storeKey, 0));
-        updateDerivedData(storeKey, record, CrdtRecord.EMPTY);
+        derived.update(storeKey, record, CrdtRecord.EMPTY);
         clearedEnd = StoreKeys.getSuccessor(storeKey);
         budget.chargeRow(record.getSizeBytes());
       }
     }
     // The next step skips a deleted range in one seek; it would rescan single deletions.
     store.deleteRange(StoreTable.RECORDS, prefix, clearedEnd);
+    if (!budget.isExhausted()) {
+      generations.remove(partition);
+    }
     return !budget.isExhausted();
-  }
-
-  private static DeltaChain readChain(StoreReader reader, int partition, RecordKey key) {
-    return DeltaChain.decode(reader.get(StoreTable.RECORDS, RecordKeys.encode(partition, key)));
-  }
-
-  /** A segmented record that is being edited is neither encoded nor decoded for each edit. */
-  private static boolean isKeptAsObject(CrdtRecord before, CrdtRecord after) {
-    return RecordCache.isLarge(after) || (before.isSegmented() && after.isSegmented());
-  }
-
-  private void replaceRow(byte[] storeKey, RecordKey key, CrdtRecord before, CrdtRecord after) {
-    if (isKeptAsObject(before, after)) {
-      store.putDeferred(
-          StoreTable.RECORDS,
-          storeKey,
-          () -> DeltaChain.encodeRow(after),
-          after.getSizeBytes(),
-          before.isEmpty());
-    } else if (!after.isEmpty()) {
-      store.put(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(after), before.isEmpty());
-    } else if (!before.isEmpty()) {
-      store.delete(StoreTable.RECORDS, storeKey);
-    }
-    updateCache(key, before, DeltaChain.of(after));
-  }
-
-  private void updateCache(RecordKey key, CrdtRecord before, DeltaChain after) {
-    if (isKeptAsObject(before, after.record())) {
-      cache.putObject(key, after);
-    } else {
-      cache.replaceBytes(key, after);
-    }
-  }
-
-  private void updateDerivedData(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
-    conflictList.update(storeKey, before, after);
-    orphanFloorList.update(storeKey, before, after);
-    indexes.update(storeKey, before, after);
   }
 }

@@ -4,16 +4,23 @@ import static io.curie.records.RecordWriter.TABLE;
 import static io.curie.records.RecordWriter.defineIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.TermQuery;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreSnapshot;
+import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,7 +35,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares queries with a full scan of a model, while records change, indexes are built and
- * dropped, partitions are cleared and the store crashes.
+ * dropped, versions are prepared, published and discarded, partitions are cleared and copied, and
+ * the store crashes.
  */
 final class IndexModelTest {
   private static final int PARTITION_COUNT = 5;
@@ -48,12 +56,14 @@ final class IndexModelTest {
   private RecordStore records = new RecordStore(store, 20_000);
   private Map<RecordKey, CrdtRecord> model = new TreeMap<>();
   private Map<RecordKey, CrdtRecord> durableModel = Map.of();
+  private Map<RecordKey, CrdtRecord> preparedModel = new TreeMap<>();
+  private Map<RecordKey, CrdtRecord> durablePreparedModel = Map.of();
   private Random random;
   private boolean hasMultiValuedRecords;
   private int verifiedHitCount;
 
   static IntStream listSeeds() {
-    return IntStream.range(0, 16);
+    return IntStream.range(0, 32);
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -63,7 +73,9 @@ final class IndexModelTest {
     hasMultiValuedRecords = seed % 4 != 0;
     for (int step = 0; step < 8000; step++) {
       int choice = random.nextInt(2000);
-      if (choice < 1750) {
+      if (choice < 1750 && seed >= 16) {
+        changeVersionsRandomly();
+      } else if (choice < 1750) {
         writeRandomly();
       } else if (choice < 1752) {
         records.getIndexes().startFlush();
@@ -75,6 +87,7 @@ final class IndexModelTest {
       } else if (choice < 1990) {
         store.checkpoint(() -> {});
         durableModel = new TreeMap<>(model);
+        durablePreparedModel = new TreeMap<>(preparedModel);
       } else if (choice < 1995) {
         records
             .getIndexes()
@@ -83,6 +96,7 @@ final class IndexModelTest {
         store = storage.openStore(Runnable::run);
         records = new RecordStore(store, 5000 << random.nextInt(8));
         model = new TreeMap<>(durableModel);
+        preparedModel = new TreeMap<>(durablePreparedModel);
       } else {
         clearPartition(random.nextInt(PARTITION_COUNT));
       }
@@ -97,10 +111,84 @@ final class IndexModelTest {
     assertThat(verifiedHitCount).isPositive();
   }
 
-  private void writeRandomly() {
+  private void changeVersionsRandomly() {
+    RecordKey key = pickKey();
+    int partition = writer.getPartition(key);
+    CrdtRecord before = records.get(partition, key);
+    assertThat(before.getDigest()).isEqualTo(model.getOrDefault(key, CrdtRecord.EMPTY).getDigest());
+    CrdtRecord prepared = preparedModel.getOrDefault(key, before);
+    int choice = random.nextInt(1000);
+    if (choice < 400) {
+      Delta delta = writer.evaluate(before, createMutation());
+      model.put(key, records.apply(partition, key, before, delta));
+      preparedModel.computeIfPresent(key, (_, record) -> record.apply(delta));
+    } else if (choice < 403) {
+      copyPartition(partition);
+    } else if (choice < 420) {
+      verifyConflictLists();
+    } else if (records.getWriteBack().isPending(partition)) {
+      records.getWriteBack().writeNext(partition, 1 + random.nextInt(2));
+    } else if (choice < 425) {
+      endGeneration(partition, random.nextInt(3) > 0);
+    } else if (choice < 500) {
+      Delta delta = writer.evaluate(before, createMutation());
+      model.put(key, records.getPrepared().applyToCurrent(partition, key, before, delta));
+      preparedModel.put(key, prepared);
+    } else {
+      CrdtRecord observed = random.nextInt(5) == 0 ? CrdtRecord.EMPTY : prepared;
+      CrdtRecord source = writer.mutate(prepared, observed, createMutation());
+      VersionVector known = prepared.getFrontier();
+      var join =
+          new RecordJoin(known, source.diff(known).toBytes(), known.max(source.getFrontier()));
+      records.getPrepared().join(partition, key, join);
+      preparedModel.put(key, source);
+    }
+  }
+
+  private void endGeneration(int partition, boolean isPublished) {
+    Map<RecordKey, CrdtRecord> versions =
+        Maps.filterKeys(preparedModel, key -> writer.getPartition(key) == partition);
+    if (isPublished) {
+      records.getPrepared().publish(partition);
+      model.putAll(versions);
+    } else {
+      records.getPrepared().discard(partition);
+    }
+    versions.clear();
+  }
+
+  /** Replaces the partition with a snapshot of itself. */
+  private void copyPartition(int partition) {
+    try (StoreSnapshot snapshot = store.openSnapshot()) {
+      while (!records.clearPartitionStep(partition)) {
+        records.getIndexes().buildStep();
+      }
+      byte[] generation =
+          snapshot.get(StoreTable.METADATA, RecordStore.getGenerationKey(partition));
+      if (generation != null) {
+        records.installGeneration(partition, generation);
+      }
+      byte[] prefix = StoreKeys.getPartitionPrefix(partition);
+      try (StoreCursor rows = snapshot.openPrefixCursor(StoreTable.RECORDS, prefix);
+          StoreCursor entries = snapshot.openPrefixCursor(StoreTable.STAGING, prefix)) {
+        while (rows.next()) {
+          records.installRecordRow(partition, rows.getKey(), rows.getValue());
+        }
+        while (entries.next()) {
+          records.installStagingRow(partition, entries.getKey(), entries.getValue());
+        }
+      }
+    }
+  }
+
+  private RecordKey pickKey() {
     String table = random.nextInt(4) > 0 ? TABLE : TABLES.get(random.nextInt(TABLES.size()));
     int number = random.nextInt(700);
-    RecordKey key = RecordKey.of(table, number + "-".repeat(number % 40));
+    return RecordKey.of(table, number + "-".repeat(number % 40));
+  }
+
+  private void writeRandomly() {
+    RecordKey key = pickKey();
     int partition = writer.getPartition(key);
     CrdtRecord before = records.get(partition, key);
     assertThat(before.toBytes()).isEqualTo(model.getOrDefault(key, CrdtRecord.EMPTY).toBytes());
@@ -137,6 +225,7 @@ final class IndexModelTest {
       records.getIndexes().buildStep();
     }
     model.keySet().removeIf(key -> writer.getPartition(key) == partition);
+    preparedModel.keySet().removeIf(key -> writer.getPartition(key) == partition);
   }
 
   private void verifyRandomQuery() {

@@ -62,7 +62,9 @@ final class PostingTreeTest {
 
   private void openTree(int blockBytes, int logBytes) {
     store = storage.openStore(Runnable::run);
-    tree = new PostingTree(store, new ValueCache(1 << 16, 64), new byte[] {16}, blockBytes);
+    tree =
+        new PostingTree(
+            store, new ValueCache(1 << 16, 64), new byte[] {16}, blockBytes, new BitSet());
     tree.setMaxLogBytes(logBytes);
     store.setCheckpointListener(tree::flushLog);
   }

@@ -1,0 +1,39 @@
+package io.curie.records;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.storage.Store;
+
+/** The indexes and lists that a shard derives from its records. */
+record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFloors) {
+  private static final int CONFLICT_LIST_ID = 0;
+  private static final int ORPHAN_FLOOR_LIST_ID = 1;
+
+  DerivedData(Store store, IndexStore indexes) {
+    this(
+        indexes,
+        new RecordList(store, CONFLICT_LIST_ID, CrdtRecord::hasConflicts),
+        new RecordList(store, ORPHAN_FLOOR_LIST_ID, CrdtRecord::hasOrphanFloors));
+  }
+
+  /** Follows a change of a record that has one version. */
+  void update(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
+    update(storeKey, RecordVersions.of(before), RecordVersions.of(after), false);
+  }
+
+  /** Follows a change of either version, and returns the entries that only one of them has. */
+  WriteBackEntry update(
+      byte[] storeKey, RecordVersions before, RecordVersions after, boolean needsRewrite) {
+    return new WriteBackEntry(
+        needsRewrite,
+        conflicts.update(storeKey, before, after),
+        orphanFloors.update(storeKey, before, after),
+        indexes.update(storeKey, before, after));
+  }
+
+  /** Keeps the entries of the visible version without their tags, and removes the others. */
+  void removeTags(byte[] storeKey, WriteBackEntry entry, boolean isPublished) {
+    conflicts.moveEntry(storeKey, entry.conflict(), entry.conflict().resolve(isPublished));
+    orphanFloors.moveEntry(storeKey, entry.orphanFloor(), entry.orphanFloor().resolve(isPublished));
+    entry.postings().forEach(indexes::removeTag);
+  }
+}

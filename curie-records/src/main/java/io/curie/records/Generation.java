@@ -1,0 +1,67 @@
+package io.curie.records;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.storage.StoreReader;
+import io.curie.storage.StoreTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest set of {@link PreparedRecords} of one partition. Its row in {@link
+ * StoreTable#METADATA} has the key {@code 'v' + partition}, so a snapshot of the store includes it.
+ *
+ * @param writeBackPosition the last store key that has been written back, or empty
+ */
+record Generation(long number, Phase phase, byte[] writeBackPosition) {
+  /** The names are stored. */
+  enum Phase {
+    /** No record has two versions. */
+    COMPLETE,
+    PREPARING,
+    /** The prepared versions are visible, and are being written back. */
+    PUBLISHED,
+    /** The prepared versions stay hidden, and are being removed. */
+    DISCARDED
+  }
+
+  static final byte[] KEY_PREFIX = {'v'};
+  static final Generation INITIAL = new Generation(0, Phase.COMPLETE, new byte[0]);
+
+  static byte[] encodeKey(int partition) {
+    return new ByteWriter().writeRaw(KEY_PREFIX).writeShort(partition).toByteArray();
+  }
+
+  static Generation read(StoreReader reader, int partition) {
+    return fromBytes(reader.get(StoreTable.METADATA, encodeKey(partition)));
+  }
+
+  static Generation fromBytes(byte @Nullable [] row) {
+    if (row == null) {
+      return INITIAL;
+    }
+    var reader = new ByteReader(row);
+    return new Generation(
+        reader.readVarLong(), Phase.valueOf(reader.readString()), reader.readBytes());
+  }
+
+  byte[] toBytes() {
+    return new ByteWriter()
+        .writeVarLong(number)
+        .writeString(phase.name())
+        .writeBytes(writeBackPosition)
+        .toByteArray();
+  }
+
+  /** Returns the number of the last generation whose changes readers see. */
+  long getVisibleNumber() {
+    return phase == Phase.PREPARING || phase == Phase.DISCARDED ? number - 1 : number;
+  }
+
+  boolean isWritingBack() {
+    return phase == Phase.PUBLISHED || phase == Phase.DISCARDED;
+  }
+
+  Generation withPhase(Phase next) {
+    return new Generation(next == Phase.PREPARING ? number + 1 : number, next, new byte[0]);
+  }
+}

@@ -1,0 +1,78 @@
+package io.curie.records;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
+import io.curie.crdt.RecordKey;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and writes the rows of {@link StoreTable#RECORDS} through the cache. */
+record RecordRows(Store store, RecordCache cache, Generations generations) {
+  /** Returns the visible version of the record. */
+  CrdtRecord get(int partition, RecordKey key) {
+    if (generations.get(partition).isWritingBack()) {
+      cache.removeIfPrepared(key);
+    }
+    CrdtRecord record = cache.get(key);
+    if (record == null) {
+      DeltaChain chain =
+          decode(partition, store.get(StoreTable.RECORDS, RecordKeys.encode(partition, key)));
+      record = chain.record();
+      cache.add(key, chain);
+    }
+    return record;
+  }
+
+  DeltaChain decode(int partition, byte @Nullable [] row) {
+    return DeltaChain.decode(row, generations.get(partition)::getVisibleNumber);
+  }
+
+  /** Appends {@code delta}; returns false, without any effect, if the row must be replaced. */
+  boolean tryAppend(
+      byte[] storeKey,
+      RecordKey key,
+      CrdtRecord before,
+      CrdtRecord after,
+      Delta delta,
+      boolean hasHiddenChange) {
+    int weight = cache.getWeight(key);
+    var chain = new DeltaChain(after, weight + delta.estimateSize(), 0, hasHiddenChange);
+    boolean isAppended =
+        weight > 0
+            && !chain.needsReplacement()
+            && store.tryAppend(StoreTable.RECORDS, storeKey, DeltaChain.encodeSuffix(delta));
+    if (isAppended) {
+      cache.update(key, before, chain);
+    }
+    return isAppended;
+  }
+
+  /** Replaces the row of {@code before}, which is absent if that is empty. */
+  void replace(byte[] storeKey, RecordKey key, CrdtRecord before, CrdtRecord after) {
+    if (RecordCache.isKeptAsObject(before, after)) {
+      store.putDeferred(
+          StoreTable.RECORDS,
+          storeKey,
+          () -> DeltaChain.encodeRow(after),
+          after.getSizeBytes(),
+          before.isEmpty());
+    } else if (!after.isEmpty()) {
+      store.put(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(after), before.isEmpty());
+    } else if (!before.isEmpty()) {
+      store.delete(StoreTable.RECORDS, storeKey);
+    }
+    cache.update(key, before, DeltaChain.of(after));
+  }
+
+  /** Replaces the row by its visible version alone. */
+  void rewrite(int partition, byte[] storeKey) {
+    CrdtRecord record = decode(partition, store.get(StoreTable.RECORDS, storeKey)).record();
+    if (record.isEmpty()) {
+      store.delete(StoreTable.RECORDS, storeKey);
+    } else {
+      store.put(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(record));
+    }
+    cache.update(RecordKeys.decode(storeKey, 0), CrdtRecord.EMPTY, DeltaChain.of(record));
+  }
+}

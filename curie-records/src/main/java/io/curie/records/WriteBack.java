@@ -1,0 +1,125 @@
+package io.curie.records;
+
+import io.curie.crdt.RecordKey;
+import io.curie.records.Generation.Phase;
+import io.curie.storage.KeyRange;
+import io.curie.storage.Store;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reduces published or discarded {@link PreparedRecords} to their visible version: in key order,
+ * and for a single key before a change to it. No reader can tell how far it has come.
+ */
+public final class WriteBack {
+  /** A store key and a few postings. */
+  private static final int EXPECTED_ENTRY_BYTES = 256;
+
+  private record PendingRecord(byte[] storeKey, WriteBackEntry entry) {}
+
+  private final Store store;
+  private final Generations generations;
+  private final RecordRows rows;
+  private final DerivedData derived;
+
+  WriteBack(RecordRows rows, DerivedData derived) {
+    this.rows = rows;
+    this.derived = derived;
+    store = rows.store();
+    generations = rows.generations();
+  }
+
+  /** Returns whether {@link #writeNext} has work. It is the same on all replicas. */
+  public boolean isPending(int partition) {
+    return generations.get(partition).isWritingBack();
+  }
+
+  /** Writes back up to {@code keyCount} records. */
+  public void writeNext(int partition, int keyCount) {
+    Generation generation = generations.get(partition);
+    if (!generation.isWritingBack()) {
+      return;
+    }
+    List<PendingRecord> pending = listNext(partition, keyCount);
+    pending.forEach(record -> writeRecord(partition, record));
+    if (pending.size() == keyCount) {
+      generations.put(
+          partition,
+          new Generation(generation.number(), generation.phase(), pending.getLast().storeKey()));
+    } else {
+      store.deletePrefix(StoreTable.STAGING, StoreKeys.getPartitionPrefix(partition));
+      generations.put(partition, generation.withPhase(Phase.COMPLETE));
+    }
+  }
+
+  /**
+   * Loads what the next {@code keyCount} records need from the disk; see {@link Store#prefetch}.
+   */
+  public void prefetch(int partition, int keyCount, Runnable onLoaded) {
+    KeyRange range = getRemainingRange(partition);
+    store.prefetchRange(
+        StoreTable.STAGING,
+        range.from(),
+        range.toExclusive(),
+        (long) keyCount * EXPECTED_ENTRY_BYTES,
+        () -> store.prefetch(StoreTable.RECORDS, listRewrittenKeys(partition, keyCount), onLoaded));
+  }
+
+  /** Must precede each change to a record, which could not know the tags of its postings. */
+  void writeKey(int partition, byte[] storeKey) {
+    Generation generation = generations.get(partition);
+    if (generation.isWritingBack() && StoreKeys.isBelow(generation.writeBackPosition(), storeKey)) {
+      byte[] entry = store.get(StoreTable.STAGING, storeKey);
+      if (entry != null) {
+        writeRecord(partition, new PendingRecord(storeKey, WriteBackEntry.fromBytes(entry)));
+        store.delete(StoreTable.STAGING, storeKey);
+      }
+    }
+  }
+
+  private void writeRecord(int partition, PendingRecord record) {
+    RecordKey key = RecordKeys.decode(record.storeKey(), 0);
+    rows.cache().removeIfPrepared(key);
+    rows.cache().removePrepared(key);
+    derived.removeTags(record.storeKey(), record.entry(), isPublished(partition));
+    if (needsRewrite(partition, record)) {
+      rows.rewrite(partition, record.storeKey());
+    }
+  }
+
+  /** A discarded change would become visible when its generation is complete. */
+  private boolean needsRewrite(int partition, PendingRecord record) {
+    return record.entry().needsRewrite() || !isPublished(partition);
+  }
+
+  private boolean isPublished(int partition) {
+    return generations.get(partition).phase() == Phase.PUBLISHED;
+  }
+
+  private List<byte[]> listRewrittenKeys(int partition, int keyCount) {
+    return listNext(partition, isPending(partition) ? keyCount : 0).stream()
+        .filter(record -> needsRewrite(partition, record))
+        .map(PendingRecord::storeKey)
+        .toList();
+  }
+
+  private List<PendingRecord> listNext(int partition, int limit) {
+    List<PendingRecord> pending = new ArrayList<>();
+    try (StoreCursor cursor =
+        getRemainingRange(partition).openCursor(store, StoreTable.STAGING, false)) {
+      while (pending.size() < limit && cursor.next()) {
+        pending.add(
+            new PendingRecord(cursor.getKey(), WriteBackEntry.fromBytes(cursor.getValue())));
+      }
+    }
+    return pending;
+  }
+
+  private KeyRange getRemainingRange(int partition) {
+    return KeyRange.ofPrefix(StoreKeys.getPartitionPrefix(partition))
+        .startAfter(generations.get(partition).writeBackPosition());
+  }
+}
