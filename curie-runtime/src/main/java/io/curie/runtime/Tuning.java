@@ -1,6 +1,6 @@
 package io.curie.runtime;
 
-import io.curie.protocol.Limits;
+import io.curie.runtime.memory.MemoryBudget;
 import java.time.Duration;
 
 /**
@@ -15,8 +15,7 @@ import java.time.Duration;
  * @param changeFeedBytes bytes of change feed kept per partition
  * @param chunkBytes target size of a snapshot, stream or catch-up chunk
  * @param retainedEpochCount epoch vectors kept per origin for lagging sites
- * @param requestBytes the heap for requests in flight, and again for replies that are being
- *     collected
+ * @param heapBytes the heap that {@link #getMemory} divides
  * @param scrubPeriod the time between two scrub passes over a replica or an index
  */
 public record Tuning(
@@ -27,7 +26,7 @@ public record Tuning(
     long changeFeedBytes,
     int chunkBytes,
     int retainedEpochCount,
-    long requestBytes,
+    long heapBytes,
     Duration scrubPeriod) {
   public static final Tuning DEFAULT =
       new Tuning(
@@ -38,17 +37,8 @@ public record Tuning(
           16 << 20,
           64 << 10,
           100_000,
-          128 << 20,
+          1280 << 20,
           Duration.ofDays(1));
-
-  /**
-   * A longer interval between checkpoints coalesces more writes, and lengthens the replay after a
-   * crash.
-   */
-  private static final long MAX_CHECKPOINT_BYTES = 192 << 20;
-
-  /** Lets a response hold two of the largest records. */
-  private static final long MIN_REQUEST_BYTES = 5L * Limits.MAX_RECORD_BYTES;
 
   /** Returns the size of the term directory's filter, which needs about two bytes per term. */
   public long getTermFilterBytes() {
@@ -57,21 +47,24 @@ public record Tuning(
 
   /** Returns the bounds of a shard that has {@code heapBytes} of heap. */
   public static Tuning forHeap(long heapBytes, Duration scrubPeriod) {
-    long checkpointBytes = Math.min(heapBytes / 10, MAX_CHECKPOINT_BYTES);
+    var memory = new MemoryBudget(heapBytes);
     return new Tuning(
-        checkpointBytes,
-        checkpointBytes / 2,
+        memory.getWriteBufferBytes(),
+        memory.getRetainedLogBytes(),
         DEFAULT.backlogBytes,
         DEFAULT.changeIndexWriteCount,
         DEFAULT.changeFeedBytes,
         DEFAULT.chunkBytes,
         DEFAULT.retainedEpochCount,
-        Math.max(heapBytes / 10, MIN_REQUEST_BYTES),
+        heapBytes,
         scrubPeriod);
   }
 
-  /** Returns the bound on a shard's unapplied entries, which its log and network buffers copy. */
   public long getUnappliedBytes() {
-    return requestBytes / 3;
+    return getMemory().getUnappliedLimit().capacityBytes();
+  }
+
+  public MemoryBudget getMemory() {
+    return new MemoryBudget(heapBytes);
   }
 }

@@ -2,11 +2,11 @@ package io.curie.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Tuning;
+import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.api.Backend;
 import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
@@ -30,14 +30,6 @@ final class ShardHost implements Backend {
   private static final Duration HAND_OFF_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration CLIENT_TRANSFER_TIMEOUT = Duration.ofSeconds(60);
 
-  /** A parsed request occupies several times its encoded size. */
-  private static final int HEAP_TO_REQUEST_BYTES_RATIO = 16;
-
-  /** The caches get this share of what a shard's heap has beyond {@link #UNCACHED_HEAP_BYTES}. */
-  private static final double CACHE_HEAP_SHARE = 0.45;
-
-  private static final long UNCACHED_HEAP_BYTES = 128 << 20;
-
   private final Shard shard;
   private final Gateway gateway;
 
@@ -49,26 +41,22 @@ final class ShardHost implements Backend {
       @Nullable AuditLog auditLog,
       RequestMetrics metrics) {
     var random = new SplittableRandom(new SecureRandom().nextLong());
-    long heapBytes = Runtime.getRuntime().maxMemory() / config.cluster().shardCount();
+    var memory = MemoryBudget.forShard(config.cluster().shardCount());
     var environment =
         new Environment(
             network.getAddress(),
             config.cluster(),
-            Tuning.forHeap(heapBytes, Duration.ofMinutes(config.scrubPeriodMinutes())),
+            Tuning.forHeap(memory.heapBytes(), Duration.ofMinutes(config.scrubPeriodMinutes())),
             loop,
             loop.getScheduler(),
             random,
             network);
     var log = new WriteAheadLog(storage.logDisk(), WriteAheadLog.DEFAULT_SEGMENT_BYTES, random);
-    long cacheBytes =
-        (long) (Math.max(heapBytes / 4, heapBytes - UNCACHED_HEAP_BYTES) * CACHE_HEAP_SHARE);
-    shard = new Shard(environment, log, storage.store(), cacheBytes);
+    shard = new Shard(environment, log, storage.store(), memory.getCacheBytes());
     network.setUnreachableListener(shard::onUnreachable);
     network.start(shard::receive);
     shard.start();
-    long clientBytes =
-        Math.max(heapBytes / HEAP_TO_REQUEST_BYTES_RATIO, 2L * Limits.MAX_BODY_BYTES);
-    var limits = new ConnectionLimits(loop, clientBytes, CLIENT_TRANSFER_TIMEOUT);
+    var limits = new ConnectionLimits(loop, memory, CLIENT_TRANSFER_TIMEOUT);
     AuditBuffer audit = auditLog == null ? null : auditLog.createBuffer(loop.getScheduler());
     gateway = new Gateway(loop, this, config.adminTokenSha256(), audit, metrics, limits);
   }

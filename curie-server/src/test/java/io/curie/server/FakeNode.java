@@ -3,9 +3,9 @@ package io.curie.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.api.Backend;
 import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
@@ -63,7 +63,7 @@ final class FakeNode implements AutoCloseable {
                           Credential.hashToken(TOKEN),
                           null,
                           metrics,
-                          new ConnectionLimits(loop, 2L * Limits.MAX_BODY_BYTES, transferTimeout)))
+                          new ConnectionLimits(loop, new MemoryBudget(256 << 20), transferTimeout)))
               .syncUninterruptibly()
               .getNow());
     }

@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import io.curie.runtime.memory.MemoryLimit;
 import java.time.Duration;
 
 /**
@@ -19,7 +20,7 @@ final class AdmissionControl {
   /** Requests that wait for an unavailable partition must not shrink the limit by themselves. */
   private static final int MIN_SAMPLE_COUNT = 32;
 
-  private final long maxBytes;
+  private final MemoryLimit memoryLimit;
   private int count;
   private long bytes;
   private int countLimit = MAX_COUNT_LIMIT;
@@ -27,13 +28,13 @@ final class AdmissionControl {
   private long leastLatencyNanos = Long.MAX_VALUE;
   private int sampleCount;
 
-  AdmissionControl(long maxBytes) {
-    this.maxBytes = maxBytes;
+  AdmissionControl(MemoryLimit memoryLimit) {
+    this.memoryLimit = memoryLimit;
   }
 
   /** Admits a request that holds about {@code requestBytes}, unless the gateway is overloaded. */
   boolean tryAcquire(long requestBytes) {
-    if (count >= countLimit || (count > 0 && bytes + requestBytes > maxBytes)) {
+    if (count >= countLimit || !memoryLimit.admits(0, bytes, requestBytes)) {
       return false;
     }
     count++;

@@ -6,7 +6,6 @@ import io.curie.shard.query.SiteCounter;
 import io.curie.shard.replica.CatalogExecutor;
 import io.curie.shard.replica.ChangeExecutor;
 import io.curie.shard.replica.QueryExecutor;
-import io.curie.shard.replica.ReadBatcher;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.routing.TermDirectory;
 import io.curie.shard.routing.TermExecutor;
@@ -16,7 +15,6 @@ import java.util.function.Consumer;
 
 /** Hands each {@link ReplicaRequest} to the part of this shard that executes it. */
 record ReplicaExecutor(
-    ReadBatcher readBatcher,
     RecordExecutor records,
     QueryExecutor queries,
     SiteCounter counter,
@@ -30,16 +28,14 @@ record ReplicaExecutor(
     switch (request) {
       case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);
       case ReplicaRequest.GetRecord get -> records.getRecord(get, callback);
-      case ReplicaRequest.ReadRecords read ->
-          records.readRecords(read, readBatcher.meter(callback));
+      case ReplicaRequest.ReadRecords read -> records.readRecords(read, callback);
       case ReplicaRequest.CheckRecords check -> records.checkRecords(check, callback);
-      case ReplicaRequest.ReadPage read -> queries.readPage(read, readBatcher.meter(callback));
+      case ReplicaRequest.ReadPage read -> queries.readPage(read, callback);
       case ReplicaRequest.CountMatches count -> queries.countMatches(count, callback);
       case ReplicaRequest.CountSite count -> counter.countSite(count, callback);
       case ReplicaRequest.FindRoute find -> callback.accept(termDirectory.findRoute(find));
       case ReplicaRequest.ReadTerms read -> terms.readTerms(read, callback);
-      case ReplicaRequest.ReadChanges read ->
-          changes.readChanges(read, readBatcher.meter(callback));
+      case ReplicaRequest.ReadChanges read -> changes.readChanges(read, callback);
       case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, callback);
       case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, callback);
       case ReplicaRequest.VerifyShard verify -> verifier.verifyShard(verify, callback);

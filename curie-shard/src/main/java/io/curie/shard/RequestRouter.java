@@ -17,6 +17,7 @@ import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Scheduler;
+import io.curie.runtime.memory.MemoryBudget;
 import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
 import io.curie.shard.catalog.Catalog;
@@ -100,7 +101,8 @@ public final class RequestRouter {
     this.controlHandler = controlHandler;
     ClusterConfig cluster = environment.cluster();
     Scheduler scheduler = environment.scheduler();
-    admission = new AdmissionControl(environment.tuning().requestBytes());
+    MemoryBudget memory = environment.tuning().getMemory();
+    admission = new AdmissionControl(memory.getRequestLimit());
     tokens = new Tokens(cluster.secret());
     versionWaiter = new VersionWaiter(scheduler, epochs);
 
@@ -111,7 +113,7 @@ public final class RequestRouter {
             environment,
             calls,
             new ReplicaSelector(environment, directory, partitions, calls),
-            new ReplyBudget(limits));
+            new ReplyBudget(limits, memory.getGatewayReadLimit()));
     indexBuilder = new IndexBuilder(scheduler, records.getIndexes());
     catalogs = new CatalogCache(siteClient, directory, epochs, store, indexBuilder);
 
@@ -119,10 +121,9 @@ public final class RequestRouter {
     var renderer =
         new RecordRenderer(siteNames, new ContextAuthenticator(cluster.secret()), tokens);
     var monitor = new ReplicaMonitor(scheduler, partitions);
-    var readBatcher = new ReadBatcher(scheduler, monitor, cluster.partitionCount());
+    var readBatcher = new ReadBatcher(environment, monitor);
     executor =
         new ReplicaExecutor(
-            readBatcher,
             new RecordExecutor(partitions, monitor, readBatcher, renderer, limits),
             new QueryExecutor(scheduler, readBatcher, renderer, records, catalogs, limits),
             new SiteCounter(siteClient, epochs),

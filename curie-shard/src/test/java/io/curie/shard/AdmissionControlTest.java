@@ -2,13 +2,14 @@ package io.curie.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.runtime.memory.MemoryLimit;
 import org.junit.jupiter.api.Test;
 
 final class AdmissionControlTest {
   private static final long MILLISECOND = 1_000_000;
   private static final long MAX_BYTES = 128 << 20;
 
-  private final AdmissionControl admission = new AdmissionControl(MAX_BYTES);
+  private final AdmissionControl admission = new AdmissionControl(MemoryLimit.of(MAX_BYTES, 10));
   private long nowNanos;
 
   /** Keeps the gateway full for ten seconds, and returns the number of requests that it admits. */
@@ -41,10 +42,12 @@ final class AdmissionControlTest {
   }
 
   @Test
-  void oversizedRequestRunsAlone() {
+  void oversizedRequestExcludesAllButSmallOnes() {
+    assertThat(admission.tryAcquire(10)).isTrue();
     assertThat(admission.tryAcquire(2 * MAX_BYTES)).isTrue();
-    assertThat(admission.tryAcquire(1)).isFalse();
+    assertThat(admission.tryAcquire(11)).isFalse();
+    assertThat(admission.tryAcquire(10)).isTrue();
     admission.release(2 * MAX_BYTES);
-    assertThat(admission.tryAcquire(1)).isTrue();
+    assertThat(admission.tryAcquire(11)).isTrue();
   }
 }

@@ -1,5 +1,7 @@
 package io.curie.server.api;
 
+import io.curie.runtime.memory.MemoryBudget;
+import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.net.ShardLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -17,45 +19,30 @@ public final class ConnectionLimits {
   private static final Duration SWEEP_PERIOD = Duration.ofSeconds(1);
   private static final int IDLE_TIMEOUT_FACTOR = 5;
 
-  /** A kernel socket buffer takes this much, so it is not refused because of other clients. */
-  private static final int GUARANTEED_UNSENT_BYTES = 16 << 10;
-
-  private static final long MAX_CONNECTION_UNSENT_BYTES = 32 << 20;
-
   private final ShardLoop loop;
   private final long transferTimeoutNanos;
   private final Set<Deadline> deadlines = new HashSet<>();
   private final Set<Output> outputs = new HashSet<>();
-  private final long maxUnsentBytes;
-  private long availableBytes;
-  private long totalUnsentBytes;
+  private final MemoryPool inputMemory;
+  private final MemoryPool outputMemory;
 
   /**
    * Creates the limits on {@code loop}'s thread.
    *
-   * @param budgetBytes the total size of requests that are being received or served, and also that
-   *     of responses that their clients have not read
    * @param transferTimeout the time that a client has to send a request or to read a response
    */
-  public ConnectionLimits(ShardLoop loop, long budgetBytes, Duration transferTimeout) {
+  public ConnectionLimits(ShardLoop loop, MemoryBudget memory, Duration transferTimeout) {
     this.loop = loop;
-    availableBytes = budgetBytes;
-    maxUnsentBytes = budgetBytes;
+    inputMemory = new MemoryPool(memory.getClientInputLimit());
+    outputMemory = new MemoryPool(memory.getClientOutputLimit());
     transferTimeoutNanos = transferTimeout.toNanos();
     loop.getScheduler().repeat(SWEEP_PERIOD, this::closeExpiredConnections);
     loop.getScheduler().repeat(SWEEP_PERIOD, this::closeStalledConnections);
   }
 
-  public boolean tryReserve(long byteCount) {
-    if (byteCount > availableBytes) {
-      return false;
-    }
-    availableBytes -= byteCount;
-    return true;
-  }
-
-  public void release(long byteCount) {
-    availableBytes += byteCount;
+  /** Returns the account for the requests of one connection. */
+  public MemoryPool.Account openInputAccount() {
+    return inputMemory.openAccount();
   }
 
   /** Returns a cleared deadline that closes {@code channel} when it expires. */
@@ -75,20 +62,20 @@ public final class ConnectionLimits {
 
   /** Frees the response budget for other clients, starting with the largest backlog. */
   private void closeStalledConnections() {
-    long excessBytes = totalUnsentBytes - maxUnsentBytes;
-    if (excessBytes <= 0) {
+    if (!outputMemory.isFull()) {
       return;
     }
     long stallStartNanos = loop.getMonotonicNanos() - SWEEP_PERIOD.toNanos();
     List<Output> stalled =
         outputs.stream()
-            .filter(output -> output.unsentBytes > 0 && output.progressNanos < stallStartNanos)
-            .sorted(Comparator.comparingLong(output -> -output.unsentBytes))
+            .filter(
+                output ->
+                    output.unsent.getHeldBytes() > 0 && output.progressNanos < stallStartNanos)
+            .sorted(Comparator.comparingLong(output -> -output.unsent.getHeldBytes()))
             .toList();
     for (Output output : stalled) {
-      if (excessBytes > 0) {
-        excessBytes -= output.getChargedBytes();
-        output.channel.close();
+      if (outputMemory.isFull()) {
+        output.close();
       }
     }
   }
@@ -105,7 +92,7 @@ public final class ConnectionLimits {
   /** Counts the responses of one connection until the kernel has taken them. */
   public final class Output {
     private final Channel channel;
-    private long unsentBytes;
+    private final MemoryPool.Account unsent = outputMemory.openAccount();
     private long progressNanos;
 
     private Output(Channel channel) {
@@ -117,37 +104,31 @@ public final class ConnectionLimits {
      * responses, so stopping the input alone bounds nothing.
      */
     public boolean hasCapacity(int byteCount) {
-      return unsentBytes + byteCount <= GUARANTEED_UNSENT_BYTES
-          || (unsentBytes <= MAX_CONNECTION_UNSENT_BYTES && totalUnsentBytes <= maxUnsentBytes);
+      return unsent.hasCapacity(byteCount);
     }
 
     /** Writes {@code message} without a flush, whether or not there is capacity. */
     public ChannelFuture write(Object message, int byteCount) {
-      addUnsentBytes(byteCount);
+      if (unsent.getHeldBytes() == 0) {
+        progressNanos = loop.getMonotonicNanos();
+      }
+      unsent.add(byteCount);
       return channel
           .write(message)
           .addListener(
               result -> {
                 progressNanos = loop.getMonotonicNanos();
-                addUnsentBytes(-byteCount);
+                unsent.release(Math.min(byteCount, unsent.getHeldBytes()));
                 if (!result.isSuccess()) {
                   channel.close();
                 }
               });
     }
 
-    private void addUnsentBytes(int byteCount) {
-      if (unsentBytes == 0) {
-        progressNanos = loop.getMonotonicNanos();
-      }
-      totalUnsentBytes -= getChargedBytes();
-      unsentBytes += byteCount;
-      totalUnsentBytes += getChargedBytes();
-    }
-
-    /** Capped, so that one response of any size on a slow link does not exhaust the budget. */
-    private long getChargedBytes() {
-      return Math.min(unsentBytes, maxUnsentBytes / 2);
+    /** Releases the memory at once, because a TLS connection closes only after a timeout. */
+    private void close() {
+      unsent.shrinkTo(0);
+      channel.close();
     }
   }
 

@@ -7,6 +7,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Frames;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.api.ClientErrors;
 import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
@@ -38,7 +39,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final Gateway gateway;
-  private final ConnectionLimits limits;
+  private final MemoryPool.Account requestMemory;
   private final ConnectionLimits.Output output;
   private final Session session;
   private final ConnectionLimits.Deadline readDeadline;
@@ -56,7 +57,8 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.gateway = gateway;
     this.session = session;
-    limits = gateway.getLimits();
+    ConnectionLimits limits = gateway.getLimits();
+    requestMemory = limits.openInputAccount();
     output = limits.createOutput(channel);
     readDeadline = limits.createDeadline(channel);
     writeDeadline = limits.createDeadline(channel);
@@ -92,7 +94,8 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
       channel.close();
     } else if (header.getInt(0) > Frames.MAX_REQUEST_BYTES) {
       respond(getRequestId(), TOO_LARGE);
-    } else if (limits.tryReserve(getReservedBytes(missingBytes))) {
+    } else if (missingBytes <= PROBE_BYTES
+        || requestMemory.tryAdd(getReservedBytes(missingBytes))) {
       content = new byte[missingBytes];
     } else {
       respond(getRequestId(), Gateway.OVERLOADED);
@@ -131,14 +134,14 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
       return;
     } finally {
       if (request == null) {
-        limits.release(reservedBytes);
+        requestMemory.release(reservedBytes);
       }
     }
     gateway.serve(
         session,
         request,
         response -> {
-          limits.release(reservedBytes);
+          requestMemory.release(reservedBytes);
           respond(requestId, response);
         });
   }
@@ -201,7 +204,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (content != null) {
-      limits.release(getReservedBytes(content.length));
+      requestMemory.release(getReservedBytes(content.length));
       content = null;
     }
   }

@@ -3,6 +3,7 @@ package io.curie.server.http;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Response.Failure;
+import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
 import io.netty.buffer.ByteBuf;
@@ -16,13 +17,13 @@ final class RequestBody {
   private static final Failure TOO_LARGE =
       new Failure(ErrorCode.TOO_LARGE, "body has more than " + Limits.MAX_BODY_BYTES + " bytes");
 
-  private final ConnectionLimits limits;
+  private final MemoryPool.Account memory;
   private byte[] bytes = EMPTY;
   private int length;
   private @Nullable Failure refusal;
 
   RequestBody(ConnectionLimits limits, long declaredLength) {
-    this.limits = limits;
+    memory = limits.openInputAccount();
     refusal = declaredLength > Limits.MAX_BODY_BYTES ? TOO_LARGE : null;
   }
 
@@ -33,7 +34,7 @@ final class RequestBody {
     }
     if (addedLength > Limits.MAX_BODY_BYTES - length) {
       refuse(TOO_LARGE);
-    } else if (!limits.tryReserve(addedLength)) {
+    } else if (!memory.tryAdd(addedLength)) {
       refuse(Gateway.OVERLOADED);
     } else {
       int offset = length;
@@ -59,7 +60,7 @@ final class RequestBody {
   }
 
   void release() {
-    limits.release(length);
+    memory.release(length);
     bytes = EMPTY;
     length = 0;
   }

@@ -2,6 +2,7 @@ package io.curie.server.peer;
 
 import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Message;
+import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.ShardLoop.Output;
 import io.netty.buffer.ByteBuf;
@@ -21,17 +22,16 @@ final class OutboundLink {
 
   private final PeerTransport.Codec codec;
   private final PeerMetrics metrics;
-  private final SendBudget budget;
+  private final MemoryPool.Account queued;
   private final boolean shouldCompress;
   private final Dialer dialer;
   private final Runnable flushTrigger;
   private final Runnable onUnreachable;
   private ByteWriter batch = new ByteWriter();
   private @Nullable OutboundConnection connection;
-  private long queuedBytes;
 
-  OutboundLink(PeerTransport transport, ShardLoop loop, Dialer.Route route, SendBudget budget) {
-    this.budget = budget;
+  OutboundLink(PeerTransport transport, ShardLoop loop, Dialer.Route route, MemoryPool memory) {
+    queued = memory.openAccount();
     codec = transport.getCodec();
     metrics = transport.getMetrics(route.destination().site());
     shouldCompress = route.source().site() != route.destination().site();
@@ -42,13 +42,13 @@ final class OutboundLink {
   }
 
   void send(Message message) {
-    if (!budget.hasCapacity(queuedBytes)) {
+    if (!queued.hasCapacity(0)) {
       metrics.droppedMessages().inc();
       return;
     }
     int previousSize = batch.size();
     codec.encoder().accept(message, batch);
-    addQueuedBytes(batch.size() - previousSize);
+    queued.add(batch.size() - previousSize);
     if (batch.size() >= TARGET_FRAME_BYTES && connection != null && connection.isOpen()) {
       writeFrame(connection);
     }
@@ -82,7 +82,7 @@ final class OutboundLink {
     int bufferBytes = batch.size();
     metrics.sentBytes().inc(frame.readableBytes());
     resetBatch();
-    target.write(frame).addListener(completion -> addQueuedBytes(-bufferBytes));
+    target.write(frame).addListener(completion -> queued.release(bufferBytes));
   }
 
   private void useConnection(OutboundConnection established) {
@@ -97,7 +97,7 @@ final class OutboundLink {
   /** Senders retry by themselves, so messages do not wait for a destination that is down. */
   private void onAttemptFailed() {
     if (connection == null || !connection.isOpen()) {
-      addQueuedBytes(-batch.size());
+      queued.release(batch.size());
       resetBatch();
       onUnreachable.run();
     }
@@ -109,10 +109,5 @@ final class OutboundLink {
     } else {
       batch.truncate(0);
     }
-  }
-
-  private void addQueuedBytes(long byteCount) {
-    queuedBytes += byteCount;
-    budget.addBytes(byteCount);
   }
 }

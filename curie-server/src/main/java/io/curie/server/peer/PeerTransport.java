@@ -5,6 +5,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Message;
+import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.net.Endpoint;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.TlsContexts;
@@ -70,11 +71,13 @@ public final class PeerTransport {
         setEndpoint(index, peer.id(), peer.peerEndpoint());
       }
     }
+    var memory = MemoryBudget.forShard(loops.size());
     networks =
         IntStream.range(0, loops.size())
             .mapToObj(
                 shard ->
-                    new ShardNetwork(this, new Address(site, node.id(), shard), loops.get(shard)))
+                    new ShardNetwork(
+                        this, new Address(site, node.id(), shard), loops.get(shard), memory))
             .toList();
   }
 

@@ -3,11 +3,15 @@ package io.curie.server.peer;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import io.curie.runtime.Network;
+import io.curie.runtime.memory.MemoryBudget;
+import io.curie.runtime.memory.MemoryLimit;
+import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.net.ShardLoop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -23,7 +27,9 @@ public final class ShardNetwork implements Network {
   private final PeerTransport transport;
   private final Address address;
   private final ShardLoop loop;
-  private final SendBudget budget = new SendBudget();
+  private final MemoryPool peerOutput;
+  private final MemoryLimit siblingOutputLimit;
+  private final AtomicLong siblingOutputBytes = new AtomicLong();
   private final Map<Address, OutboundLink> liveLinks = new HashMap<>();
   private final Map<Address, OutboundLink> bulkLinks = new HashMap<>();
   private final Map<Integer, SiblingLink> siblingLinks = new HashMap<>();
@@ -31,10 +37,12 @@ public final class ShardNetwork implements Network {
   private BiConsumer<Address, Message> receiver = (source, message) -> {};
   private Consumer<Address> unreachableListener = peer -> {};
 
-  ShardNetwork(PeerTransport transport, Address address, ShardLoop loop) {
+  ShardNetwork(PeerTransport transport, Address address, ShardLoop loop, MemoryBudget memory) {
     this.transport = transport;
     this.address = address;
     this.loop = loop;
+    peerOutput = new MemoryPool(memory.getPeerOutputLimit());
+    siblingOutputLimit = memory.getSiblingOutputLimit();
   }
 
   /** Starts to deliver messages to {@code newReceiver}, whose exceptions are fatal. */
@@ -58,7 +66,10 @@ public final class ShardNetwork implements Network {
     } else {
       siblingLinks
           .computeIfAbsent(
-              destination.shard(), shard -> new SiblingLink(this, transport.getNetwork(shard)))
+              destination.shard(),
+              shard ->
+                  new SiblingLink(
+                      this, transport.getNetwork(shard), siblingOutputLimit, siblingOutputBytes))
           .send(message);
     }
   }
@@ -104,7 +115,8 @@ public final class ShardNetwork implements Network {
     OutboundLink link = links.get(destination);
     if (link == null) {
       link =
-          new OutboundLink(transport, loop, new Dialer.Route(address, destination, isBulk), budget);
+          new OutboundLink(
+              transport, loop, new Dialer.Route(address, destination, isBulk), peerOutput);
       links.put(destination, link);
     }
     return link;

@@ -1,6 +1,7 @@
 package io.curie.server.peer;
 
 import io.curie.runtime.Message;
+import io.curie.runtime.memory.MemoryLimit;
 import io.curie.server.net.ShardLoop.Output;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,26 +11,32 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Passes messages, unencoded and once per iteration, to another shard of the same node. */
 final class SiblingLink {
   private static final int MAX_QUEUED_MESSAGE_COUNT = 65_536;
-  private static final long MAX_QUEUED_BYTES = 32 << 20;
 
   private final ShardNetwork source;
   private final ShardNetwork destination;
   private final Runnable flushTrigger;
   private final AtomicInteger queuedMessageCount = new AtomicInteger();
-  private final AtomicLong queuedBytes = new AtomicLong();
+  private final MemoryLimit limit;
+
+  /** The sum over all of the source's sibling links. Their destinations subtract from it. */
+  private final AtomicLong queuedBytes;
+
   private List<Message> batch = new ArrayList<>();
   private long batchBytes;
 
-  SiblingLink(ShardNetwork source, ShardNetwork destination) {
+  SiblingLink(
+      ShardNetwork source, ShardNetwork destination, MemoryLimit limit, AtomicLong queuedBytes) {
     this.source = source;
     this.destination = destination;
+    this.limit = limit;
+    this.queuedBytes = queuedBytes;
     flushTrigger = source.getLoop().createFlushTrigger(Output.SIBLING, this::flush);
   }
 
   void send(Message message) {
     long heldBytes = message.getHeldBytes();
     if (queuedMessageCount.get() + batch.size() < MAX_QUEUED_MESSAGE_COUNT
-        && (heldBytes == 0 || queuedBytes.get() + batchBytes < MAX_QUEUED_BYTES)) {
+        && limit.admits(0, queuedBytes.get() + batchBytes, heldBytes)) {
       batch.add(message);
       batchBytes += heldBytes;
       flushTrigger.run();

@@ -1,6 +1,8 @@
 package io.curie.shard.replica;
 
 import io.curie.partition.Partition;
+import io.curie.runtime.Clock;
+import io.curie.runtime.Environment;
 import io.curie.runtime.Scheduler;
 import io.curie.shard.rpc.ReplicaReply;
 import java.time.Duration;
@@ -17,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * of events share one barrier per partition.
  */
 public final class ReadBatcher {
-  /** After this much, the other reads of a round wait until the shard has polled its network. */
-  private static final long MAX_TASK_REPLY_BYTES = 4 << 20;
+  /** After this long, the other reads of a round wait until the shard has polled its network. */
+  private static final long MAX_TASK_NANOS = Duration.ofMillis(2).toNanos();
 
   /** The local replicas that one barrier round has found readable. */
   public static final class Replicas {
@@ -81,45 +83,38 @@ public final class ReadBatcher {
     void finishReads() {
       List<Read> candidates = reads;
       reads = new ArrayList<>();
-      long endBytes = replyBytes + MAX_TASK_REPLY_BYTES;
+      long endNanos = clock.getMonotonicNanos() + MAX_TASK_NANOS;
+      boolean hasTime = true;
       for (Read read : candidates) {
-        if (replyBytes >= endBytes || read.partitions().intersects(pending)) {
+        if (!hasTime || read.partitions().intersects(pending)) {
           reads.add(read);
           continue;
         }
         BitSet unreadable = replicas.findUnreadable(read.partitions());
         if (unreadable.isEmpty()) {
           read.action().accept(replicas);
+          hasTime = clock.getMonotonicNanos() < endNanos;
         } else {
           read.callback().accept(new ReplicaReply.Unreadable(unreadable));
         }
       }
-      if (replyBytes >= endBytes) {
+      if (!hasTime) {
         scheduler.schedule(Duration.ZERO, finishTrigger);
       }
     }
   }
 
   private final Scheduler scheduler;
+  private final Clock clock;
   private final ReplicaMonitor monitor;
   private final int partitionCount;
   private @Nullable Round nextRound;
 
-  /** The total size of the metered replies. */
-  private long replyBytes;
-
-  public ReadBatcher(Scheduler scheduler, ReplicaMonitor monitor, int partitionCount) {
-    this.scheduler = scheduler;
+  public ReadBatcher(Environment environment, ReplicaMonitor monitor) {
     this.monitor = monitor;
-    this.partitionCount = partitionCount;
-  }
-
-  /** Returns {@code callback} for a read whose reply may be large. */
-  public Consumer<ReplicaReply> meter(Consumer<ReplicaReply> callback) {
-    return reply -> {
-      replyBytes += reply.getSizeBytes();
-      callback.accept(reply);
-    };
+    scheduler = environment.scheduler();
+    clock = environment.clock();
+    partitionCount = environment.cluster().partitionCount();
   }
 
   /** Replies with the result of {@code reader}, or with the reason why it cannot run. */

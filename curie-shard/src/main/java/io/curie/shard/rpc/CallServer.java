@@ -3,6 +3,7 @@ package io.curie.shard.rpc;
 import io.curie.protocol.ErrorCode;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
+import io.curie.runtime.memory.MemoryLimit;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,17 +19,13 @@ public final class CallServer {
   private static final int MAX_CHANNEL_COUNT = 2048;
   private static final int MAX_RUNNING_CALL_COUNT = 1 << 16;
 
-  /** Bounds the replies that wait for the end of an iteration. Small ones always pass. */
-  private static final long MAX_ITERATION_REPLY_BYTES = 16 << 20;
-
-  private static final long SMALL_REPLY_BYTES = 16 << 10;
-
   private record Channel(long id, ReplayWindow seenCallIds) {}
 
   private record RunningCall(Address client, long callId) {}
 
   private final Environment environment;
   private final CallClient.Handler handler;
+  private final MemoryLimit replyLimit;
   private final SequencedMap<Long, Channel> channelsByClientId =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
@@ -41,6 +38,7 @@ public final class CallServer {
   public CallServer(Environment environment, CallClient.Handler handler) {
     this.environment = environment;
     this.handler = handler;
+    replyLimit = environment.tuning().getMemory().getReplyLimit();
   }
 
   public void onOpen(Address client, long clientId) {
@@ -82,10 +80,10 @@ public final class CallServer {
   }
 
   private boolean tryCharge(long replyBytes) {
-    if (replyBytes <= SMALL_REPLY_BYTES) {
+    if (replyBytes <= replyLimit.guaranteedBytes()) {
       return true;
     }
-    if (iterationReplyBytes >= MAX_ITERATION_REPLY_BYTES) {
+    if (!replyLimit.admits(0, iterationReplyBytes, replyBytes)) {
       return false;
     }
     if (iterationReplyBytes == 0) {

@@ -2,38 +2,33 @@ package io.curie.shard.rpc;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response.Failure;
+import io.curie.runtime.memory.MemoryLimit;
+import io.curie.runtime.memory.MemoryPool;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Bounds the heap that a gateway's reads hold in replies while they wait for more.
- *
- * <p>The reads share the size of one response. The first read that does not fit is exempted until
- * it ends, so that large reads cannot all fail each other, and further ones fail as overloaded.
- */
+/** Charges the partial results of reads to a pool, and names the failure if one does not fit. */
 public final class ReplyBudget {
   static final Failure OVERLOADED =
       new Failure(ErrorCode.OVERLOADED, "the node has too many large reads in progress");
 
-  /** A read that holds no more than this is not refused because of others. */
-  private static final long SMALL_READ_BYTES = 16 << 10;
-
   private final ReplyLimits limits;
-
-  /** The bytes of all reservations, the exempt one included. */
-  private long reservedBytes;
-
-  private @Nullable Reservation exempt;
+  private final MemoryPool pool;
 
   public ReplyBudget(ReplyLimits limits) {
+    this(limits, limits.memory().getIndexReadLimit());
+  }
+
+  public ReplyBudget(ReplyLimits limits, MemoryLimit memoryLimit) {
     this.limits = limits;
+    pool = new MemoryPool(memoryLimit);
   }
 
   public ReplyLimits getLimits() {
     return limits;
   }
 
-  /** Returns a reservation for a read that ends its page by itself, or has a bounded result. */
+  /** Returns a reservation for a read that ends its page by itself. */
   public Reservation createReservation() {
     return new Reservation(Long.MAX_VALUE);
   }
@@ -45,8 +40,8 @@ public final class ReplyBudget {
 
   /** The bytes that one read holds. */
   public final class Reservation {
+    private final MemoryPool.Account account = pool.openAccount();
     private final long maxBytes;
-    private long heldBytes;
 
     private Reservation(long maxBytes) {
       this.maxBytes = maxBytes;
@@ -54,52 +49,33 @@ public final class ReplyBudget {
 
     /** Adds {@code byteCount} bytes and returns null, or returns the failure that ends the read. */
     public @Nullable Failure tryAdd(long byteCount) {
-      if (heldBytes + byteCount > maxBytes) {
+      if (account.getHeldBytes() + byteCount > maxBytes) {
         return limits.createTooLargeFailure();
       }
-      long sharedBytes = reservedBytes - (exempt == null ? 0 : exempt.heldBytes);
-      if (heldBytes + byteCount > SMALL_READ_BYTES
-          && !equals(exempt)
-          && sharedBytes + byteCount > limits.maxResponseBytes()) {
-        if (exempt != null) {
-          return OVERLOADED;
-        }
-        exempt = this;
-      }
-      resize(heldBytes + byteCount);
-      return null;
+      return byteCount == 0 || account.tryAdd(byteCount) ? null : OVERLOADED;
     }
 
     /** Like {@link #tryAdd}, for a read that knows the total that it holds. */
     public @Nullable Failure tryResize(long totalBytes) {
       shrinkTo(totalBytes);
-      return tryAdd(totalBytes - heldBytes);
-    }
-
-    /** Ends this reservation. */
-    public void release() {
-      resize(0);
-      if (equals(exempt)) {
-        exempt = null;
-      }
+      return tryAdd(totalBytes - account.getHeldBytes());
     }
 
     /** Releases all but {@code keptBytes}, once the read has discarded the other replies. */
     public void shrinkTo(long keptBytes) {
-      resize(Math.min(heldBytes, keptBytes));
+      account.shrinkTo(keptBytes);
     }
 
-    /** Returns a callback that ends this reservation and then calls {@code callback}. */
+    public void release() {
+      shrinkTo(0);
+    }
+
+    /** Returns a callback that releases this reservation and then calls {@code callback}. */
     public <T> Consumer<T> releaseBefore(Consumer<T> callback) {
       return response -> {
         release();
         callback.accept(response);
       };
-    }
-
-    private void resize(long newBytes) {
-      reservedBytes += newBytes - heldBytes;
-      heldBytes = newBytes;
     }
   }
 }

@@ -1,0 +1,117 @@
+package io.curie.runtime.memory;
+
+import io.curie.protocol.Limits;
+
+/**
+ * Divides the heap of one shard. From 256 MiB on, the shares on the heap add up to less than {@code
+ * heapBytes}. Socket buffers are in direct memory, whose default limit equals the heap.
+ */
+public record MemoryBudget(long heapBytes) {
+  private static final long KIB = 1 << 10;
+  private static final long MIB = 1 << 20;
+
+  /** The most that waits for one socket or one partition. */
+  private static final long MAX_QUEUE_BYTES = 32 * MIB;
+
+  /**
+   * An ordinary request or response is at most this large, and is not refused because of others.
+   */
+  private static final long SMALL_BYTES = 16 * KIB;
+
+  /** Returns the budget of one of this process's {@code shardCount} shards. */
+  public static MemoryBudget forShard(int shardCount) {
+    return new MemoryBudget(Runtime.getRuntime().maxMemory() / shardCount);
+  }
+
+  public long getRecordCacheBytes() {
+    return getCacheBytes() * 3 / 4;
+  }
+
+  /** Replaying the maximum from the posting logs after a restart takes about a second. */
+  public long getPostingBufferBytes() {
+    return Math.min(getCacheBytes() / 8, 64 * MIB);
+  }
+
+  public long getPostingCacheBytes() {
+    return getCacheBytes() - getRecordCacheBytes() - getPostingBufferBytes();
+  }
+
+  /**
+   * Returns the size of one of the store's three write buffers. A larger one coalesces more writes,
+   * and lengthens the replay after a crash.
+   */
+  public long getWriteBufferBytes() {
+    return getShare(10, 0, 192 * MIB);
+  }
+
+  /** Returns the size of the applied log entries that are kept for lagging replicas. */
+  public long getRetainedLogBytes() {
+    return getWriteBufferBytes() / 2;
+  }
+
+  /** Returns the size of the largest response, which holds at least two of the largest records. */
+  public long getMaxResponseBytes() {
+    return getShare(20, 5L * Limits.MAX_RECORD_BYTES / 2, 64 * MIB);
+  }
+
+  /** Bounds the encoded requests that are being received or served, by connection. */
+  public MemoryLimit getClientInputLimit() {
+    return MemoryLimit.of(getShare(64, 3L * Limits.MAX_BODY_BYTES / 2, 256 * MIB), SMALL_BYTES / 2);
+  }
+
+  /** Bounds the responses that clients have not read, by connection. Direct memory. */
+  public MemoryLimit getClientOutputLimit() {
+    return MemoryLimit.of(getShare(16, MAX_QUEUE_BYTES, Long.MAX_VALUE), SMALL_BYTES)
+        .withMaxAccountBytes(MAX_QUEUE_BYTES)
+        .withCappedCharges();
+  }
+
+  /** Bounds the decoded requests in flight, by request. */
+  public MemoryLimit getRequestLimit() {
+    return MemoryLimit.of(getShare(20, 20 * MIB, Long.MAX_VALUE), SMALL_BYTES / 2);
+  }
+
+  /** Bounds the replies that a gateway holds while it waits for more, by read. */
+  public MemoryLimit getGatewayReadLimit() {
+    return MemoryLimit.of(getMaxResponseBytes(), 2 * SMALL_BYTES).withCappedCharges();
+  }
+
+  /** Bounds the hits and groups that a replica holds between steps, by read. */
+  public MemoryLimit getIndexReadLimit() {
+    return MemoryLimit.of(getMaxResponseBytes() / 2, 2 * SMALL_BYTES).withCappedCharges();
+  }
+
+  /**
+   * Bounds the replies that a replica sends in one iteration. They are a part of the peer and
+   * sibling output, and at most half of either, so that a burst is refused instead of dropped.
+   */
+  public MemoryLimit getReplyLimit() {
+    return MemoryLimit.of(getShare(64, 8 * MIB, MAX_QUEUE_BYTES / 2), SMALL_BYTES);
+  }
+
+  /** Bounds the log entries that are not applied yet, by partition. */
+  public MemoryLimit getUnappliedLimit() {
+    return MemoryLimit.of(getShare(32, 6 * MIB, Long.MAX_VALUE), 64 * KIB)
+        .withMaxAccountBytes(MAX_QUEUE_BYTES);
+  }
+
+  /** Bounds the messages that wait for a socket to another node, by link. Direct memory. */
+  public MemoryLimit getPeerOutputLimit() {
+    return MemoryLimit.of(getShare(4, MAX_QUEUE_BYTES, 2 * MAX_QUEUE_BYTES), MIB)
+        .withMaxAccountBytes(MAX_QUEUE_BYTES);
+  }
+
+  /** Bounds the messages that wait for the node's other shards. */
+  public MemoryLimit getSiblingOutputLimit() {
+    return MemoryLimit.of(getShare(32, 16 * MIB, 2 * MAX_QUEUE_BYTES), SMALL_BYTES);
+  }
+
+  /** A small heap needs most of its space for the uses that have a minimum. */
+  public long getCacheBytes() {
+    return Math.max(heapBytes / 4, heapBytes - 128 * MIB) * 45 / 100;
+  }
+
+  private long getShare(int divisor, long minBytes, long maxBytes) {
+    return Math.clamp(heapBytes / divisor, minBytes, maxBytes);
+  }
+}
