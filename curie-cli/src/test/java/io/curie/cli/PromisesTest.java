@@ -1,5 +1,6 @@
 package io.curie.cli;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -121,8 +122,15 @@ final class PromisesTest {
           assertThat(failure).hasMessageMatching("(no_quorum|outcome_unknown): .*");
           return failure.getMessage().startsWith("no_quorum");
         });
+    Polling.waitUntil("the node is not ready", Duration.ofMinutes(1), () -> !survivor.isReady());
+    CommandResult.execute("status -s 1 -d " + cluster.getDirectory()).assertFailure(4, "no_quorum");
+    var verification =
+        CompletableFuture.supplyAsync(
+            () -> CommandResult.execute("verify --timeout 1 --wait 300 -d " + cluster.getDirectory()));
+    CommandResult.execute("verify --timeout 1 -d " + cluster.getDirectory()).assertFailure(4, "");
 
     cluster.restart(List.of(new NodeId(1, 1), new NodeId(1, 2)));
+    verification.join().assertSuccess();
     assertConvergence();
     assertThat(queryKeys(1, "open")).contains("saved").doesNotContain(attemptedKeys.getLast());
   }

@@ -1,0 +1,43 @@
+# When a catalog may authorize, and how tokens merge
+
+## Problem
+
+Tables, indexes and credentials are records of a system table, and each shard keeps a copy. Five faults came from treating that copy, and
+the displayed value of a register, as the truth:
+
+1. A restarted node served from the copy in its last checkpoint, and accepted a revoked token for 0.6 s.
+2. Two sites created one name during a split, and the register hid one token. Two names with one hash hid each other in a map.
+3. A restore into empty sites revived every token that had been revoked since the backup.
+4. An unchanged index `PUT` wrote a new dot, which survived a concurrent drop.
+5. A `count` token listed all patient ids with one `group_by`.
+
+## Freshness
+
+| Option | Result |
+| --- | --- |
+| Refuse until the first read after a start | Fixes the restart. A paused or cut-off node has the same window. |
+| Read the system table for each request | One more round trip, and every request of a site on one partition |
+| A copy expires after 2 s | The loss of partition 0 would stop the whole site |
+| **It expires, but unbroken contact with the control group extends it** | Chosen |
+
+While the system table is unavailable nobody can change it, so a node that never lost contact holds the newest copy. The price: a node that
+starts during such an outage serves nothing until it ends. A test required the opposite ("a restarted node serves known tables without the
+system partition"). It was the fault written down as a feature; two tests replace it, one for a running node and one for a restarted one.
+
+The 2 s are on the monotonic clock, and decide only how long a revocation can take, never what data survives.
+
+## Tokens
+
+All concurrent values of a credential apply. The first sketch of rotation wrote an expiry into the old token's record, which would have
+revived a token that another site revoked meanwhile. So a credential is never rewritten, and an expiry is a record of its own.
+
+For restores, leaving the credentials out does not work: absence means deletion, so the other sites would delete their valid tokens. A flag
+in the restored site's control state does not reach the empty sites that copy from it. A suspension is therefore a replicated record too,
+written before the backup is admitted. It lists the incarnations in the backup's vector, and any of them that still runs deletes it. Causal
+order then puts that site's revocations before the confirmation.
+
+## Count tokens
+
+Suppressing small groups returns wrong totals, and ranges still find each value by bisection. Requiring a list of fields on every token
+breaks all existing dashboards. So only what can name individuals is refused, with the option that allows it in the message. A token can
+still count a value that it already knows, and can bisect dates.
