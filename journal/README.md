@@ -17,6 +17,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [idempotency-records](idempotency-records.md) | Generated idempotency keys are numbers that share a row |
 | | [failover](failover.md) | Serving again within a second of a kill or a pause |
 | | [damaged-replicas](damaged-replicas.md) | Detecting and refilling replicas that lost data |
+| | [catalog-and-tokens](catalog-and-tokens.md) | When a cached catalog may authorize, and how tokens merge |
 | | [site-bootstrap](site-bootstrap.md) | Creating a site without trusting an empty disk |
 | | [placement](placement.md) | Even replica placement with few peers per node |
 | | [load-balance](load-balance.md) | Spreading uneven load over a site's nodes |

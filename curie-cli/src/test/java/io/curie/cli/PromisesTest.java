@@ -1,6 +1,5 @@
 package io.curie.cli;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -126,7 +126,9 @@ final class PromisesTest {
     CommandResult.execute("status -s 1 -d " + cluster.getDirectory()).assertFailure(4, "no_quorum");
     var verification =
         CompletableFuture.supplyAsync(
-            () -> CommandResult.execute("verify --timeout 1 --wait 300 -d " + cluster.getDirectory()));
+            () ->
+                CommandResult.execute(
+                    "verify --timeout 1 --wait 300 -d " + cluster.getDirectory()));
     CommandResult.execute("verify --timeout 1 -d " + cluster.getDirectory()).assertFailure(4, "");
 
     cluster.restart(List.of(new NodeId(1, 1), new NodeId(1, 2)));
