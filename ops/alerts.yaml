@@ -56,6 +56,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} is {{ $value | humanizeDuration }} behind {{ $labels.peer_site }} over a working link."
+      - alert: CurieFullSyncApproaching
+        expr: max by (site) (curie_replication_change_index_ratio) >= 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "A change index of {{ $labels.site }} is {{ $value | humanizePercentage }} full; reconnect or retire the lagging site, or it will need a full sync."
+      - alert: CurieFullSyncNeeded
+        expr: max by (site) (curie_replication_dropped_change_indexes) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A lagging site needs a full sync of {{ $value }} partitions from {{ $labels.site }}."
+      - alert: CurieFullSyncRunning
+        expr: max by (site, peer_site) (curie_replication_full_sync_partitions) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} receives a full sync of {{ $value }} partitions from {{ $labels.peer_site }}."
       - alert: CurieDiskFilling
         expr: curie_disk_free_bytes / curie_disk_size_bytes < 0.15
         for: 5m

@@ -41,6 +41,16 @@ final class StatusCommand extends SiteCommand {
                 getText(partitions, "count"),
                 getText(partitions, "moving_count"),
                 formatBytes(partitions.path("backlog_bytes"))));
+    if (partitions.path("change_index_percent").asInt() > 0) {
+      sections.add(
+          "The fullest change index is %s%% full. Beyond 100%%, a site that lags needs a full sync."
+              .formatted(getText(partitions, "change_index_percent")));
+    }
+    if (partitions.path("change_index_dropped_count").asInt() > 0) {
+      sections.add(
+          "A site that lags needs a full sync of %s partitions, whose change indexes overflowed."
+              .formatted(getText(partitions, "change_index_dropped_count")));
+    }
     JsonNode scrub = status.path("scrub");
     if (scrub.path("replica_mismatch_count").asInt() + scrub.path("index_mismatch_count").asInt()
         > 0) {
@@ -100,6 +110,12 @@ final class StatusCommand extends SiteCommand {
     JsonNode catchUp = peer.path("catch_up");
     if (catchUp.isObject()) {
       parts.add(getText(catchUp, "state"));
+    }
+    if (catchUp.path("round").asInt() > 1) {
+      parts.add("round " + getText(catchUp, "round"));
+    }
+    if (catchUp.path("full_sync_count").asInt() > 0) {
+      parts.add("full sync of " + getText(catchUp, "full_sync_count") + " partitions");
     }
     if (catchUp.hasNonNull("percent")) {
       parts.add(getText(catchUp, "percent") + "%").add(formatBytes(catchUp.path("bytes")));

@@ -7,6 +7,20 @@ import org.junit.jupiter.api.Test;
 
 final class StatusCommandTest {
   @Test
+  void namesFullSyncs() {
+    String status =
+        """
+        {"partitions": {"change_index_percent": 62, "change_index_dropped_count": 3},
+         "peers": [{"catch_up": {"state": "transferring", "round": 2, "full_sync_count": 5}}]}
+        """;
+    assertThat(StatusCommand.formatStatus(Json.parse(status)))
+        .contains(
+            "change index is 62% full",
+            "needs a full sync of 3 partitions",
+            "transferring, round 2, full sync of 5 partitions");
+  }
+
+  @Test
   void showsCatchUpProgressAndUnknownValues() {
     String status =
         """

@@ -2,7 +2,9 @@ package io.curie.partition;
 
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.FullSyncStatus;
 import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.TransferSize;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.ProposalListener;
@@ -290,14 +292,19 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
 
   private void updateCatchUp() {
     StagedRows rows = state.getRows();
-    if (catchUp != null && catchUp.getCatchUpId() != rows.getCatchUpId()) {
-      if (catchUp.getCatchUpId() != rows.getAppliedCatchUpId()) {
+    long pinId = rows.getTransfer().getPinId();
+    if (catchUp != null && catchUp.getPinId() != pinId) {
+      if (catchUp.getCatchUpId() != rows.getCatchUpId()
+          && catchUp.getCatchUpId() != rows.getAppliedCatchUpId()) {
         streams.restartStreams();
       }
       catchUp = null;
     }
     CatchUp listed = latestEpoch.catchUp();
-    if (catchUp == null && listed != null && listed.id() == rows.getCatchUpId()) {
+    if (catchUp == null
+        && listed != null
+        && listed.pinId() == pinId
+        && isSourceConfigured(listed)) {
       catchUp =
           new CatchUpReceiver(
               services.environment(),
@@ -314,6 +321,12 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
     }
   }
 
+  /** While a site is being added, an epoch may name it before this node is restarted. */
+  private boolean isSourceConfigured(CatchUp listed) {
+    return listed.isRestore()
+        || listed.sourceSite() < services.environment().cluster().sites().size();
+  }
+
   private PartitionProgress getProgress() {
     StagedRows rows = state.getRows();
     VersionVector admissibleEpochs = streams.getAdmissibleEpochs(services.work().getShare());
@@ -327,12 +340,16 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
         admissibleEpochs,
         hasWork,
         rows.getPhase() == StagedRows.Phase.STAGED ? -1 : streams.findCatchUpSource(),
-        rows.getPhase() == StagedRows.Phase.STAGED ? rows.getCatchUpId() : 0,
+        rows.getPhase() == StagedRows.Phase.STAGED ? rows.getTransfer().getPinId() : 0,
         rows.getAppliedCatchUpId(),
-        catchUp != null && catchUp.hasFailed() ? catchUp.getCatchUpId() : 0,
+        catchUp != null && catchUp.isPinLost() ? catchUp.getPinId() : 0,
         state.getDeltas().getByteCount(),
-        rows.getByteCount(),
+        catchUp == null ? TransferSize.NONE : catchUp.getSize(),
         catchUp == null ? 0 : catchUp.getCompletedFraction(),
-        requestMeter.getRate());
+        requestMeter.getRate(),
+        new FullSyncStatus(
+            rows.getTransfer().isFullSync() ? 1 : 0,
+            (int) (100 * state.getChanges().getFillRatio()),
+            state.getChanges().isDropped() ? 1 : 0));
   }
 }

@@ -81,7 +81,7 @@ final class PartitionState {
     rows = new StagedRows(store, records, partition, deltas, changes, this::writeRecord, saved);
     idempotency = new IdempotencyTable(store, partition, saved);
     feed = new ChangeFeed(store, partition, tuning);
-    catchUpSource = new CatchUpSource(environment, services.work());
+    catchUpSource = new CatchUpSource(environment, services.work(), services.rowWindows());
     if (saved != null) {
       lastWriteEpoch = saved.readVarLong();
       restartSequence = saved.readVarLong();
@@ -311,11 +311,11 @@ final class PartitionState {
       rows.admit(admitted.id());
     } else if (listed == null || !listed.isAdmitted()) {
       long id = listed == null ? 0 : listed.id();
-      if (id != rows.getCatchUpId() && rows.getByteCount() > 0) {
+      if (id != rows.getCatchUpId() && rows.getTransfer().getByteCount() > 0) {
         // The aborted rows are never joined, so it is unknown whether they name an erased key.
         purges.add(partition);
       }
-      rows.expect(id);
+      rows.expect(id, listed == null ? 0 : listed.pinId());
     }
     admittedDeltas.addAll(deltas.admit(next.vector()));
     if (!next.closedActors().equals(getClosedActors())

@@ -2,6 +2,7 @@ package io.curie.partition;
 
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
+import io.curie.partition.catchup.RowWindows;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;
@@ -16,4 +17,5 @@ public record ShardServices(
     SiteDirectory directory,
     WorkScheduler work,
     ScrubFindings scrubFindings,
-    PurgeQueue purges) {}
+    PurgeQueue purges,
+    RowWindows rowWindows) {}

@@ -30,12 +30,13 @@ final class PartitionStateTest {
     var records = new RecordStore(store, 1 << 16);
     state =
         new PartitionState(
-            new ShardServices(environment, store, records, null, null, null, null, null), 0);
+            new ShardServices(environment, store, records, null, null, null, null, null, null), 0);
     state.apply(new Command.Advance(createEpoch(1, createCatchUp(CATCH_UP_ID, 0))));
     var end = new Position(0, null, true, true);
     state.apply(
         new Command.StageRows(
-            new RowChunk(0, CATCH_UP_ID, 0, VersionVector.EMPTY, null, end, 0, new byte[1])));
+            new RowChunk(
+                0, CATCH_UP_ID, CATCH_UP_ID, 0, VersionVector.EMPTY, null, end, 0, new byte[1])));
   }
 
   @Test

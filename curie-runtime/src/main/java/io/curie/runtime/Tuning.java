@@ -10,8 +10,8 @@ import java.time.Duration;
  * @param retainedLogBytes applied log bytes kept for lagging replicas before they need a snapshot
  * @param backlogBytes bytes of applied deltas kept, per partition and origin, for a site that is
  *     cut off; the bounds for connected sites and for staged deltas are multiples of it
- * @param changeIndexWriteCount writes to a partition's change index after which it is dropped, so
- *     that lagging sites need a full sync
+ * @param changeIndexKeyCount keys in a partition's change index beyond which it is dropped, so that
+ *     lagging sites need a full sync
  * @param changeFeedBytes bytes of change feed kept per partition
  * @param chunkBytes target size of a snapshot, stream or catch-up chunk
  * @param retainedEpochCount epoch vectors kept per origin for lagging sites
@@ -22,7 +22,7 @@ public record Tuning(
     long checkpointBytes,
     long retainedLogBytes,
     long backlogBytes,
-    long changeIndexWriteCount,
+    long changeIndexKeyCount,
     long changeFeedBytes,
     int chunkBytes,
     int retainedEpochCount,
@@ -33,7 +33,7 @@ public record Tuning(
           32 << 20,
           32 << 20,
           256 << 10,
-          1 << 28,
+          1 << 26,
           16 << 20,
           64 << 10,
           100_000,
@@ -52,7 +52,7 @@ public record Tuning(
         memory.getWriteBufferBytes(),
         memory.getRetainedLogBytes(),
         DEFAULT.backlogBytes,
-        DEFAULT.changeIndexWriteCount,
+        DEFAULT.changeIndexKeyCount,
         DEFAULT.changeFeedBytes,
         DEFAULT.chunkBytes,
         DEFAULT.retainedEpochCount,

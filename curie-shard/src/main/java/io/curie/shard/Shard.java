@@ -16,6 +16,7 @@ import io.curie.partition.ScrubDigest;
 import io.curie.partition.ScrubFindings;
 import io.curie.partition.Scrubber;
 import io.curie.partition.ShardServices;
+import io.curie.partition.catchup.RowWindows;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.records.RecordStore;
@@ -63,7 +64,8 @@ public final class Shard {
             directory,
             new WorkScheduler(environment.clock(), environment.scheduler(), this::isStoreBehind),
             new ScrubForwarder(),
-            new PurgeQueue(store));
+            new PurgeQueue(store),
+            new RowWindows(environment));
     replicas = new PartitionReplicas(services, this::stopGroups);
     router =
         new RequestRouter(

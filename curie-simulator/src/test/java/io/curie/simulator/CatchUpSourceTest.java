@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.protocol.Update;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,7 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class CatchUpSourceTest {
   private static final int KEY_COUNT = 200;
 
-  private final Map<Long, Integer> sourceSitesByCatchUpId = new LinkedHashMap<>();
+  private final Set<Integer> sourceSites = new LinkedHashSet<>();
+  private final Set<Long> catchUpIds = new LinkedHashSet<>();
   private ScriptedCluster sites;
 
   @ParameterizedTest(name = "seed={0}")
@@ -24,7 +25,8 @@ final class CatchUpSourceTest {
     sites.isolate(sourceSite);
     sites.runSeconds(12);
     assertThat(sites.scan(0)).hasSize(KEY_COUNT);
-    assertThat(sourceSitesByCatchUpId.values()).containsExactly(sourceSite, 3 - sourceSite);
+    assertThat(sourceSites).containsExactly(sourceSite, 3 - sourceSite);
+    assertThat(catchUpIds).hasSize(1);
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -62,20 +64,21 @@ final class CatchUpSourceTest {
         .addObserver(
             (source, destination, message) -> {
               if (message instanceof RowChunk chunk && destination.site() == 0) {
-                sourceSitesByCatchUpId.put(chunk.catchUpId(), source.site());
+                sourceSites.add(source.site());
+                catchUpIds.add(chunk.catchUpId());
               }
             });
     sites.heal();
     EventQueue events = sites.cluster.getEvents();
-    assertThat(events.runUntil(() -> !sourceSitesByCatchUpId.isEmpty(), Duration.ofSeconds(10)))
-        .isTrue();
-    return sourceSitesByCatchUpId.values().iterator().next();
+    assertThat(events.runUntil(() -> !sourceSites.isEmpty(), Duration.ofSeconds(10))).isTrue();
+    return sourceSites.iterator().next();
   }
 
   private void verifyResumption() {
     assertThat(sites.scan(0)).isEmpty();
     sites.heal();
     assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT);
-    assertThat(sourceSitesByCatchUpId).hasSize(1);
+    assertThat(sourceSites).hasSize(1);
+    assertThat(catchUpIds).hasSize(1);
   }
 }

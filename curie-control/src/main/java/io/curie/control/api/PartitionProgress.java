@@ -12,14 +12,15 @@ import io.curie.protocol.ByteWriter;
  * @param stagedEpochs per remote actor, the last epoch that is durably staged without a gap
  * @param hasWork whether unsealed writes or staged deltas wait for the next epoch
  * @param catchUpSourceSite -1, or a site that has deltas which no stream can supply
- * @param stagedCatchUpId the catch-up that is completely and durably staged, or 0
+ * @param stagedPinId the pin whose rows are completely and durably staged, or 0
  * @param appliedCatchUpId the last catch-up that is completely applied, or 0
- * @param failedCatchUpId a catch-up that cannot complete, or 0
+ * @param lostPinId a pin from which the source cannot send, or 0
  * @param backlogBytes bytes of deltas that some other site has not acknowledged
- * @param catchUpBytes bytes received for the current catch-up
+ * @param transferSize that of the current catch-up
  * @param catchUpFraction estimated part of the current catch-up that is staged or, once it is
  *     admitted, applied; in [0, 1]
  * @param requestRate writes and reads of single keys per second that the leader served lately
+ * @param fullSync whether a full sync runs or approaches
  */
 public record PartitionProgress(
     int partition,
@@ -27,13 +28,14 @@ public record PartitionProgress(
     VersionVector stagedEpochs,
     boolean hasWork,
     int catchUpSourceSite,
-    long stagedCatchUpId,
+    long stagedPinId,
     long appliedCatchUpId,
-    long failedCatchUpId,
+    long lostPinId,
     long backlogBytes,
-    long catchUpBytes,
+    TransferSize transferSize,
     double catchUpFraction,
-    int requestRate) {
+    int requestRate,
+    FullSyncStatus fullSync) {
   /**
    * {@code stagedEpochs} exceeds the last applied epoch by more than this only if the epochs in
    * between hold few deltas.
@@ -46,9 +48,10 @@ public record PartitionProgress(
     writer.writeVarInt(partition).writeVarLong(epoch);
     stagedEpochs.encode(writer);
     writer.writeBoolean(hasWork).writeVarInt(catchUpSourceSite + 1);
-    writer.writeVarLong(stagedCatchUpId).writeVarLong(appliedCatchUpId);
-    writer.writeVarLong(failedCatchUpId).writeVarLong(backlogBytes).writeVarLong(catchUpBytes);
+    writer.writeVarLong(stagedPinId).writeVarLong(appliedCatchUpId);
+    transferSize.encode(writer.writeVarLong(lostPinId).writeVarLong(backlogBytes));
     writer.writeVarInt((int) (catchUpFraction * FRACTION_SCALE)).writeVarInt(requestRate);
+    fullSync.encode(writer);
   }
 
   public static PartitionProgress decode(ByteReader reader) {
@@ -62,8 +65,9 @@ public record PartitionProgress(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readVarLong(),
+        TransferSize.decode(reader),
         reader.readVarInt() / FRACTION_SCALE,
-        reader.readVarInt());
+        reader.readVarInt(),
+        FullSyncStatus.decode(reader));
   }
 }

@@ -61,14 +61,12 @@ final class BackupOperations {
   }
 
   /** Returns the backup's pin that the epoch after {@code current} should list. */
-  @Nullable Pin planPin(Epoch current, boolean mayGrant) {
+  @Nullable Pin planPin(Epoch current) {
     if (!isPinRequested()) {
       return null;
     }
     Pin pin = findGrantedPin();
-    return pin == null && mayGrant
-        ? PinPlanner.grantPin(current, pinRequestId, Pin.BACKUP_SITE)
-        : pin;
+    return pin == null ? PinPlanner.grantPin(current, pinRequestId, Pin.BACKUP_SITE) : pin;
   }
 
   /** Returns the restore to list while no catch-up is, if a client waits for one. */

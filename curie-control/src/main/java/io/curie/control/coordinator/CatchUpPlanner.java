@@ -2,57 +2,41 @@ package io.curie.control.coordinator;
 
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
-import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.Pin;
+import io.curie.control.api.TransferSize;
+import io.curie.control.coordinator.CatchUpRounds.Step;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Environment;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the local site through one catch-up at a time: request a pin, transfer, admit, apply. Only
- * the request is volatile; the later steps are in the epochs, so they survive a failover.
+ * Takes the local site through one catch-up at a time: one or more rounds, each of which requests a
+ * pin and transfers it, then the admission and the write-back. Only the request is volatile; the
+ * other steps are in the epochs, so they survive a failover.
  */
 final class CatchUpPlanner {
-  /** Lets the other links come up after a heal, and outdated reports be replaced. */
-  private static final long NEED_DELAY_NANOS = Duration.ofMillis(600).toNanos();
-
-  private static final long MAX_ADMISSION_WAIT_NANOS = Duration.ofSeconds(60).toNanos();
-  private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(30);
-
-  /** Replaces {@link #SOURCE_TIMEOUT} while another site could be the source. */
-  private static final Duration SOURCE_SWITCH_TIMEOUT = Duration.ofSeconds(5);
-
-  /** The wait for links that are still down, and so for a choice among all equivalent sources. */
-  private static final long MAX_CHOICE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
-
-  private static final double EQUIVALENT_SOURCE_RATIO = 0.95;
-
   private static final long MAX_REQUEST_ID = 1L << 62;
 
-  /** Since {@code sinceNanos}, a site with {@code vector} has had data that no stream supplies. */
-  private record Need(long sinceNanos, VersionVector vector) {}
+  /** A staged round is admitted if the request for the next pin has no answer for this long. */
+  private static final long REQUEST_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private record PinRequest(long id, SiteLink source) {}
+  /** Asks for the pin of {@code round}, to follow {@code previousPinId}, which is 0 at first. */
+  private record PinRequest(
+      long id, SiteLink source, long previousPinId, int round, long startNanos) {}
 
   private final Environment environment;
   private final ControlState state;
   private final ProgressTable progress;
-  private final HistoryExchange exchange;
   private final BackupOperations backups;
   private final List<SiteLink> links;
   private final Neighbors neighbors;
-  private final Map<Integer, Need> needsBySite = new TreeMap<>();
+  private final SourceSelector sources;
 
   private @Nullable PinRequest request;
-  private long lastAdmittedEpoch;
-  private long stagedId;
-  private long stagedNanos;
+  private @Nullable CatchUpRounds rounds;
+  private long roundsCatchUpId;
 
   CatchUpPlanner(
       Environment environment,
@@ -66,33 +50,32 @@ final class CatchUpPlanner {
     this.environment = environment;
     this.state = state;
     this.progress = progress;
-    this.exchange = exchange;
     this.links = links;
     this.neighbors = neighbors;
+    sources = new SourceSelector(environment, state, exchange, links);
   }
 
   /** Starts or withdraws the request for a pin; returns whether it did. */
   boolean updateRequest() {
     CatchUp catchUp = state.getEpoch().catchUp();
-    PinRequest previous = request;
-    if (catchUp != null || state.isRolledBack()) {
-      lastAdmittedEpoch =
-          Math.max(lastAdmittedEpoch, catchUp == null ? 0 : catchUp.admittedEpoch());
-      needsBySite.clear();
-      request = null;
-      return previous != null;
+    int round = state.isRolledBack() ? 0 : findRoundToPin(catchUp);
+    if (request != null) {
+      if (round == 0
+          || request.previousPinId() != getPinId(catchUp)
+          || request.source().findLiveUpdate() == null) {
+        request = null;
+      }
+      return request == null;
     }
-    updateNeeds();
-    if (previous != null && (needsBySite.isEmpty() || previous.source().findLiveUpdate() == null)) {
-      request = null;
-      return true;
+    if (round != 0) {
+      SiteLink source =
+          catchUp == null ? sources.chooseFirstSource() : sources.chooseNextSource(catchUp);
+      if (source != null) {
+        long id = environment.random().nextLong(1, MAX_REQUEST_ID);
+        request = new PinRequest(id, source, getPinId(catchUp), round, getNowNanos());
+      }
     }
-    SiteLink source = previous == null ? chooseSource() : null;
-    if (source != null) {
-      request = new PinRequest(environment.random().nextLong(1, MAX_REQUEST_ID), source);
-      return true;
-    }
-    return false;
+    return request != null;
   }
 
   /** Returns the catch-up that the next epoch should list. */
@@ -101,28 +84,44 @@ final class CatchUpPlanner {
     CatchUp catchUp = epoch.catchUp();
     if (catchUp == null) {
       CatchUp restore = backups.planRestore();
-      return restore == null ? planTransfer() : restore;
+      return restore == null ? planRound(null) : restore;
     }
     if (catchUp.isAdmitted()) {
       return progress.allMatch(report -> report.appliedCatchUpId() == catchUp.id())
           ? null
           : catchUp;
     }
+    SiteLink source = findSource(catchUp);
     if (state.isRolledBack()
         || epoch.vector().covers(catchUp.vectorAfter())
-        || links.stream()
-            .anyMatch(link -> link.getSite() == catchUp.sourceSite() && link.hasDiverged())) {
+        || (source != null && source.hasDiverged())) {
       return null;
     }
+    CatchUp next = planRound(catchUp);
+    if (next != null) {
+      return next;
+    }
     if (!isStaged(catchUp)) {
-      return hasFailed(catchUp) ? null : catchUp;
+      boolean isAborted =
+          catchUp.isRestore()
+              ? backups.isRestoreAbandoned()
+              : isPinLost(catchUp) && !mayGetNextPin(catchUp);
+      return isAborted ? null : catchUp;
     }
-    if (isWaitingForOtherTransfers(catchUp)) {
-      return catchUp;
-    }
-    long number = epoch.number() + 1;
-    VersionVector after = epoch.vector().max(catchUp.vectorAfter()).with(epoch.actor(), number);
-    return new CatchUp(catchUp.id(), catchUp.sourceSite(), number, epoch.vector(), after);
+    Step step = catchUp.isRestore() ? Step.ADMIT : chooseStep(catchUp);
+    return step == Step.WAIT || (step == Step.REPEAT && mayGetNextPin(catchUp))
+        ? catchUp
+        : catchUp.admitAfter(epoch);
+  }
+
+  /** Returns the source's terms for the listed catch-up, or none if it has dropped them. */
+  TermHistory getSourceTerms() {
+    CatchUp catchUp = state.getEpoch().catchUp();
+    SiteLink source = catchUp == null ? null : findSource(catchUp);
+    PeerUpdate update = source == null ? null : source.findLastUpdate();
+    return catchUp != null && update != null && update.catchUp().coversPinOf(catchUp)
+        ? update.catchUp().terms()
+        : TermHistory.EMPTY;
   }
 
   /** Returns the id of the outstanding request for a pin from {@code site}, or 0. */
@@ -134,128 +133,112 @@ final class CatchUpPlanner {
   long getHeldPinId(int site) {
     CatchUp catchUp = state.getEpoch().catchUp();
     return catchUp != null && !catchUp.isAdmitted() && catchUp.sourceSite() == site
-        ? catchUp.id()
+        ? catchUp.pinId()
         : 0;
   }
 
-  boolean isTransferring() {
+  RoundStatus getRoundStatus() {
     CatchUp catchUp = state.getEpoch().catchUp();
-    return catchUp == null ? request != null : !catchUp.isAdmitted() && !isStaged(catchUp);
+    if (catchUp == null || catchUp.isRestore()) {
+      return request == null
+          ? RoundStatus.IDLE
+          : new RoundStatus(request.round() - 1, request.round(), 0);
+    }
+    if (catchUp.isAdmitted()) {
+      return new RoundStatus(catchUp.round().number(), 0, 0);
+    }
+    return updateRounds(catchUp).getStatus();
   }
 
-  private void updateNeeds() {
-    Set<Integer> sites = exchange.listSitesBeyondGap();
-    for (PartitionProgress report : progress.listCurrent()) {
-      if (report.catchUpSourceSite() >= 0 && report.epoch() >= lastAdmittedEpoch) {
-        sites.add(report.catchUpSourceSite());
-      }
+  /** Returns the number of the round that needs a pin now, or 0 if none does. */
+  private int findRoundToPin(@Nullable CatchUp catchUp) {
+    if (catchUp == null) {
+      int lastRound =
+          neighbors.getRoundStatuses().values().stream()
+              .filter(RoundStatus::isTransferring)
+              .mapToInt(RoundStatus::stagedRound)
+              .max()
+              .orElse(0);
+      return sources.updateNeeds(progress.listCurrent()) ? lastRound + 1 : 0;
     }
-    for (SiteLink link : links) {
-      PeerUpdate update = link.findLiveUpdate();
-      if (update != null && sites.contains(link.getSite())) {
-        needsBySite.putIfAbsent(link.getSite(), new Need(getNowNanos(), update.vector()));
-      } else {
-        needsBySite.remove(link.getSite());
-      }
-    }
-  }
-
-  /**
-   * Returns a site with nearly the most unseen epochs among those that satisfy some need. Without
-   * that restriction, sites that all lack the same deltas could choose each other forever. The
-   * choice depends on the local site's index, so that the receivers spread over their sources.
-   */
-  private @Nullable SiteLink chooseSource() {
-    List<SiteLink> candidates = new ArrayList<>(links);
-    candidates.removeIf(link -> countOfferedEpochs(link) == 0);
-    long bestCount = candidates.stream().mapToLong(this::countOfferedEpochs).max().orElse(0);
-    candidates.removeIf(link -> countOfferedEpochs(link) < EQUIVALENT_SOURCE_RATIO * bestCount);
-    return candidates.isEmpty() || isAwaitingCandidates(candidates, bestCount)
-        ? null
-        : candidates.get(environment.address().site() % candidates.size());
-  }
-
-  private boolean isAwaitingCandidates(List<SiteLink> candidates, long bestCount) {
-    long latestStartNanos = getNowNanos() - MAX_CHOICE_DELAY_NANOS;
-    if (needsBySite.values().stream().anyMatch(need -> need.sinceNanos() <= latestStartNanos)) {
-      return false;
-    }
-    for (SiteLink link : links) {
-      PeerUpdate update = link.findLiveUpdate();
-      if (!candidates.contains(link)
-          && (update == null
-              || countUnseenEpochs(update.vector()) >= EQUIVALENT_SOURCE_RATIO * bestCount)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns the unseen epochs of {@code link}'s site, or 0 if it satisfies no need. */
-  private long countOfferedEpochs(SiteLink link) {
-    PeerUpdate update = link.findLiveUpdate();
-    if (update == null) {
+    sources.clearNeeds(catchUp);
+    if (catchUp.isAdmitted() || catchUp.isRestore()) {
       return 0;
     }
-    VersionVector merged = state.getEpoch().vector().max(update.vector());
-    long latestStartNanos = getNowNanos() - NEED_DELAY_NANOS;
-    boolean satisfiesNeed =
-        needsBySite.values().stream()
-            .anyMatch(
-                need -> need.sinceNanos() <= latestStartNanos && merged.covers(need.vector()));
-    return satisfiesNeed ? countUnseenEpochs(update.vector()) : 0;
+    updateRounds(catchUp);
+    if (isStaged(catchUp)) {
+      return chooseStep(catchUp) == Step.REPEAT ? catchUp.round().number() + 1 : 0;
+    }
+    return isPinLost(catchUp) ? catchUp.round().number() : 0;
   }
 
-  private @Nullable CatchUp planTransfer() {
-    if (request == null) {
+  /** Returns {@code current}, or a new catch-up, with the requested pin once that is granted. */
+  private @Nullable CatchUp planRound(@Nullable CatchUp current) {
+    if (request == null || request.previousPinId() != getPinId(current)) {
       return null;
     }
     PeerUpdate update = request.source().findLiveUpdate();
     Pin pin = update == null ? null : update.catchUp().grantedPin();
-    if (pin == null || !PinPlanner.answersRequest(pin, request.id())) {
+    if (update == null
+        || pin == null
+        || !PinPlanner.answersRequest(pin, request.id())
+        || (current != null && !update.catchUp().coversPinOf(current))) {
       return null;
     }
     return new CatchUp(
-        pin.catchUpId(), request.source().getSite(), 0, VersionVector.EMPTY, pin.vector());
+        current == null ? pin.catchUpId() : current.id(),
+        request.source().getSite(),
+        0,
+        VersionVector.EMPTY,
+        pin.vector(),
+        new CatchUp.Round(
+            request.round(), pin.catchUpId(), update.catchUp().terms().getTermIds(pin.vector())));
+  }
+
+  private Step chooseStep(CatchUp catchUp) {
+    return updateRounds(catchUp).chooseStep(neighbors.getRoundStatuses());
+  }
+
+  private CatchUpRounds updateRounds(CatchUp catchUp) {
+    int number = catchUp.round().number();
+    if (rounds == null || roundsCatchUpId != catchUp.id()) {
+      roundsCatchUpId = catchUp.id();
+      // Without a request, the pin is that of an earlier coordinator, and its age is unknown.
+      rounds =
+          new CatchUpRounds(environment.clock(), number, request == null ? number + 1 : number);
+    }
+    rounds.recordProgress(number, isStaged(catchUp), TransferSize.sum(progress.listCurrent()));
+    return rounds;
   }
 
   private boolean isStaged(CatchUp catchUp) {
-    return progress.allMatch(report -> report.stagedCatchUpId() == catchUp.id());
+    return progress.allMatch(report -> report.stagedPinId() == catchUp.pinId());
   }
 
-  private boolean hasFailed(CatchUp catchUp) {
-    if (catchUp.isRestore()) {
-      return backups.isRestoreAbandoned();
-    }
-    for (SiteLink link : links) {
-      if (link.getSite() == catchUp.sourceSite()
-          && (link.isDisconnectedFor(SOURCE_TIMEOUT)
-              || (link.isDisconnectedFor(SOURCE_SWITCH_TIMEOUT) && hasOtherSource(catchUp))
-              || hasReleasedPin(link, catchUp))) {
-        return true;
-      }
-    }
-    return progress.listCurrent().stream()
-        .anyMatch(report -> report.failedCatchUpId() == catchUp.id());
+  private boolean isPinLost(CatchUp catchUp) {
+    SiteLink source = findSource(catchUp);
+    return (source != null
+            && (sources.hasTimedOut(source, catchUp) || hasReleasedPin(source, catchUp)))
+        || progress.listCurrent().stream()
+            .anyMatch(report -> report.lostPinId() == catchUp.pinId());
   }
 
-  /**
-   * Returns whether a connected site offers at least half as many unseen epochs as {@code catchUp}.
-   * Its link must be stable: after a flap of all links, the source's may just be the last to
-   * return.
-   */
-  private boolean hasOtherSource(CatchUp catchUp) {
-    long expectedCount = countUnseenEpochs(catchUp.vectorAfter());
+  /** A pin of another branch of a rolled-back site is never accepted, so its request times out. */
+  private boolean mayGetNextPin(CatchUp catchUp) {
+    return (request != null && request.previousPinId() == catchUp.pinId())
+        ? getNowNanos() - request.startNanos() < REQUEST_TIMEOUT_NANOS
+        : sources.chooseNextSource(catchUp) != null;
+  }
+
+  private @Nullable SiteLink findSource(CatchUp catchUp) {
     return links.stream()
-        .filter(link -> link.isConnectedFor(SOURCE_SWITCH_TIMEOUT))
-        .map(SiteLink::findLiveUpdate)
-        .anyMatch(
-            update -> update != null && 2 * countUnseenEpochs(update.vector()) >= expectedCount);
+        .filter(link -> link.getSite() == catchUp.sourceSite())
+        .findFirst()
+        .orElse(null);
   }
 
-  private long countUnseenEpochs(VersionVector vector) {
-    VersionVector local = state.getEpoch().vector();
-    return local.max(vector).getSum() - local.getSum();
+  private static long getPinId(@Nullable CatchUp catchUp) {
+    return catchUp == null ? 0 : catchUp.pinId();
   }
 
   private static boolean hasReleasedPin(SiteLink source, CatchUp catchUp) {
@@ -264,30 +247,7 @@ final class CatchUpPlanner {
       return false;
     }
     Pin pin = update.catchUp().grantedPin();
-    return pin == null || pin.catchUpId() != catchUp.id();
-  }
-
-  /**
-   * Writes made after the admission are invisible to a neighbor that is still transferring. And
-   * applying rows would slow the transfers from this site, and overload it.
-   */
-  private boolean isWaitingForOtherTransfers(CatchUp catchUp) {
-    if (stagedId != catchUp.id()) {
-      stagedId = catchUp.id();
-      stagedNanos = getNowNanos();
-    }
-    return getNowNanos() - stagedNanos < MAX_ADMISSION_WAIT_NANOS
-        && (neighbors.isAnyTransferring() || isSendingRows());
-  }
-
-  private boolean isSendingRows() {
-    return links.stream()
-        .map(SiteLink::findLiveUpdate)
-        .anyMatch(
-            update ->
-                update != null
-                    && update.catchUp().heldPinId() != 0
-                    && update.catchUp().isTransferring());
+    return pin == null || pin.catchUpId() != catchUp.pinId();
   }
 
   private long getNowNanos() {

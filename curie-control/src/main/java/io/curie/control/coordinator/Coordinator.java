@@ -1,8 +1,8 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.api.CatchUp;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.FullSyncStatus;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.ControlCommand.MarkRolledBack;
@@ -38,7 +38,6 @@ public final class Coordinator {
   /** The next tick rounds this up to 1 s. */
   private static final long MAX_EPOCH_NANOS = Duration.ofMillis(975).toNanos();
 
-  private static final int TICKS_PER_CATCH_UP_CHECK = 2;
   private static final int TICKS_PER_REBALANCE = 10;
 
   private final Services services;
@@ -53,6 +52,7 @@ public final class Coordinator {
   private final NodeTracker nodes;
   private final HistoryExchange exchange;
   private final CatchUpPlanner catchUpPlanner;
+  private final CatchUpLogger catchUpLogger;
   private final BackupOperations backups;
   private final EpochPlanner planner;
   private final FirstSync firstSync = new FirstSync(links);
@@ -69,7 +69,6 @@ public final class Coordinator {
   private boolean isEpochCheckScheduled;
   private boolean isAnnouncementDue;
   private long epochStartNanos;
-  private long catchUpStartNanos;
   private long tickCount;
 
   Coordinator(Services services, Group<Boolean> group, ControlState state) {
@@ -130,7 +129,7 @@ public final class Coordinator {
             retirements,
             nodes);
     peerUpdateTrigger = environment.scheduler().createTrigger(this::sendPeerUpdates);
-    catchUpStartNanos = getNowNanos();
+    catchUpLogger = new CatchUpLogger(environment.clock());
   }
 
   void start() {
@@ -176,8 +175,7 @@ public final class Coordinator {
     }
     tickCount++;
     neighbors.updateLags(state.getEpoch());
-    if ((tickCount % TICKS_PER_CATCH_UP_CHECK == 0 && catchUpPlanner.updateRequest())
-        || peerUpdateSender.isDue()) {
+    if (catchUpPlanner.updateRequest() || peerUpdateSender.isDue()) {
       peerUpdateTrigger.run();
     }
     if (tickCount % TICKS_PER_REBALANCE == 0) {
@@ -186,6 +184,7 @@ public final class Coordinator {
         layoutManager.balanceLoad(loadHistory.listWindows());
       }
       sendLayoutToDownShards();
+      catchUpLogger.recordFullSyncs(FullSyncStatus.sum(progress.listCurrent()));
     }
     if (!isEpochCheckScheduled) {
       checkEpoch();
@@ -252,7 +251,8 @@ public final class Coordinator {
         term.createListener(
             () -> {
               isEstablished = true;
-              recordCatchUpStep(
+              backups.recordCatchUp(command.epoch().catchUp());
+              catchUpLogger.recordStep(
                   previous == null ? null : previous.catchUp(), command.epoch().catchUp());
               peerUpdateTrigger.run();
               publishEpoch(command.epoch());
@@ -311,19 +311,6 @@ public final class Coordinator {
 
   private List<Integer> listSites(Predicate<SiteLink> filter) {
     return links.stream().filter(filter).map(SiteLink::getSite).toList();
-  }
-
-  private void recordCatchUpStep(@Nullable CatchUp before, @Nullable CatchUp after) {
-    backups.recordCatchUp(after);
-    if (before == null && after != null) {
-      catchUpStartNanos = getNowNanos();
-      LOG.info("Catch-up {} from site {} started", after.id(), after.sourceSite());
-    } else if (before != null && after != null && before.isAdmitted() != after.isAdmitted()) {
-      catchUpStartNanos = getNowNanos();
-      LOG.info("Catch-up {} was admitted", after.id());
-    } else if (before != null && after == null) {
-      LOG.info("Catch-up {} was {}", before.id(), before.isAdmitted() ? "applied" : "aborted");
-    }
   }
 
   private void receiveReport(Address source, ShardReport report) {
@@ -410,7 +397,7 @@ public final class Coordinator {
             progress.listCurrent(),
             links,
             state.isRolledBack(),
-            getNowNanos() - catchUpStartNanos);
+            catchUpLogger.getStepNanos());
     return new StatusReport(environment, state.getLayout(), state.getEpoch(), view);
   }
 

@@ -25,7 +25,6 @@ final class EpochPlanner {
   private final List<SiteLink> links;
   private final Neighbors neighbors;
   private final int termId;
-  private final ReplayPacer pacer;
 
   EpochPlanner(
       Environment environment,
@@ -48,7 +47,6 @@ final class EpochPlanner {
     this.retirements = retirements;
     this.links = links;
     this.neighbors = neighbors;
-    pacer = new ReplayPacer(environment.clock(), received);
     termId = environment.random().nextInt(1, Integer.MAX_VALUE);
   }
 
@@ -62,8 +60,7 @@ final class EpochPlanner {
   boolean isCatchUpStepDue() {
     Epoch current = state.getEpoch();
     CatchUp catchUp = catchUpPlanner.planCatchUp();
-    return !Objects.equals(catchUp, current.catchUp())
-        || !planPins(current, catchUp).equals(current.pins());
+    return !Objects.equals(catchUp, current.catchUp()) || !planPins(current).equals(current.pins());
   }
 
   /** Returns the command that starts the epoch after the last committed one. */
@@ -76,12 +73,11 @@ final class EpochPlanner {
     received.dropAdmitted(current.vector());
     long number = current.number() + 1;
     CatchUp catchUp = catchUpPlanner.planCatchUp();
-    List<Pin> pins = planPins(current, catchUp);
+    List<Pin> pins = planPins(current);
     if (catchUp != null && catchUp.admittedEpoch() == number) {
       return createCommand(actor, catchUp.vectorAfter(), pins, catchUp, List.of());
     }
     VersionVector closed = getAdmissibleVector();
-    pacer.recordAdmission(current.vector(), closed);
     return createCommand(
         actor, closed.with(actor, number), pins, catchUp, listSegments(current.vector(), closed));
   }
@@ -93,17 +89,12 @@ final class EpochPlanner {
       staged = staged.with(actor, 0);
     }
     return received.getClosedVector(
-        current.vector(),
-        pacer.limitAdmission(current.vector(), neighbors.limitReplay(current, staged)),
-        current.actor());
+        current.vector(), neighbors.limitReplay(current, staged), current.actor());
   }
 
-  /** A partition cannot pin a state that includes a catch-up which it has not applied. */
-  private List<Pin> planPins(Epoch current, @Nullable CatchUp catchUp) {
-    boolean isApplying = catchUp != null && catchUp.isAdmitted();
-    List<Pin> pins =
-        PinPlanner.planPins(current, state.isRolledBack() ? List.of() : links, !isApplying);
-    Pin backupPin = backups.planPin(current, !isApplying);
+  private List<Pin> planPins(Epoch current) {
+    List<Pin> pins = PinPlanner.planPins(current, state.isRolledBack() ? List.of() : links);
+    Pin backupPin = backups.planPin(current);
     if (backupPin != null) {
       pins.add(backupPin);
     }
@@ -143,7 +134,7 @@ final class EpochPlanner {
     }
     VersionVector floors = exchange.planFloors(vector);
     if (catchUp != null && catchUp.admittedEpoch() == number) {
-      terms = terms.append(catchUp, getSourceTerms(catchUp), actor);
+      terms = terms.append(catchUp, catchUpPlanner.getSourceTerms(), actor);
       // A catch-up brings no summaries, so those before it would precede a gap.
       for (int index = 0; index < vector.size(); index++) {
         int origin = vector.getActor(index);
@@ -162,19 +153,6 @@ final class EpochPlanner {
             number == 1 ? List.of() : retirements.planClosedActors(),
             planAsOfMillis(vector, admitted, wallMillis));
     return new StartEpoch(epoch, segments, floors, terms.equals(state.getTerms()) ? null : terms);
-  }
-
-  private TermHistory getSourceTerms(CatchUp catchUp) {
-    return links.stream()
-        .map(SiteLink::findLastUpdate)
-        .filter(Objects::nonNull)
-        .map(PeerUpdate::catchUp)
-        .filter(
-            source ->
-                source.grantedPin() != null && source.grantedPin().catchUpId() == catchUp.id())
-        .map(PeerUpdate.CatchUpState::terms)
-        .findFirst()
-        .orElse(TermHistory.EMPTY);
   }
 
   /** An epoch holds every write acknowledged before the origin proposed its successor. */

@@ -7,7 +7,8 @@ import io.curie.crdt.VersionVector;
 import io.curie.runtime.Clock;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,12 +78,21 @@ final class Neighbors {
     meters.forEach(meter -> meter.update(epoch));
   }
 
-  /** Returns whether a neighbor has yet to stage a catch-up of its own. */
+  /** Returns whether a neighbor has yet to admit a catch-up of its own. */
   boolean isAnyTransferring() {
-    return meters.stream()
-        .map(LagMeter::findNeighborUpdate)
-        .filter(Objects::nonNull)
-        .anyMatch(update -> update.catchUp().isTransferring());
+    return getRoundStatuses().values().stream().anyMatch(RoundStatus::isTransferring);
+  }
+
+  /** Returns the state of each neighbor's catch-up, by site index. */
+  Map<Integer, RoundStatus> getRoundStatuses() {
+    Map<Integer, RoundStatus> statusesBySite = new TreeMap<>();
+    for (LagMeter meter : meters) {
+      PeerUpdate update = meter.findNeighborUpdate();
+      if (update != null) {
+        statusesBySite.put(meter.link.getSite(), update.catchUp().rounds());
+      }
+    }
+    return statusesBySite;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.api.CatchUp;
 import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.EndedActors;
@@ -76,18 +77,27 @@ public record PeerUpdate(
    *
    * @param pinRequestId nonzero while the sender asks the recipient for a pin
    * @param heldPinId nonzero while the sender transfers from that pin of the recipient
-   * @param isTransferring whether the sender is receiving a catch-up from any site
+   * @param rounds the catch-up that the sender receives from any site
    * @param grantedPin the pin that the sender keeps for the recipient
    * @param terms the sender's while it keeps that pin, and otherwise empty
    */
   public record CatchUpState(
       long pinRequestId,
       long heldPinId,
-      boolean isTransferring,
+      RoundStatus rounds,
       @Nullable Pin grantedPin,
       TermHistory terms) {
+    /** Returns whether {@code grantedPin} holds all epochs of the pin that is in transfer. */
+    boolean coversPinOf(CatchUp catchUp) {
+      return grantedPin != null
+          && grantedPin.vector().covers(catchUp.vectorAfter())
+          && terms
+              .listMismatches(grantedPin.vector(), catchUp.vectorAfter(), catchUp.round().termIds())
+              .isEmpty();
+    }
+
     void encode(ByteWriter writer) {
-      writer.writeVarLong(pinRequestId).writeVarLong(heldPinId).writeBoolean(isTransferring);
+      rounds.encode(writer.writeVarLong(pinRequestId).writeVarLong(heldPinId));
       terms.encode(writer.writeNullable(grantedPin, Pin::encode));
     }
 
@@ -95,7 +105,7 @@ public record PeerUpdate(
       return new CatchUpState(
           reader.readVarLong(),
           reader.readVarLong(),
-          reader.readBoolean(),
+          RoundStatus.decode(reader),
           reader.readNullable(Pin::decode),
           TermHistory.decode(reader));
     }

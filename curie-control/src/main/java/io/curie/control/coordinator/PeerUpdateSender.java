@@ -57,7 +57,7 @@ final class PeerUpdateSender {
     Epoch epoch = state.getEpoch();
     SiteLayout layout = state.getLayout();
     Map<Integer, VersionVector> requests = exchange.planRequests();
-    boolean isTransferring = catchUpPlanner.isTransferring();
+    RoundStatus rounds = catchUpPlanner.getRoundStatus();
     List<Node> configuredNodes =
         environment.cluster().sites().get(environment.address().site()).nodes();
     List<Integer> downNodeIds =
@@ -84,7 +84,7 @@ final class PeerUpdateSender {
               new PeerUpdate.CatchUpState(
                   catchUpPlanner.getPinRequestId(site),
                   catchUpPlanner.getHeldPinId(site),
-                  isTransferring,
+                  rounds,
                   pin,
                   pin == null ? TermHistory.EMPTY : state.getTerms()),
               retirements.getAnnounced(),

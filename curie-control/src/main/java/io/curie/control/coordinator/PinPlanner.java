@@ -17,14 +17,14 @@ final class PinPlanner {
   private PinPlanner() {}
 
   /** Returns the pins that the epoch after {@code current} should list. */
-  static List<Pin> planPins(Epoch current, List<SiteLink> links, boolean mayGrant) {
+  static List<Pin> planPins(Epoch current, List<SiteLink> links) {
     List<Pin> pins = new ArrayList<>();
     for (SiteLink link : links) {
       Pin pin = findPin(current, link.getSite());
       PeerUpdate update = link.findLiveUpdate();
       if (pin != null && isInUse(pin, link)) {
         pins.add(pin);
-      } else if (mayGrant && update != null && update.catchUp().pinRequestId() != 0) {
+      } else if (update != null && update.catchUp().pinRequestId() != 0) {
         pins.add(grantPin(current, update.catchUp().pinRequestId(), link.getSite()));
       }
     }
@@ -48,9 +48,13 @@ final class PinPlanner {
 
   private static boolean isInUse(Pin pin, SiteLink receiver) {
     PeerUpdate update = receiver.findLastUpdate();
-    return !receiver.isDisconnectedFor(RECEIVER_TIMEOUT)
-        && (update == null
-            || update.catchUp().heldPinId() == pin.catchUpId()
-            || answersRequest(pin, update.catchUp().pinRequestId()));
+    if (receiver.isDisconnectedFor(RECEIVER_TIMEOUT)) {
+      return false;
+    }
+    // A request for the next round replaces the pin of the current one.
+    return update == null
+        || (update.catchUp().pinRequestId() == 0
+            ? update.catchUp().heldPinId() == pin.catchUpId()
+            : answersRequest(pin, update.catchUp().pinRequestId()));
   }
 }

@@ -2,9 +2,11 @@ package io.curie.control.coordinator;
 
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.FullSyncStatus;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.api.TransferSize;
 import io.curie.control.layout.Placement;
 import io.curie.protocol.Value;
 import io.curie.runtime.ClusterConfig.Node;
@@ -136,6 +138,10 @@ final class StatusReport {
         view == null
             ? null
             : view.progress().stream().mapToLong(PartitionProgress::backlogBytes).sum());
+    FullSyncStatus fullSync = view == null ? null : FullSyncStatus.sum(view.progress());
+    description.put("change_index_percent", fullSync == null ? null : fullSync.indexPercent());
+    description.put(
+        "change_index_dropped_count", fullSync == null ? null : fullSync.droppedCount());
     return description;
   }
 
@@ -200,12 +206,13 @@ final class StatusReport {
   private Map<String, @Nullable Object> describeCatchUp(CatchUp catchUp) {
     Map<String, @Nullable Object> description = new LinkedHashMap<>();
     description.put("state", catchUp.isAdmitted() ? "applying" : "transferring");
+    description.put("round", catchUp.round().number());
     if (view != null) {
       double fraction =
           view.progress().stream().mapToDouble(report -> getFraction(catchUp, report)).sum()
               / environment.cluster().partitionCount();
-      description.put(
-          "bytes", view.progress().stream().mapToLong(PartitionProgress::catchUpBytes).sum());
+      description.put("bytes", TransferSize.sum(view.progress()).byteCount());
+      description.put("full_sync_count", FullSyncStatus.sum(view.progress()).receivingCount());
       description.put("percent", (int) (100 * fraction));
       description.put(
           "remaining_s",
@@ -221,8 +228,10 @@ final class StatusReport {
     if (report.appliedCatchUpId() == catchUp.id()) {
       return 1;
     }
-    boolean awaitsAdmission = report.stagedCatchUpId() == catchUp.id();
-    return catchUp.isAdmitted() && awaitsAdmission ? 0 : report.catchUpFraction();
+    boolean isOutdated =
+        report.stagedPinId() != 0
+            && (catchUp.isAdmitted() || report.stagedPinId() != catchUp.pinId());
+    return isOutdated ? 0 : report.catchUpFraction();
   }
 
   private String getSiteName(int site) {

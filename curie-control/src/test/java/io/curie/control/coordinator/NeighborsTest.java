@@ -113,7 +113,8 @@ final class NeighborsTest implements Clock {
   }
 
   private PeerUpdate createUpdate(VersionVector vector) {
-    var catchUp = new PeerUpdate.CatchUpState(0, 0, isTransferring, null, TermHistory.EMPTY);
+    RoundStatus rounds = isTransferring ? new RoundStatus(0, 1, 0) : RoundStatus.IDLE;
+    var catchUp = new PeerUpdate.CatchUpState(0, 0, rounds, null, TermHistory.EMPTY);
     return new PeerUpdate(
         CURRENT,
         0,

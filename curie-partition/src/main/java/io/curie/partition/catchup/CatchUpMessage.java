@@ -12,36 +12,30 @@ import org.jspecify.annotations.Nullable;
 /** The messages of a catch-up. */
 public sealed interface CatchUpMessage extends PartitionMessage {
   static CatchUpMessage decode(ByteReader reader) {
-    return switch (reader.readByte()) {
+    int tag = reader.readByte();
+    return switch (tag) {
       case RowRequest.TAG ->
           new RowRequest(
               reader.readVarInt(),
               reader.readLong(),
-              reader.readVarLong(),
-              VersionVector.decode(reader),
-              Position.decode(reader),
-              reader.readVarLong());
-      case RowChunk.TAG ->
-          new RowChunk(
-              reader.readVarInt(),
               reader.readLong(),
               reader.readVarLong(),
-              reader.readNullable(VersionVector::decode),
-              reader.readNullable(RecordKey::decode),
+              VersionVector.decode(reader),
+              Coverage.decode(reader),
               Position.decode(reader),
-              reader.readSignedVarLong(),
-              reader.readBytes());
+              reader.readVarLong());
+      case RowChunk.TAG, RowChunk.FIRST_PIN_TAG -> RowChunk.decodeFields(reader, tag);
       case PinLost.TAG -> new PinLost(reader.readVarInt(), reader.readLong());
-      default -> throw new MalformedDataException("catch-up message has an unknown tag");
+      default -> throw new MalformedDataException("catch-up message has unknown tag=" + tag);
     };
   }
 
   /**
-   * How far a transfer has come.
+   * How far the transfer from one pin has come.
    *
    * @param lastKey the last key transferred, or null if none is
-   * @param isFullSync whether the rows are all of the source's records, so that a key without a row
-   *     is empty there
+   * @param isFullSync whether this pin starts to send all of the source's records, so that a key
+   *     without a row is empty there
    */
   record Position(long rowCount, @Nullable RecordKey lastKey, boolean isFullSync, boolean isEnd) {
     public static final Position START = new Position(0, null, false, false);
@@ -65,12 +59,15 @@ public sealed interface CatchUpMessage extends PartitionMessage {
    * transfer at {@code position}.
    *
    * @param sequences what the receiver has applied
+   * @param coverage what the receiver has staged from earlier pins
    */
   record RowRequest(
       int partition,
       long catchUpId,
+      long pinId,
       long generation,
       VersionVector sequences,
+      Coverage coverage,
       Position position,
       long stagedRowCount)
       implements CatchUpMessage {
@@ -78,8 +75,9 @@ public sealed interface CatchUpMessage extends PartitionMessage {
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(TAG).writeVarInt(partition).writeLong(catchUpId).writeVarLong(generation);
-      sequences.encode(writer);
+      writer.writeByte(TAG).writeVarInt(partition).writeLong(catchUpId).writeLong(pinId);
+      sequences.encode(writer.writeVarLong(generation));
+      coverage.encode(writer);
       position.encode(writer);
       writer.writeVarLong(stagedRowCount);
     }
@@ -94,6 +92,7 @@ public sealed interface CatchUpMessage extends PartitionMessage {
   record RowChunk(
       int partition,
       long catchUpId,
+      long pinId,
       long generation,
       @Nullable VersionVector pinSequences,
       @Nullable RecordKey afterKey,
@@ -101,7 +100,10 @@ public sealed interface CatchUpMessage extends PartitionMessage {
       long remainingRowCount,
       byte[] rows)
       implements CatchUpMessage {
-    private static final int TAG = 1;
+    private static final int TAG = 3;
+
+    /** Omits {@code pinId}, which equals {@code catchUpId}. */
+    private static final int FIRST_PIN_TAG = 1;
 
     /** Reads a chunk that is embedded in a request or a log entry. */
     public static RowChunk decode(ByteReader reader) {
@@ -109,6 +111,25 @@ public sealed interface CatchUpMessage extends PartitionMessage {
         return chunk;
       }
       throw new MalformedDataException("embedded catch-up message is not a chunk");
+    }
+
+    private static RowChunk decodeFields(ByteReader reader, int tag) {
+      int partition = reader.readVarInt();
+      long catchUpId = reader.readLong();
+      return new RowChunk(
+          partition,
+          catchUpId,
+          tag == FIRST_PIN_TAG ? catchUpId : reader.readLong(),
+          reader.readVarLong(),
+          reader.readNullable(VersionVector::decode),
+          reader.readNullable(RecordKey::decode),
+          Position.decode(reader),
+          reader.readSignedVarLong(),
+          reader.readBytes());
+    }
+
+    boolean startsFullSync() {
+      return afterKey == null && end.isFullSync();
     }
 
     boolean follows(Position position) {
@@ -124,8 +145,13 @@ public sealed interface CatchUpMessage extends PartitionMessage {
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(TAG).writeVarInt(partition).writeLong(catchUpId).writeVarLong(generation);
+      writer.writeByte(pinId == catchUpId ? FIRST_PIN_TAG : TAG);
+      writer.writeVarInt(partition).writeLong(catchUpId);
+      if (pinId != catchUpId) {
+        writer.writeLong(pinId);
+      }
       writer
+          .writeVarLong(generation)
           .writeNullable(pinSequences, VersionVector::encode)
           .writeNullable(afterKey, RecordKey::encode);
       end.encode(writer);
@@ -133,13 +159,13 @@ public sealed interface CatchUpMessage extends PartitionMessage {
     }
   }
 
-  /** Says that the source cannot continue the transfer, so that the catch-up must start again. */
-  record PinLost(int partition, long catchUpId) implements CatchUpMessage {
+  /** Says that the source cannot continue from this pin, so that the catch-up needs another. */
+  record PinLost(int partition, long pinId) implements CatchUpMessage {
     private static final int TAG = 2;
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(TAG).writeVarInt(partition).writeLong(catchUpId);
+      writer.writeByte(TAG).writeVarInt(partition).writeLong(pinId);
     }
   }
 }

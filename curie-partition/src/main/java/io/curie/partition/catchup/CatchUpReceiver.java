@@ -1,18 +1,23 @@
 package io.curie.partition.catchup;
 
+import io.curie.control.api.TransferSize;
+import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.PinLost;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.PeerLink;
+import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Drives one catch-up on a partition's leader: requests its rows, then has them applied. */
+/**
+ * Drives one round of a catch-up on a partition's leader: requests its rows, then has them applied.
+ */
 public final class CatchUpReceiver {
   /** Appends to the partition's log. Each callback runs when its entry is applied. */
   public interface Proposer {
@@ -35,6 +40,7 @@ public final class CatchUpReceiver {
   private final WorkScheduler work;
   private final int partition;
   private final long catchUpId;
+  private final long pinId;
   private final DeltaLog deltas;
   private final StagedRows rows;
   private final @Nullable PeerLink source;
@@ -46,7 +52,7 @@ public final class CatchUpReceiver {
   private int pendingChunkCount;
   private int unacknowledgedChunkCount;
   private int applyEntryCount;
-  private boolean hasFailed;
+  private boolean isPinLost;
 
   /**
    * Creates the driver of the catch-up that {@code rows} currently holds. {@code source} is null
@@ -68,8 +74,9 @@ public final class CatchUpReceiver {
     this.source = source;
     this.proposer = proposer;
     catchUpId = rows.getCatchUpId();
+    pinId = rows.getTransfer().getPinId();
     generation = environment.random().nextInt(1 << 20);
-    proposedPosition = rows.getPosition();
+    proposedPosition = rows.getTransfer().getPosition();
     lastProgressNanos = environment.clock().getMonotonicNanos();
   }
 
@@ -77,8 +84,12 @@ public final class CatchUpReceiver {
     return catchUpId;
   }
 
-  public boolean hasFailed() {
-    return hasFailed;
+  public long getPinId() {
+    return pinId;
+  }
+
+  public boolean isPinLost() {
+    return isPinLost;
   }
 
   /**
@@ -95,6 +106,16 @@ public final class CatchUpReceiver {
     };
   }
 
+  public TransferSize getSize() {
+    Transfer transfer = rows.getTransfer();
+    VersionVector known = deltas.getAppliedSequences().max(transfer.getSequences());
+    Status status = source == null ? null : source.getStatus();
+    return new TransferSize(
+        transfer.getRowCount(),
+        transfer.getByteCount(),
+        status == null ? 0 : status.appliedSequences().max(known).getSum() - known.getSum());
+  }
+
   /** Repeats the request, and restarts a transfer that has stalled. */
   public void sendHeartbeat() {
     if (environment.clock().getMonotonicNanos() - lastProgressNanos > STALL_TIMEOUT_NANOS
@@ -105,13 +126,13 @@ public final class CatchUpReceiver {
   }
 
   public void receive(PinLost message) {
-    hasFailed |= message.catchUpId() == catchUpId && isTransferring();
+    isPinLost |= message.pinId() == pinId && isTransferring();
   }
 
   public void receive(RowChunk chunk) {
     // On a slow link, the chunks of an old generation are what delays those of the current one.
     lastProgressNanos = environment.clock().getMonotonicNanos();
-    if (chunk.catchUpId() != catchUpId || chunk.generation() != generation) {
+    if (chunk.pinId() != pinId || chunk.generation() != generation) {
       return;
     }
     if (!chunk.follows(proposedPosition)) {
@@ -163,14 +184,17 @@ public final class CatchUpReceiver {
           new RowRequest(
               partition,
               catchUpId,
+              pinId,
               generation,
               deltas.getAppliedSequences(),
+              rows.getTransfer().getCoverage(),
               proposedPosition,
-              rows.getPosition().rowCount()));
+              rows.getTransfer().getPosition().rowCount()));
     }
   }
 
   private boolean isTransferring() {
-    return rows.getCatchUpId() == catchUpId && rows.getPhase() == StagedRows.Phase.TRANSFERRING;
+    return rows.getTransfer().getPinId() == pinId
+        && rows.getPhase() == StagedRows.Phase.TRANSFERRING;
   }
 }

@@ -20,50 +20,54 @@ import org.jspecify.annotations.Nullable;
 public final class CatchUpSource {
   private final Environment environment;
   private final WorkScheduler work;
+  private final RowWindows windows;
   private final Map<Long, PinnedState> pinnedStates = new TreeMap<>();
   private final Map<Long, RowSender> senders = new TreeMap<>();
   private List<Pin> pins = List.of();
 
-  public CatchUpSource(Environment environment, WorkScheduler work) {
+  public CatchUpSource(Environment environment, WorkScheduler work, RowWindows windows) {
+    this.windows = windows;
     this.environment = environment;
     this.work = work;
   }
 
-  public void addPinnedState(long catchUpId, PinnedState state) {
-    pinnedStates.put(catchUpId, state);
+  public void addPinnedState(long pinId, PinnedState state) {
+    pinnedStates.put(pinId, state);
   }
 
   /** Sets the pins whose epochs this replica has passed, and releases the states of all others. */
   public void setPins(List<Pin> newPins) {
     pins = newPins;
     pinnedStates.forEach(
-        (catchUpId, state) -> {
-          if (!isListed(catchUpId)) {
-            closeSender(catchUpId);
+        (pinId, state) -> {
+          if (!isListed(pinId)) {
+            closeSender(pinId);
             state.close();
           }
         });
-    pinnedStates.keySet().removeIf(catchUpId -> !isListed(catchUpId));
+    pinnedStates.keySet().removeIf(pinId -> !isListed(pinId));
   }
 
-  public boolean isListed(long catchUpId) {
-    return pins.stream().anyMatch(pin -> pin.catchUpId() == catchUpId);
+  public boolean isListed(long pinId) {
+    return pins.stream().anyMatch(pin -> pin.catchUpId() == pinId);
   }
 
   public void receive(Address receiver, RowRequest request) {
-    long catchUpId = request.catchUpId();
-    PinnedState state = pinnedStates.get(catchUpId);
+    long pinId = request.pinId();
+    PinnedState state = pinnedStates.get(pinId);
     if (state == null || !canResume(state, request)) {
-      if (isListed(catchUpId)) {
-        environment.network().send(receiver, new PinLost(request.partition(), catchUpId));
+      if (isListed(pinId)) {
+        environment.network().send(receiver, new PinLost(request.partition(), pinId));
       }
       return;
     }
-    RowSender sender = senders.get(catchUpId);
+    RowSender sender = senders.get(pinId);
     if (sender == null || sender.getGeneration() != request.generation()) {
-      closeSender(catchUpId);
-      sender = new RowSender(environment, work, state, receiver, request);
-      senders.put(catchUpId, sender);
+      closeSender(pinId);
+      sender =
+          new RowSender(
+              environment, work, state, windows.openFlow(receiver.site()), receiver, request);
+      senders.put(pinId, sender);
     }
     sender.acknowledge(request.stagedRowCount());
   }
@@ -78,7 +82,11 @@ public final class CatchUpSource {
         WorkClass.BACKUP,
         () -> {
           PinnedState state = pinnedStates.get(pinId);
-          callback.accept(state == null ? null : state.readPage(knownSequences, after));
+          if (state == null) {
+            callback.accept(null);
+          } else {
+            state.readInBackground(() -> state.readPage(knownSequences, after), callback);
+          }
         });
   }
 
@@ -87,11 +95,11 @@ public final class CatchUpSource {
     Position position = request.position();
     return position.lastKey() == null
         || position.isFullSync()
-        || !state.needsFullSync(request.sequences());
+        || !state.needsFullSync(request.sequences(), request.coverage());
   }
 
-  private void closeSender(long catchUpId) {
-    RowSender sender = senders.remove(catchUpId);
+  private void closeSender(long pinId) {
+    RowSender sender = senders.remove(pinId);
     if (sender != null) {
       sender.close();
     }

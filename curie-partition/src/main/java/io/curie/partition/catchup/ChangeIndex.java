@@ -1,5 +1,9 @@
 package io.curie.partition.catchup;
 
+import static java.util.Objects.requireNonNull;
+
+import com.dynatrace.hash4j.distinctcount.UltraLogLog;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.DeltaLog;
@@ -11,7 +15,6 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,41 +29,11 @@ public final class ChangeIndex {
   /** The backlog for connected sites, as a multiple of the bound for sites that are cut off. */
   private static final int CONNECTED_BACKLOG_FACTOR = 128;
 
-  /** Iterates over the changed keys in ascending order. */
-  static final class ChangedKeys implements KeyCursor {
-    private final StoreCursor cursor;
-    private final VersionVector sequences;
-    private @Nullable RecordKey previousKey;
+  /** 256 bytes, with a standard error of 5%. */
+  private static final int SKETCH_PRECISION = 8;
 
-    /** Lists the keys after {@code after} with a change that {@code sequences} does not cover. */
-    ChangedKeys(
-        StoreReader reader, int partition, @Nullable RecordKey after, VersionVector sequences) {
-      byte[] prefix = StoreKeys.getPartitionPrefix(partition);
-      byte[] start = after == null ? prefix : startRow(partition, after).toByteArray();
-      this.cursor =
-          reader.openCursor(StoreTable.CHANGES, start, StoreKeys.getPrefixEnd(prefix), false);
-      this.sequences = sequences;
-      this.previousKey = after;
-    }
-
-    @Override
-    public @Nullable RecordKey next() {
-      while (cursor.next()) {
-        RecordKey key = readKey(cursor.getKey());
-        if (!Objects.equals(key, previousKey)
-            && !sequences.covers(VersionVector.decode(new ByteReader(cursor.getValue())))) {
-          previousKey = key;
-          return key;
-        }
-      }
-      return null;
-    }
-
-    @Override
-    public void close() {
-      cursor.close();
-    }
-  }
+  /** Stands where format version 1 has the number of writes, which it ends with. */
+  private static final long VERSION_2_MARKER = Long.MAX_VALUE;
 
   private final Store store;
   private final int partition;
@@ -76,7 +49,10 @@ public final class ChangeIndex {
   /** Covers every row. */
   private VersionVector newestChange = VersionVector.EMPTY;
 
-  private long writeCount;
+  /** Estimates the number of distinct keys, which an exact count would need reads for. */
+  private UltraLogLog keySketch = UltraLogLog.create(SKETCH_PRECISION);
+
+  private boolean isDropped;
 
   /** Opens the index from what {@link #save} wrote to {@code saved}, or empty if that is null. */
   public ChangeIndex(
@@ -89,7 +65,14 @@ public final class ChangeIndex {
       horizon = VersionVector.decode(saved);
       indexedSequences = VersionVector.decode(saved);
       newestChange = VersionVector.decode(saved);
-      writeCount = saved.readVarLong();
+      long writeCount = saved.readVarLong();
+      if (writeCount == VERSION_2_MARKER) {
+        keySketch = UltraLogLog.wrap(saved.readBytes());
+        isDropped = saved.readBoolean();
+      } else if (writeCount > 0) {
+        // The keys of version 1 count as one, so that they are deleted with the others.
+        keySketch.add(writeCount);
+      }
     }
   }
 
@@ -97,7 +80,17 @@ public final class ChangeIndex {
     horizon.encode(writer);
     indexedSequences.encode(writer);
     newestChange.encode(writer);
-    writer.writeVarLong(writeCount);
+    writer.writeVarLong(VERSION_2_MARKER).writeBytes(keySketch.getState()).writeBoolean(isDropped);
+  }
+
+  /** Returns the estimated number of keys as a fraction of the bound. */
+  public double getFillRatio() {
+    return isEmpty() ? 0 : keySketch.getDistinctCountEstimate() / tuning.changeIndexKeyCount();
+  }
+
+  /** Returns whether this index exceeded its bound, and some site still lacks what it held. */
+  public boolean isDropped() {
+    return isDropped;
   }
 
   /**
@@ -116,10 +109,12 @@ public final class ChangeIndex {
     if (!acknowledged.covers(truncation)) {
       // A catch-up will follow. Its pin would otherwise index the backlog of all partitions at
       // once.
-      complete();
+      indexWholeBacklog();
     }
     deltas.truncate(truncation);
-    if (writeCount > tuning.changeIndexWriteCount()) {
+    isDropped &= !acknowledged.covers(horizon);
+    if (getFillRatio() > 1) {
+      isDropped = true;
       raiseHorizon(newestChange);
     }
   }
@@ -130,28 +125,75 @@ public final class ChangeIndex {
     deltas.truncate(sequences);
   }
 
-  /** Indexes the whole backlog, and returns the horizon below which the index is incomplete. */
-  VersionVector complete() {
+  /** Opens the keys after {@code after} with a change that {@code sequences} does not cover. */
+  static KeyCursor openKeys(
+      StoreReader reader, int partition, @Nullable RecordKey after, VersionVector sequences) {
+    byte[] prefix = StoreKeys.getPartitionPrefix(partition);
+    byte[] start =
+        after == null
+            ? prefix
+            : requireNonNull(StoreKeys.getPrefixEnd(startRow(partition, after).toByteArray()));
+    StoreCursor rows =
+        reader.openCursor(StoreTable.CHANGES, start, StoreKeys.getPrefixEnd(prefix), false);
+    return new KeyCursor(
+        () -> {
+          while (rows.next()) {
+            if (!sequences.covers(VersionVector.decode(new ByteReader(rows.getValue())))) {
+              return readKey(rows.getKey());
+            }
+          }
+          return null;
+        },
+        rows::close);
+  }
+
+  void indexWholeBacklog() {
     indexBacklog(deltas.getAppliedSequences());
+  }
+
+  /** Returns the sequences below which this index is incomplete. */
+  VersionVector getHorizon() {
     return horizon;
+  }
+
+  /** Counts the changes of {@code transfer} as applied. */
+  void recordAdmission(Transfer transfer) {
+    indexWholeBacklog();
+    deltas.closeGap(transfer.getSequences());
+    // The deltas that arrived between the pins have rows too, and recordJoin indexes those.
+    indexedSequences = deltas.getAppliedSequences();
+    if (transfer.isFullSync()) {
+      // The rows do not name the keys that the source deleted, so this index cannot either.
+      raiseHorizon(transfer.getSequences());
+    }
   }
 
   /** Records that the catch-up {@code catchUpId} changed {@code key} within {@code sequences}. */
   void recordJoin(RecordKey key, long catchUpId, VersionVector sequences) {
     // Every site may have acknowledged the rows before they are applied, and no pruning follows.
     if (!horizon.covers(sequences)) {
-      put(startRow(partition, key).writeLong(catchUpId), sequences);
+      put(key, startRow(partition, key).writeLong(catchUpId), sequences);
     }
   }
 
+  /** Records that the catch-up whose joins were recorded is aborted. */
+  void abandonJoins() {
+    newestChange = newestChange.min(deltas.getAppliedSequences());
+    horizon = horizon.min(deltas.getAppliedSequences());
+  }
+
   /** Gives up the changes that {@code sequences} covers. */
-  void raiseHorizon(VersionVector sequences) {
+  private void raiseHorizon(VersionVector sequences) {
     horizon = horizon.max(sequences);
-    if (writeCount > 0 && horizon.covers(newestChange)) {
+    if (!isEmpty() && horizon.covers(newestChange)) {
       store.deletePrefix(StoreTable.CHANGES, StoreKeys.getPartitionPrefix(partition));
       newestChange = VersionVector.EMPTY;
-      writeCount = 0;
+      keySketch.reset();
     }
+  }
+
+  private boolean isEmpty() {
+    return keySketch.isEmpty();
   }
 
   private void indexBacklog(VersionVector through) {
@@ -160,17 +202,18 @@ public final class ChangeIndex {
         through,
         (key, dot) ->
             put(
+                key,
                 startRow(partition, key).writeInt(dot.actor()),
                 VersionVector.EMPTY.with(dot.actor(), dot.sequence())));
     indexedSequences = indexedSequences.max(through);
   }
 
-  private void put(ByteWriter row, VersionVector change) {
+  private void put(RecordKey key, ByteWriter row, VersionVector change) {
     var value = new ByteWriter();
     change.encode(value);
     store.put(StoreTable.CHANGES, row.toByteArray(), value.toByteArray());
     newestChange = newestChange.max(change);
-    writeCount++;
+    keySketch.add(Hashing.komihash5_0().hashBytesToLong(key.toBytes()));
   }
 
   /** Writes 0x00 as 0x00 0x01 and ends with 0x00 0x00, so that a suffix cannot change the order. */

@@ -1,5 +1,6 @@
 package io.curie.partition.catchup;
 
+import com.google.common.collect.Comparators;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.DeltaLog;
@@ -8,6 +9,13 @@ import io.curie.records.RecordCursor;
 import io.curie.records.RecordStore;
 import io.curie.storage.Store;
 import io.curie.storage.StoreSnapshot;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,50 +23,110 @@ import org.jspecify.annotations.Nullable;
  * a change of leader, but a replica that restarts loses it.
  */
 public final class PinnedState {
+  /** Up to this many changes are listed from the backlog, which saves a scan of the whole index. */
+  private static final int MAX_BACKLOG_CHANGE_COUNT = 4096;
+
+  private static final Comparator<@Nullable RecordKey> KEY_ORDER =
+      Comparator.nullsFirst(Comparator.naturalOrder());
+
+  private final Store store;
   private final int partition;
+  private final DeltaLog deltas;
   private final VersionVector horizon;
   private final VersionVector sequences;
   private final StoreSnapshot snapshot;
 
-  /** Pins the current state. No admitted catch-up may be partly applied. */
+  /** One until {@link #close}, and one for each running read. */
+  private int referenceCount = 1;
+
   public PinnedState(Store store, int partition, DeltaLog deltas, ChangeIndex changes) {
+    this.store = store;
     this.partition = partition;
-    horizon = changes.complete();
+    this.deltas = deltas;
+    changes.indexWholeBacklog();
     sequences = deltas.getAppliedSequences();
+    horizon = changes.getHorizon().min(sequences);
     snapshot = store.openSnapshot();
   }
 
+  /** Releases the snapshot once the running reads have ended. */
   public void close() {
-    snapshot.close();
+    releaseReference();
   }
 
   VersionVector getSequences() {
     return sequences;
   }
 
-  boolean needsFullSync(VersionVector receiverSequences) {
-    return !receiverSequences.covers(horizon);
+  /** Returns whether a receiver is older than the change index. */
+  boolean needsFullSync(VersionVector applied, Coverage coverage) {
+    return !applied.max(coverage.getBaseSequences()).covers(horizon);
   }
 
-  /** Opens the keys after {@code after} that the receiver needs. Close it before this state. */
-  KeyCursor openKeys(
-      boolean isFullSync, VersionVector receiverSequences, @Nullable RecordKey after) {
-    return isFullSync
-        ? KeyCursor.openStored(snapshot, partition, after)
-        : new ChangeIndex.ChangedKeys(snapshot, partition, after, receiverSequences);
+  /** Runs {@code read} on another thread, then {@code onRead} on the shard's, even if closed. */
+  <T> void readInBackground(Supplier<T> read, Consumer<T> onRead) {
+    referenceCount++;
+    store.readInBackground(
+        read,
+        result -> {
+          onRead.accept(result);
+          releaseReference();
+        });
   }
 
-  Row readRow(RecordKey key, VersionVector receiverSequences) {
-    return new Row(key, RecordStore.read(snapshot, partition, key).diff(receiverSequences));
+  /**
+   * Selects the keys after {@code after} that a receiver needs. The result opens their cursor, on
+   * any thread; close that before this state.
+   */
+  Supplier<KeyCursor> selectKeys(
+      VersionVector applied, Coverage coverage, @Nullable RecordKey after) {
+    List<Supplier<KeyCursor>> parts = new ArrayList<>();
+    RecordKey start = after;
+    for (Coverage.Range range : coverage.ranges()) {
+      Supplier<KeyCursor> keys = selectChangedKeys(applied.max(range.sequences()), start);
+      parts.add(() -> keys.get().limitTo(range.lastKey()));
+      start = Comparators.max(after, range.lastKey(), KEY_ORDER);
+    }
+    parts.add(selectChangedKeys(applied.max(coverage.getBaseSequences()), start));
+    if (coverage.fullSync() != null) {
+      RecordKey lastSentKey = Comparators.max(after, coverage.fullSync().lastKey(), KEY_ORDER);
+      parts.add(() -> KeyCursor.openStored(snapshot, partition, lastSentKey));
+    }
+    return () -> KeyCursor.merge(parts.stream().map(Supplier::get).toList());
   }
 
-  /** Returns the rows that follow {@code after}, for a backup that has {@code knownSequences}. */
+  /** Returns the row of {@code key} for a receiver that has {@code knownSequences}. Thread-safe. */
+  Row readRow(RecordKey key, VersionVector knownSequences) {
+    return new Row(key, RecordStore.read(snapshot, partition, key).diff(knownSequences));
+  }
+
+  /**
+   * Returns the rows that follow {@code after}, for a backup that has {@code knownSequences}.
+   * Thread-safe.
+   */
   BackupPage readPage(VersionVector knownSequences, @Nullable RecordKey after) {
     try (var cursor = new RecordCursor(snapshot, partition, null, after)) {
       return BackupPage.read(
           sequences,
           knownSequences,
           () -> cursor.next() ? new KeyedRecord(cursor.getKey(), cursor.getRecord()) : null);
+    }
+  }
+
+  private Supplier<KeyCursor> selectChangedKeys(VersionVector known, @Nullable RecordKey after) {
+    if (sequences.max(known).getSum() - known.getSum() <= MAX_BACKLOG_CHANGE_COUNT
+        && deltas.holdsAll(known, sequences)) {
+      NavigableSet<RecordKey> keys = new TreeSet<>();
+      deltas.forEachChange(known, sequences, (key, _) -> keys.add(key));
+      return () ->
+          KeyCursor.of((after == null ? keys : keys.tailSet(after, false)).iterator(), () -> {});
+    }
+    return () -> ChangeIndex.openKeys(snapshot, partition, after, known);
+  }
+
+  private void releaseReference() {
+    if (--referenceCount == 0) {
+      snapshot.close();
     }
   }
 }

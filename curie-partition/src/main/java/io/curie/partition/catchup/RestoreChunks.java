@@ -51,7 +51,8 @@ public final class RestoreChunks {
     byteCount = 0;
     return new CatchUpMessage.RowChunk(
         partition,
-        restoreId,
+        /* catchUpId= */ restoreId,
+        /* pinId= */ restoreId,
         /* generation= */ 0,
         afterKey == null ? sequences : null,
         afterKey,

@@ -1,7 +1,5 @@
 package io.curie.partition.catchup;
 
-import io.curie.crdt.RecordKey;
-import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
 import io.curie.partition.stream.SendWindow;
@@ -9,125 +7,111 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one generation of a transfer from a pinned state, one chunk per background step. */
+/** Sends one generation of a transfer from a pinned state. Other threads read and encode it. */
 final class RowSender {
-  /** Bounds the time of a step. */
-  private static final int MAX_CHUNK_ROW_COUNT = 32;
-
-  /** Keys counted per step, for the receiver's estimate of the time left. */
-  private static final int COUNT_STEP_KEY_COUNT = 4 * MAX_CHUNK_ROW_COUNT;
-
-  /** Below that of the streams, which therefore have priority on the link. */
-  private static final Duration TARGET_DELAY = Duration.ofMillis(100);
-
   private final Environment environment;
   private final WorkScheduler work;
   private final PinnedState state;
   private final Address receiver;
-  private final RowRequest request;
-  private final boolean isFullSync;
-  private final SendWindow window;
-  private final KeyCursor sentKeys;
-  private final KeyCursor countedKeys;
-  private Position position;
-  private @Nullable RecordKey nextKey;
-  private long totalRowCount;
-  private boolean isCounted;
+  private final long generation;
+  private final SendWindow.Flow flow;
+  private final Supplier<ChunkReader> readerFactory;
+
+  /** Belongs to the reading thread while {@link #isReading}. */
+  private @Nullable ChunkReader reader;
+
   private boolean isQueued;
+  private boolean isReading;
   private boolean isClosed;
 
   RowSender(
       Environment environment,
       WorkScheduler work,
       PinnedState state,
+      SendWindow.Flow flow,
       Address receiver,
       RowRequest request) {
     this.environment = environment;
     this.work = work;
     this.state = state;
+    this.flow = flow;
     this.receiver = receiver;
-    this.request = request;
-    position = request.position();
-    isFullSync = position.isFullSync() || state.needsFullSync(request.sequences());
-    window = new SendWindow(environment, TARGET_DELAY);
-    sentKeys = state.openKeys(isFullSync, request.sequences(), position.lastKey());
-    countedKeys = state.openKeys(isFullSync, request.sequences(), position.lastKey());
-    nextKey = sentKeys.next();
-    totalRowCount = position.rowCount();
+    generation = request.generation();
+    boolean isFullSync =
+        request.position().isFullSync()
+            || state.needsFullSync(request.sequences(), request.coverage());
+    Coverage coverage =
+        isFullSync ? Coverage.NONE.startFullSync(state.getSequences()) : request.coverage();
+    Supplier<KeyCursor> keys =
+        state.selectKeys(request.sequences(), coverage, request.position().lastKey());
+    int chunkBytes = environment.tuning().chunkBytes();
+    readerFactory = () -> new ChunkReader(state, request, keys, isFullSync, chunkBytes);
+    if (request.position().isEnd()) {
+      close();
+    }
   }
 
   long getGeneration() {
-    return request.generation();
+    return generation;
   }
 
   void acknowledge(long rowCount) {
-    window.acknowledge(rowCount);
-    queueStep();
+    if (!isClosed) {
+      flow.acknowledge(rowCount);
+      queueRead();
+    }
   }
 
   void close() {
-    isClosed = true;
-    sentKeys.close();
-    countedKeys.close();
+    if (!isClosed) {
+      isClosed = true;
+      flow.close();
+    }
+    if (!isReading && reader != null) {
+      reader.close();
+      reader = null;
+    }
   }
 
-  private void queueStep() {
-    if (!isQueued && !position.isEnd() && window.isOpen()) {
+  private void queueRead() {
+    if (!isQueued && !isReading && flow.isOpen()) {
       isQueued = true;
-      work.submit(
-          WorkClass.CATCH_UP_SEND,
-          () -> {
-            isQueued = false;
-            if (!isClosed) {
-              countKeys();
-              sendChunk();
-              queueStep();
-            }
-          });
+      work.submit(WorkClass.CATCH_UP_SEND, this::startRead);
     }
   }
 
-  private void countKeys() {
-    if (!isCounted) {
-      int keyCount = countedKeys.listNext(COUNT_STEP_KEY_COUNT).size();
-      totalRowCount += keyCount;
-      isCounted = keyCount < COUNT_STEP_KEY_COUNT;
+  private void startRead() {
+    isQueued = false;
+    if (!isClosed) {
+      isReading = true;
+      long maxBytes = Math.min(flow.getAvailableBytes(), environment.tuning().chunkBytes());
+      state.readInBackground(() -> readChunks(maxBytes), this::sendChunks);
     }
   }
 
-  private void sendChunk() {
-    RecordKey afterKey = position.lastKey();
-    List<Row> rows = new ArrayList<>();
-    long byteCount = 0;
-    while (nextKey != null
-        && rows.size() < MAX_CHUNK_ROW_COUNT
-        && byteCount < environment.tuning().chunkBytes()) {
-      rows.add(state.readRow(nextKey, request.sequences()));
-      byteCount += rows.getLast().diff().estimateSize();
-      nextKey = sentKeys.next();
+  private List<RowChunk> readChunks(long maxBytes) {
+    if (reader == null) {
+      reader = readerFactory.get();
     }
-    position =
-        new Position(
-            position.rowCount() + rows.size(),
-            rows.isEmpty() ? afterKey : rows.getLast().key(),
-            isFullSync,
-            nextKey == null);
-    var chunk =
-        new RowChunk(
-            request.partition(),
-            request.catchUpId(),
-            request.generation(),
-            afterKey == null ? state.getSequences() : null,
-            afterKey,
-            position,
-            isCounted ? totalRowCount - position.rowCount() : -1,
-            Row.encodeAll(rows));
-    window.recordTransmission(position.rowCount(), chunk.rows().length);
-    environment.network().send(receiver, chunk);
+    return reader.readChunks(maxBytes);
+  }
+
+  private void sendChunks(List<RowChunk> chunks) {
+    isReading = false;
+    if (!isClosed) {
+      for (RowChunk chunk : chunks) {
+        flow.recordTransmission(chunk.end().rowCount(), chunk.rows().length);
+        environment.network().send(receiver, chunk);
+      }
+    }
+    if (isClosed || chunks.getLast().end().isEnd()) {
+      close();
+    } else {
+      queueRead();
+    }
   }
 }

@@ -4,7 +4,6 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.protocol.ByteReader;
@@ -28,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * applied lazily: in key order in the background, and for a single key before any other change to
  * it. A join must happen once, so a row applied ahead of the background becomes a marker.
  *
- * <p>Row in {@link StoreTable#STAGING}: the partition and the key. Its value is the diff, or empty
- * for a marker.
+ * <p>Row in {@link StoreTable#STAGING}: the partition and the key. Its value is the sequences of
+ * its pin and the diff, or empty for a marker.
  */
 public final class StagedRows {
   /** The phases, in order. Their names are stored. */
@@ -49,7 +48,6 @@ public final class StagedRows {
   private static final int FILTER_BITS_LOG = 19;
 
   private static final byte[] MARKER = {};
-  private static final byte[] EMPTY_DIFF = RecordDiff.EMPTY.toBytes();
 
   private final Store store;
   private final RecordStore records;
@@ -60,9 +58,8 @@ public final class StagedRows {
   private Phase phase = Phase.IDLE;
   private long catchUpId;
   private long appliedCatchUpId;
-  private Position position = Position.START;
-  private long byteCount;
-  private VersionVector sourceSequences = VersionVector.EMPTY;
+  private Transfer transfer = new Transfer();
+  private VersionVector fullSyncSequences = VersionVector.EMPTY;
 
   /** The partition's sequences just before the admission. */
   private VersionVector localSequences = VersionVector.EMPTY;
@@ -91,12 +88,13 @@ public final class StagedRows {
     this.changes = changes;
     this.recordWriter = recordWriter;
     if (saved != null) {
-      phase = Phase.valueOf(saved.readString());
+      String first = saved.readString();
+      boolean isVersion1 = !first.isEmpty();
+      phase = Phase.valueOf(isVersion1 ? first : saved.readString());
       catchUpId = saved.readLong();
       appliedCatchUpId = saved.readLong();
-      position = Position.decode(saved);
-      byteCount = saved.readVarLong();
-      sourceSequences = VersionVector.decode(saved);
+      transfer = isVersion1 ? Transfer.decodeVersion1(saved, catchUpId) : Transfer.decode(saved);
+      fullSyncSequences = isVersion1 ? transfer.getSequences() : VersionVector.decode(saved);
       localSequences = VersionVector.decode(saved);
       lastAppliedKey = saved.readNullable(RecordKey::decode);
       appliedKeyCount = lastAppliedKey == null ? 0 : saved.readVarLong();
@@ -104,9 +102,13 @@ public final class StagedRows {
   }
 
   public void save(ByteWriter writer) {
-    writer.writeString(phase.name()).writeLong(catchUpId).writeLong(appliedCatchUpId);
-    position.encode(writer);
-    sourceSequences.encode(writer.writeVarLong(byteCount));
+    writer
+        .writeString("")
+        .writeString(phase.name())
+        .writeLong(catchUpId)
+        .writeLong(appliedCatchUpId);
+    transfer.encode(writer);
+    fullSyncSequences.encode(writer);
     localSequences.encode(writer);
     writer.writeNullable(lastAppliedKey, RecordKey::encode);
     if (lastAppliedKey != null) {
@@ -127,21 +129,17 @@ public final class StagedRows {
     return appliedCatchUpId;
   }
 
-  public long getByteCount() {
-    return byteCount;
+  public Transfer getTransfer() {
+    return transfer;
   }
 
   /** Overestimates in a full sync, which also visits the keys that have no row. */
   double getAppliedFraction() {
-    return Math.min(1, appliedKeyCount / (position.rowCount() + 1.0));
-  }
-
-  Position getPosition() {
-    return position;
+    return Math.min(1, appliedKeyCount / (transfer.getRowCount() + 1.0));
   }
 
   /** Starts to receive {@code id}, or nothing if it is 0, and aborts any other transfer. */
-  public void expect(long id) {
+  public void expect(long id, long pinId) {
     if (id != catchUpId) {
       if (phase == Phase.APPLYING) {
         throw new IllegalStateException("catchUpId=" + catchUpId + " ended before it was applied");
@@ -149,39 +147,46 @@ public final class StagedRows {
       deltas.abandonGap();
       reset();
       catchUpId = id;
-      phase = id == 0 ? Phase.IDLE : Phase.TRANSFERRING;
+    }
+    if (pinId != transfer.getPinId()) {
+      transfer.expectPin(pinId);
+      phase = Phase.TRANSFERRING;
     }
   }
 
   /** Stores {@code chunk} if it continues the transfer, and ignores it otherwise. */
   public void stage(RowChunk chunk) {
-    if (chunk.catchUpId() != catchUpId || !chunk.follows(position)) {
+    boolean isFirst = transfer.getByteCount() == 0;
+    if (!transfer.accept(chunk)) {
       return;
     }
-    if (chunk.pinSequences() != null) {
-      sourceSequences = chunk.pinSequences();
-      deltas.openGap(sourceSequences);
-      keyFilter = chunk.end().isFullSync() ? null : new BitSet();
+    if (isFirst) {
+      deltas.openGap(transfer.getSequences());
+      keyFilter = new BitSet();
+    }
+    if (chunk.startsFullSync()) {
+      fullSyncSequences = transfer.getFullSyncSequences();
+      store.deletePrefix(StoreTable.STAGING, StoreKeys.getPartitionPrefix(partition));
+      keyFilter = null;
     }
     Row.forEachEncoded(
         chunk.rows(),
         (key, diff) -> {
-          store.insert(StoreTable.STAGING, getRowKey(key), diff);
+          store.put(StoreTable.STAGING, getRowKey(key), encodeRow(transfer.getSequences(), diff));
           if (keyFilter != null) {
             keyFilter.set(getFilterIndex(key));
           }
         });
-    position = chunk.end();
-    byteCount += chunk.rows().length;
-    phase = position.isEnd() ? Phase.STAGED : Phase.TRANSFERRING;
+    phase = transfer.isComplete() ? Phase.STAGED : Phase.TRANSFERRING;
   }
 
   /** Returns whether {@code chunk} was staged, now or earlier. */
   public boolean hasStaged(RowChunk chunk) {
     return chunk.catchUpId() == appliedCatchUpId
         || (chunk.catchUpId() == catchUpId
-            && (position.isEnd()
-                || (!chunk.end().isEnd() && position.rowCount() >= chunk.end().rowCount())));
+            && (transfer.isComplete()
+                || (!chunk.end().isEnd()
+                    && transfer.getPosition().rowCount() >= chunk.end().rowCount())));
   }
 
   /** Makes the staged rows visible. Every earlier admission must be applied. */
@@ -192,18 +197,14 @@ public final class StagedRows {
     }
     phase = Phase.APPLYING;
     localSequences = deltas.getAppliedSequences();
-    deltas.closeGap();
-    if (position.isFullSync()) {
-      // The rows do not name the keys that the source deleted, so the change index cannot either.
-      changes.raiseHorizon(sourceSequences);
-    }
+    changes.recordAdmission(transfer);
   }
 
   /** Returns the visible record of {@code key}, without changing any state. */
   public CrdtRecord read(RecordKey key) {
     CrdtRecord stored = records.get(partition, key);
-    RecordDiff diff = findPendingDiff(key);
-    return diff == null ? stored : stored.join(localSequences, diff, sourceSequences);
+    byte[] diff = findPendingRow(key);
+    return diff == null ? stored : joinRow(stored, diff);
   }
 
   /** Returns false only if the stored record of {@code key} is the visible one. Reads no disk. */
@@ -215,7 +216,7 @@ public final class StagedRows {
 
   /** Applies the pending row of {@code key}, if any. It must precede each change to the key. */
   public void applyRow(RecordKey key) {
-    RecordDiff diff = findPendingDiff(key);
+    byte[] diff = findPendingRow(key);
     if (diff != null) {
       join(key, records.get(partition, key), diff);
       store.put(StoreTable.STAGING, getRowKey(key), MARKER);
@@ -228,9 +229,9 @@ public final class StagedRows {
       return;
     }
     NavigableMap<RecordKey, byte[]> pending = readRows(lastAppliedKey, keyCount);
-    if (position.isFullSync()) {
+    if (transfer.isFullSync()) {
       try (KeyCursor cursor = KeyCursor.openStored(store, partition, lastAppliedKey)) {
-        cursor.listNext(keyCount).forEach(key -> pending.putIfAbsent(key, EMPTY_DIFF));
+        cursor.listNext(keyCount).forEach(key -> pending.putIfAbsent(key, encodeEmptyRow()));
       }
     }
     // Each list is complete only up to its own last key, and so up to the merged list's n-th.
@@ -241,7 +242,7 @@ public final class StagedRows {
         (key, diff) -> {
           if (diff.length > 0) {
             // Reading past the cache keeps the records of live requests in it.
-            join(key, RecordStore.read(store, partition, key), RecordDiff.fromBytes(diff));
+            join(key, RecordStore.read(store, partition, key), diff);
           }
         });
     if (pending.size() == keyCount) {
@@ -258,33 +259,38 @@ public final class StagedRows {
     return List.copyOf(readRows(after, limit).keySet());
   }
 
-  private void join(RecordKey key, CrdtRecord before, RecordDiff diff) {
-    recordWriter.write(key, before, before.join(localSequences, diff, sourceSequences));
-    if (!position.isFullSync()) {
-      changes.recordJoin(key, catchUpId, getSuppliedSequences());
+  private void join(RecordKey key, CrdtRecord before, byte[] row) {
+    recordWriter.write(key, before, joinRow(before, row));
+    if (!transfer.isFullSync()) {
+      changes.recordJoin(key, catchUpId, transfer.getSuppliedSequences(localSequences));
     }
   }
 
-  /** Returns the components in which the source is ahead, which cover all that a row can add. */
-  private VersionVector getSuppliedSequences() {
-    VersionVector supplied = sourceSequences;
-    for (int index = 0; index < localSequences.size(); index++) {
-      if (localSequences.getCounter(index) >= sourceSequences.get(localSequences.getActor(index))) {
-        supplied = supplied.with(localSequences.getActor(index), 0);
-      }
-    }
-    return supplied;
+  private CrdtRecord joinRow(CrdtRecord local, byte[] row) {
+    var reader = new ByteReader(row);
+    VersionVector pinSequences = VersionVector.decode(reader);
+    return local.join(localSequences, RecordDiff.fromBytes(reader.readBytes()), pinSequences);
   }
 
-  private @Nullable RecordDiff findPendingDiff(RecordKey key) {
+  private static byte[] encodeRow(VersionVector pinSequences, byte[] diff) {
+    var writer = new ByteWriter();
+    pinSequences.encode(writer);
+    return writer.writeBytes(diff).toByteArray();
+  }
+
+  private byte[] encodeEmptyRow() {
+    return encodeRow(fullSyncSequences, RecordDiff.EMPTY.toBytes());
+  }
+
+  private byte @Nullable [] findPendingRow(RecordKey key) {
     if (!mayHavePendingRow(key)) {
       return null;
     }
     byte[] diff = store.get(StoreTable.STAGING, getRowKey(key));
     if (diff == null) {
-      return position.isFullSync() ? RecordDiff.EMPTY : null;
+      return transfer.isFullSync() ? encodeEmptyRow() : null;
     }
-    return diff.length == 0 ? null : RecordDiff.fromBytes(diff);
+    return diff.length == 0 ? null : diff;
   }
 
   /** Returns the encoded diffs and the markers of the next {@code limit} keys. */
@@ -314,8 +320,7 @@ public final class StagedRows {
     }
     phase = Phase.IDLE;
     catchUpId = 0;
-    position = Position.START;
-    byteCount = 0;
+    transfer = new Transfer();
     lastAppliedKey = null;
     appliedKeyCount = 0;
     keyFilter = null;

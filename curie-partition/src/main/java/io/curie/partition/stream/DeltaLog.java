@@ -33,7 +33,7 @@ public final class DeltaLog {
   private final TreeMap<Integer, SequenceLog> logs = new TreeMap<>();
   private VersionVector appliedSequences = VersionVector.EMPTY;
 
-  /** The sequences that the catch-up in transfer will supply. */
+  /** The sequences of the first pin of the catch-up in transfer. */
   private VersionVector gapEnd = VersionVector.EMPTY;
 
   /** Unapplied entries per key hash. Only the entries beyond {@link #uncounted} are included. */
@@ -119,6 +119,15 @@ public final class DeltaLog {
         .anyMatch(log -> log.getValue().getNextSequence(0) <= sequences.get(log.getKey()));
   }
 
+  /** Returns whether every entry is held that {@code through} covers and {@code after} does not. */
+  public boolean holdsAll(VersionVector after, VersionVector through) {
+    VersionVector held = after;
+    for (Map.Entry<Integer, SequenceLog> log : logs.entrySet()) {
+      held = held.with(log.getKey(), log.getValue().getContiguousEnd(after.get(log.getKey())));
+    }
+    return held.covers(through);
+  }
+
   /** Returns whether {@code epochs} covers a staged entry. */
   public boolean hasStagedWithin(VersionVector epochs) {
     for (int index = 0; index < epochs.size(); index++) {
@@ -163,9 +172,9 @@ public final class DeltaLog {
     gapEnd = sequences;
   }
 
-  /** Counts the sequences of {@link #openGap} as applied, because their catch-up is admitted. */
-  public void closeGap() {
-    appliedSequences = appliedSequences.max(gapEnd);
+  /** Counts {@code sequences} as applied, because the catch-up that supplies them is admitted. */
+  public void closeGap(VersionVector sequences) {
+    appliedSequences = appliedSequences.max(sequences);
     gapEnd = VersionVector.EMPTY;
     resetCounts();
   }

@@ -1,84 +1,99 @@
 package io.curie.partition.stream;
 
 import io.curie.runtime.Clock;
-import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Bounds the unacknowledged bytes that one partition sends to another site.
+ * Bounds the unacknowledged bytes of one or more flows to another site, which get equal shares.
  *
  * <p>As in LEDBAT, the window follows the queueing delay: the time to an acknowledgment, less the
  * least such time. So it fills a link of any speed without delaying the statuses that show the link
  * to be up, and a sender with a lower target delay yields to one with a higher target.
  */
 public final class SendWindow {
-  /** The most chunks in flight over all partitions: 24 MiB by default, or 200 ms at 1 Gbit/s. */
-  private static final int SITE_CHUNK_COUNT = 384;
-
-  private static final int MIN_CHUNK_COUNT = 2;
-  private static final int MAX_TO_MIN_RATIO = 64;
+  /** After this long without a flow, the link may have another speed and delay. */
+  private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
   private record Transmission(long lastSequence, int byteCount, long sendNanos) {}
 
-  private final Deque<Transmission> transmissions = new ArrayDeque<>();
+  /** One sequence of transmissions, which are acknowledged in order. */
+  public final class Flow {
+    private final Deque<Transmission> transmissions = new ArrayDeque<>();
+    private long inFlightBytes;
+
+    private Flow() {}
+
+    public boolean isOpen() {
+      return getAvailableBytes() > 0;
+    }
+
+    public long getAvailableBytes() {
+      return Math.ceilDiv(windowBytes, flowCount) - inFlightBytes;
+    }
+
+    public void recordTransmission(long lastSequence, int byteCount) {
+      transmissions.add(new Transmission(lastSequence, byteCount, clock.getMonotonicNanos()));
+      inFlightBytes += byteCount;
+    }
+
+    /** Releases the transmissions that end at or before {@code sequence}. */
+    public void acknowledge(long sequence) {
+      long byteCount = 0;
+      Transmission newest = null;
+      while (!transmissions.isEmpty() && transmissions.getFirst().lastSequence() <= sequence) {
+        newest = transmissions.removeFirst();
+        byteCount += newest.byteCount();
+      }
+      if (newest != null) {
+        boolean isHalfUsed = inFlightBytes >= getAvailableBytes();
+        resize(byteCount, clock.getMonotonicNanos() - newest.sendNanos(), isHalfUsed);
+        inFlightBytes -= byteCount;
+      }
+    }
+
+    /** Leaves this flow's share to the others. No call may follow. */
+    public void close() {
+      flowCount--;
+      lastCloseNanos = clock.getMonotonicNanos();
+    }
+  }
+
   private final Clock clock;
   private final long targetDelayNanos;
   private final long minBytes;
+  private final long maxBytes;
   private long windowBytes;
-  private long inFlightBytes;
   private long leastRoundTripNanos = Long.MAX_VALUE;
+  private int flowCount;
+  private long lastCloseNanos;
 
-  public SendWindow(Environment environment, Duration targetDelay) {
-    clock = environment.clock();
+  public SendWindow(Clock clock, Duration targetDelay, long minBytes, long maxBytes) {
+    this.clock = clock;
+    this.minBytes = minBytes;
+    this.maxBytes = maxBytes;
     targetDelayNanos = targetDelay.toNanos();
-    minBytes = getMinBytes(environment);
     windowBytes = minBytes;
   }
 
-  static long getMinBytes(Environment environment) {
-    int chunkCount =
-        Math.max(MIN_CHUNK_COUNT, SITE_CHUNK_COUNT / environment.cluster().partitionCount());
-    return Math.ceilDiv((long) chunkCount * environment.tuning().chunkBytes(), MAX_TO_MIN_RATIO);
-  }
-
-  public boolean isOpen() {
-    return getAvailableBytes() > 0;
-  }
-
-  long getAvailableBytes() {
-    return windowBytes - inFlightBytes;
-  }
-
-  public void recordTransmission(long lastSequence, int byteCount) {
-    transmissions.add(new Transmission(lastSequence, byteCount, clock.getMonotonicNanos()));
-    inFlightBytes += byteCount;
-  }
-
-  /** Releases the transmissions that end at or before {@code sequence}. */
-  public void acknowledge(long sequence) {
-    long byteCount = 0;
-    Transmission newest = null;
-    while (!transmissions.isEmpty() && transmissions.getFirst().lastSequence() <= sequence) {
-      newest = transmissions.removeFirst();
-      byteCount += newest.byteCount();
+  public Flow openFlow() {
+    if (flowCount++ == 0 && clock.getMonotonicNanos() - lastCloseNanos > IDLE_TIMEOUT_NANOS) {
+      windowBytes = minBytes;
+      leastRoundTripNanos = Long.MAX_VALUE;
     }
-    if (newest != null) {
-      resize(byteCount, clock.getMonotonicNanos() - newest.sendNanos());
-      inFlightBytes -= byteCount;
-    }
+    return new Flow();
   }
 
   /** Per round trip, the window doubles far below the target delay and halves above it. */
-  private void resize(long acknowledgedBytes, long roundTripNanos) {
+  private void resize(long acknowledgedBytes, long roundTripNanos, boolean mayGrow) {
     leastRoundTripNanos = Math.min(leastRoundTripNanos, roundTripNanos);
     long delayNanos = roundTripNanos - leastRoundTripNanos;
     if (delayNanos > targetDelayNanos) {
       windowBytes -= acknowledgedBytes / 2;
-    } else if (2 * inFlightBytes >= windowBytes) {
+    } else if (mayGrow) {
       windowBytes += 2 * delayNanos < targetDelayNanos ? acknowledgedBytes : acknowledgedBytes / 8;
     }
-    windowBytes = Math.clamp(windowBytes, minBytes, MAX_TO_MIN_RATIO * minBytes);
+    windowBytes = Math.clamp(windowBytes, minBytes, maxBytes);
   }
 }

@@ -173,7 +173,7 @@ final class StreamReceiver {
 
   /** Returns true once per smallest window of the sender, when an acknowledgment is due. */
   boolean pollAcknowledgment() {
-    boolean isDue = unacknowledgedBytes >= SendWindow.getMinBytes(environment);
+    boolean isDue = unacknowledgedBytes >= StreamSender.getMinWindowBytes(environment);
     if (isDue) {
       unacknowledgedBytes = 0;
     }

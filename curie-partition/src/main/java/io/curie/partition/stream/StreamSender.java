@@ -13,13 +13,19 @@ final class StreamSender {
   /** Above the period of the statuses that acknowledge a stream, and below the link timeout. */
   private static final Duration TARGET_DELAY = Duration.ofMillis(300);
 
+  /** The most chunks in flight over all partitions: 24 MiB by default, or 200 ms at 1 Gbit/s. */
+  private static final int SITE_CHUNK_COUNT = 384;
+
+  private static final int MIN_CHUNK_COUNT = 2;
+  private static final int MAX_TO_MIN_WINDOW_RATIO = 64;
+
   private static final class Subscription {
     final long generation;
-    final SendWindow window;
+    final SendWindow.Flow window;
     long sentSequence;
     long sentEpoch = -1;
 
-    Subscription(long generation, SendWindow window) {
+    Subscription(long generation, SendWindow.Flow window) {
       this.generation = generation;
       this.window = window;
     }
@@ -38,6 +44,13 @@ final class StreamSender {
     this.link = link;
   }
 
+  static long getMinWindowBytes(Environment environment) {
+    int chunkCount =
+        Math.max(MIN_CHUNK_COUNT, SITE_CHUNK_COUNT / environment.cluster().partitionCount());
+    return Math.ceilDiv(
+        (long) chunkCount * environment.tuning().chunkBytes(), MAX_TO_MIN_WINDOW_RATIO);
+  }
+
   void receiveStatus(Status status) {
     VersionVector generations = status.subscriptions();
     subscriptions
@@ -47,8 +60,7 @@ final class StreamSender {
       int actor = generations.getActor(index);
       long generation = generations.getCounter(index);
       Subscription subscription =
-          subscriptions.computeIfAbsent(
-              actor, _ -> new Subscription(generation, new SendWindow(environment, TARGET_DELAY)));
+          subscriptions.computeIfAbsent(actor, _ -> new Subscription(generation, openFlow()));
       long receivedSequence = status.receivedSequences().get(actor);
       subscription.window.acknowledge(receivedSequence);
       subscription.sentSequence = Math.max(subscription.sentSequence, receivedSequence);
@@ -63,6 +75,13 @@ final class StreamSender {
       subscriptions.forEach(
           (actor, subscription) -> sendBatches(actor, subscription, sealedEpochs.get(actor)));
     }
+  }
+
+  private SendWindow.Flow openFlow() {
+    long minBytes = getMinWindowBytes(environment);
+    return new SendWindow(
+            environment.clock(), TARGET_DELAY, minBytes, MAX_TO_MIN_WINDOW_RATIO * minBytes)
+        .openFlow();
   }
 
   private void sendBatches(int actor, Subscription subscription, long sealedEpoch) {

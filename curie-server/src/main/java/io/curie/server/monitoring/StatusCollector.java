@@ -25,68 +25,55 @@ final class StatusCollector implements MultiCollector {
   @Override
   public MetricSnapshots collect() {
     Value status = statusSource.get();
-    List<Value> site = List.of(status);
     List<Value> peers =
         findMember(status, "peers") instanceof Value.ArrayValue array
             ? array.elements()
             : List.of();
-    Function<Value, Labels> noLabels = _ -> Labels.EMPTY;
     Function<Value, Labels> peerLabels = peer -> Labels.of("peer_site", findText(peer, "site"));
     return MetricSnapshots.of(
-        createGauge(
+        createSiteGauge(
             "site_healthy",
             "Whether the site's state is healthy",
-            site,
-            noLabels,
-            item -> findText(item, "state").equals("healthy") ? 1.0 : 0.0),
-        createGauge(
-            "site_epoch",
-            "The site's latest epoch",
-            site,
-            noLabels,
-            item -> findNumber(item, "epoch", 1)),
-        createGauge(
-            "site_nodes_down",
-            "Nodes of the site that do not respond",
-            site,
-            noLabels,
-            StatusCollector::countDownNodes),
-        createGauge(
-            "site_partitions",
-            "Partitions of the site",
-            site,
-            noLabels,
-            item -> findNumber(item, "partitions.count", 1)),
-        createGauge(
+            findText(status, "state").equals("healthy") ? 1.0 : 0.0),
+        createSiteGauge("site_epoch", "The site's latest epoch", findNumber(status, "epoch", 1)),
+        createSiteGauge(
+            "site_nodes_down", "Nodes of the site that do not respond", countDownNodes(status)),
+        createSiteGauge(
+            "site_partitions", "Partitions of the site", findNumber(status, "partitions.count", 1)),
+        createSiteGauge(
             "site_partitions_available",
             "Partitions that have a leader",
-            site,
-            noLabels,
-            item -> findNumber(item, "partitions.available_count", 1)),
-        createGauge(
+            findNumber(status, "partitions.available_count", 1)),
+        createSiteGauge(
             "scrub_pending_checks",
             "Replicas and indexes whose check is due or running",
-            site,
-            noLabels,
-            item -> findNumber(item, "scrub.pending_count", 1)),
-        createGauge(
+            findNumber(status, "scrub.pending_count", 1)),
+        createSiteGauge(
             "scrub_replica_mismatches",
             "Mismatches between replicas in the last 24 hours",
-            site,
-            noLabels,
-            item -> findNumber(item, "scrub.replica_mismatch_count", 1)),
-        createGauge(
+            findNumber(status, "scrub.replica_mismatch_count", 1)),
+        createSiteGauge(
             "scrub_index_mismatches",
             "Wrong indexes in the last 24 hours",
-            site,
-            noLabels,
-            item -> findNumber(item, "scrub.index_mismatch_count", 1)),
-        createGauge(
+            findNumber(status, "scrub.index_mismatch_count", 1)),
+        createSiteGauge(
             "replication_backlog_bytes",
             "Deltas kept for other sites",
-            site,
-            noLabels,
-            item -> findNumber(item, "partitions.backlog_bytes", 1)),
+            findNumber(status, "partitions.backlog_bytes", 1)),
+        createSiteGauge(
+            "replication_change_index_ratio",
+            "Keys in the fullest change index, relative to the bound that forces a full sync",
+            findNumber(status, "partitions.change_index_percent", 100)),
+        createSiteGauge(
+            "replication_dropped_change_indexes",
+            "Partitions from which a lagging site needs a full sync",
+            findNumber(status, "partitions.change_index_dropped_count", 1)),
+        createGauge(
+            "replication_full_sync_partitions",
+            "Partitions that receive a full sync from the peer site",
+            peers,
+            peerLabels,
+            item -> findNumber(item, "catch_up.full_sync_count", 1)),
         createGauge(
             "replication_link_up",
             "Whether the link works in both directions",
@@ -101,20 +88,24 @@ final class StatusCollector implements MultiCollector {
             item -> findNumber(item, "lag_ms", MILLIS_PER_SECOND)),
         createGauge(
             "replication_catch_up_ratio",
-            "Progress of a catch-up from the peer site",
+            "Progress of the current round or write-back of a catch-up from the peer site",
             peers,
             peerLabels,
             item -> findNumber(item, "catch_up.percent", 100)));
   }
 
-  private static GaugeSnapshot createGauge(
+  private static GaugeSnapshot createSiteGauge(String name, String help, @Nullable Double value) {
+    return createGauge(name, help, List.of(Labels.EMPTY), labels -> labels, _ -> value);
+  }
+
+  private static <T> GaugeSnapshot createGauge(
       String name,
       String help,
-      List<Value> items,
-      Function<Value, Labels> labelReader,
-      Function<Value, @Nullable Double> valueReader) {
+      List<T> items,
+      Function<T, Labels> labelReader,
+      Function<T, @Nullable Double> valueReader) {
     GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name("curie_" + name).help(help);
-    for (Value item : items) {
+    for (T item : items) {
       Double value = valueReader.apply(item);
       if (value != null) {
         gauge.dataPoint(

@@ -1,0 +1,37 @@
+package io.curie.control.api;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.List;
+
+/**
+ * The size of the current catch-up, in one partition or in all of a site.
+ *
+ * @param rowCount the rows received in all rounds
+ * @param byteCount their size
+ * @param laterDeltaCount the missing deltas that the source has applied since its pin; another
+ *     round would have at most as many rows
+ */
+public record TransferSize(long rowCount, long byteCount, long laterDeltaCount) {
+  public static final TransferSize NONE = new TransferSize(0, 0, 0);
+
+  /** Returns the size in the partitions that made {@code reports}. */
+  public static TransferSize sum(List<PartitionProgress> reports) {
+    return reports.stream().map(PartitionProgress::transferSize).reduce(NONE, TransferSize::add);
+  }
+
+  void encode(ByteWriter writer) {
+    writer.writeVarLong(rowCount).writeVarLong(byteCount).writeVarLong(laterDeltaCount);
+  }
+
+  static TransferSize decode(ByteReader reader) {
+    return new TransferSize(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+  }
+
+  private TransferSize add(TransferSize other) {
+    return new TransferSize(
+        rowCount + other.rowCount,
+        byteCount + other.byteCount,
+        laterDeltaCount + other.laterDeltaCount);
+  }
+}
