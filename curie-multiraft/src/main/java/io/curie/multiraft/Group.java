@@ -53,7 +53,11 @@ public interface Group<R> {
   /** Returns whether this disk has space and, on a leader, also the disks of a majority. */
   boolean hasDiskSpace();
 
-  /** Appends {@code command} to the log. Unless {@link #isLeader}, the outcome is unknown. */
+  /**
+   * Appends {@code command} to the log. Unless {@link #isLeader}, the outcome is unknown. A command
+   * of a {@linkplain StateMachine#getWorkClass background class} first waits for credit from the
+   * members, so later foreground commands may precede it. Each caller bounds its waiting commands.
+   */
   void propose(byte[] command, @Nullable ProposalListener<R> listener);
 
   /**

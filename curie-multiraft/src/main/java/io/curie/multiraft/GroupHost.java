@@ -15,6 +15,8 @@ import io.curie.raft.ReplicaState;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Tuning;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
 import java.util.Collection;
@@ -25,7 +27,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,11 +36,15 @@ public final class GroupHost {
   public static final int CONTROL_GROUP = 0xFFFF;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
+  private static final int BACKLOG_BYTES = 256 << 10;
+  private static final int BACKLOG_ENTRY_COUNT = 256;
   private static final int SPACE_CHECK_TICKS = 4;
   private static final int MARK_EXCHANGE_TICKS = 10;
   private static final int MARK_PERSISTENCE_TICKS = 20;
 
   private final Environment environment;
+  private final Store store;
+  private final WorkScheduler work;
   private final StateMachineFactory factory;
   private final ShardLog log;
   private final Peers peers;
@@ -55,22 +60,25 @@ public final class GroupHost {
   private List<GroupReplica<?>> replicas = List.of();
 
   private long tickCount;
+  private long lostLeadershipCount;
+  private boolean isClearing;
   private boolean isApplyLagging;
   private @Nullable List<StoppedReplica> stoppedReplicas;
 
-  /** {@code background} runs the steps of snapshot installations, when the shard has time. */
   public GroupHost(
       Environment environment,
       WriteAheadLog log,
       Store store,
-      Consumer<Runnable> background,
+      WorkScheduler work,
       StateMachineFactory factory) {
     this.environment = environment;
+    this.store = store;
+    this.work = work;
     this.factory = factory;
     this.log = new ShardLog(environment, log, store);
     peers = new Peers(environment, this.log);
-    driver = new ReplicaDriver(environment.scheduler(), background, this.log, this::flush);
-    snapshotSenders = new SnapshotSenders(environment);
+    driver = new ReplicaDriver(environment, work, this.log, this::flush);
+    snapshotSenders = new SnapshotSenders(environment, store, work);
     snapshotReceivers = new SnapshotReceivers(environment, this.log, driver);
   }
 
@@ -78,6 +86,7 @@ public final class GroupHost {
   public void start() {
     boolean isIntact = log.recover(driver::onDurable);
     log.startGeneration(false, 0);
+    LogSpool.deleteAll(store);
     for (int groupId : log.state.unclearedGroups) {
       GroupReplica<?> replica =
           newReplica(groupId, new StoredReplica(ReplicaState.createEmpty(0), 0));
@@ -117,6 +126,12 @@ public final class GroupHost {
           snapshotReceivers.onOffer(replicasById.get(offer.id().groupId()), source, offer);
       case SnapshotChunk chunk ->
           snapshotReceivers.onChunk(replicasById.get(chunk.id().groupId()), source, chunk);
+      case GroupMessage.CreditGrant(int groupId, long index) -> {
+        GroupReplica<?> replica = replicasById.get(groupId);
+        if (replica != null) {
+          replica.recordGrant(source.node(), index);
+        }
+      }
       case SnapshotReply reply -> {
         GroupReplica<?> replica = replicasById.get(reply.id().groupId());
         if (replica != null) {
@@ -206,7 +221,9 @@ public final class GroupHost {
 
   /** Returns whether the local replica's log, and so the next checkpoint, may hold that entry. */
   public boolean holdsEntry(int groupId, long index) {
-    return requireNonNull(replicasById.get(groupId)).raft.getLog().getBaseIndex() < index;
+    GroupReplica<?> replica = requireNonNull(replicasById.get(groupId));
+    return replica.raft.getLog().getBaseIndex() < index
+        || snapshotSenders.maySpoolEntry(replica, index);
   }
 
   /** Drops the applied entries up to {@code index}, unless a snapshot in transfer needs them. */
@@ -227,9 +244,19 @@ public final class GroupHost {
     return log.hasSpace();
   }
 
-  /** Returns whether more committed entries wait than one iteration applies. */
+  /** Returns whether more committed entries wait than a few slices apply. */
   public boolean hasApplyBacklog() {
-    return sumApplicableBytes() > ReplicaDriver.MAX_SLICE_BYTES;
+    return sumApplicableBytes() > BACKLOG_BYTES || countApplicableEntries() > BACKLOG_ENTRY_COUNT;
+  }
+
+  /** Returns the number of entries that are committed, but not applied yet. */
+  public long countApplicableEntries() {
+    return replicas.stream().mapToLong(GroupReplica::getApplicableCount).sum();
+  }
+
+  /** Returns how often a replica has stopped leading, up to the last tick. */
+  public long getLostLeadershipCount() {
+    return lostLeadershipCount;
   }
 
   private long sumApplicableBytes() {
@@ -261,7 +288,7 @@ public final class GroupHost {
 
   private GroupReplica<?> newReplica(int groupId, StoredReplica stored) {
     return new GroupReplica<>(
-        groupId, stored, environment, log, peers, this::sumUnappliedBytes, driver::schedule);
+        groupId, stored, environment, log, peers, work, this::sumUnappliedBytes, driver::schedule);
   }
 
   private long sumUnappliedBytes() {
@@ -332,18 +359,25 @@ public final class GroupHost {
     if (tickCount % MARK_PERSISTENCE_TICKS == 0 && log.hasSpace()) {
       peers.persistMarks();
     }
+    int backgroundGroupCount =
+        (int) replicas.stream().filter(GroupReplica::hasBackgroundEntries).count();
     for (GroupReplica<?> replica : replicas) {
       if (tickCount % MARK_EXCHANGE_TICKS == 0) {
         peers.exchangeMarks(replica.getLatestMembership());
       }
-      replica.tick(tickCount);
+      replica.tick(tickCount, backgroundGroupCount);
+      lostLeadershipCount += replica.pollLostLeadershipCount();
       if (!replica.isDestroyed()) {
         snapshotSenders.tick(replica, tickCount);
       }
       driver.schedule(replica);
     }
     compactLogs();
-    clearDestroyedReplica();
+    if (!isClearing && !unclearedReplicas.isEmpty()) {
+      isClearing = true;
+      work.submitUntilDone(
+          WorkClass.CLEANUP, this::clearDestroyedReplica, () -> isClearing = false);
+    }
     driver.requestRun();
   }
 
@@ -358,23 +392,24 @@ public final class GroupHost {
       retainedBytes += raftLog.getSizeBytes(0, appliedIndex);
     }
     isApplyLagging = sumApplicableBytes() > tuning.retainedLogBytes();
+    long maxBytes = tuning.retainedLogBytes() / Math.max(1, replicas.size());
+    snapshotSenders.spoolEntries(maxBytes);
     if (retainedBytes > tuning.retainedLogBytes()) {
       for (GroupReplica<?> replica : replicas) {
-        // A snapshot is useless unless the entries after it are still there when it is installed.
-        int shareCount = snapshotSenders.isSending(replica) ? 1 : replicas.size();
-        long maxBytes = tuning.retainedLogBytes() / shareCount;
         replica.raft.getLog().compact(replica.findRetainedStart(maxBytes));
       }
     }
   }
 
-  private void clearDestroyedReplica() {
+  /** Clears a part of a destroyed replica, and returns true when none is left. */
+  private boolean clearDestroyedReplica() {
     Map.Entry<Integer, GroupReplica<?>> first = unclearedReplicas.firstEntry();
     if (first != null && first.getValue().getStateMachine().clearStep()) {
       unclearedReplicas.remove(first.getKey());
       log.state.unclearedGroups.remove(first.getKey());
       first.getValue().getStateMachine().close();
     }
+    return unclearedReplicas.isEmpty();
   }
 
   private void flush() {
@@ -391,7 +426,7 @@ public final class GroupHost {
   private void checkpoint() {
     for (GroupReplica<?> replica : replicas) {
       if (replica.hasState()) {
-        replica.getStateMachine().saveState();
+        replica.saveState();
       }
     }
 

@@ -74,18 +74,16 @@ public sealed interface GroupMessage extends Message {
   }
 
   /**
-   * A later message of a transfer. The last has no data, and is acknowledged once durable.
-   *
-   * @param isUrgent whether the leader is running out of log for the entries after the snapshot
+   * A later message of a transfer. The one that ends the state has no data, and is acknowledged
+   * once durable. Those after it each hold an encoded {@link RaftMessage.Append}.
    */
-  record SnapshotChunk(TransferId id, long sequence, boolean isUrgent, byte @Nullable [] data)
+  record SnapshotChunk(TransferId id, long sequence, byte @Nullable [] data)
       implements GroupMessage {
     @Override
     public void encode(ByteWriter writer) {
       id.encode(writer.writeByte(2));
       writer
           .writeVarLong(sequence)
-          .writeBoolean(isUrgent)
           .writeNullable(data, (bytes, output) -> output.writeBytes(bytes));
     }
 
@@ -106,6 +104,14 @@ public sealed interface GroupMessage extends Message {
     }
   }
 
+  /** Tells a leader that the sender has charged the background entries up to {@code index}. */
+  record CreditGrant(int groupId, long index) implements GroupMessage {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(4).writeVarInt(groupId).writeVarLong(index);
+    }
+  }
+
   static GroupMessage decode(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {
@@ -123,9 +129,9 @@ public sealed interface GroupMessage extends Message {
           new SnapshotChunk(
               TransferId.decode(reader),
               reader.readVarLong(),
-              reader.readBoolean(),
               reader.readNullable(ByteReader::readBytes));
       case 3 -> new SnapshotReply(TransferId.decode(reader), reader.readSignedVarLong());
+      case 4 -> new CreditGrant(reader.readVarInt(), reader.readVarLong());
       default -> throw new MalformedDataException("group message tag=" + tag + " is unknown");
     };
   }

@@ -12,9 +12,13 @@ import io.curie.raft.Raft;
 import io.curie.raft.RaftHost;
 import io.curie.raft.RaftLog;
 import io.curie.raft.RaftMessage;
+import io.curie.runtime.Clock;
 import io.curie.runtime.Environment;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -33,6 +37,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   // Membership in the host's work queues.
   boolean isProgressQueued;
+  boolean isApplyQueued;
   boolean isFlushQueued;
   boolean isSyncQueued;
 
@@ -46,6 +51,9 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   private final LongSupplier shardUnappliedBytes;
   private final Consumer<GroupReplica<?>> changeListener;
   private final Deque<Proposal<R>> proposals = new ArrayDeque<>();
+  private final Clock clock;
+  private final BackgroundCredit<R> credit = new BackgroundCredit<>();
+  private final CreditGrantor grantor;
   private final ReadBarriers barriers = new ReadBarriers();
   private @Nullable StateMachine<R> stateMachine;
 
@@ -55,6 +63,10 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   /** The last term in which this process led the group. */
   private long ledTerm = -1;
 
+  /** The class of the last applied entry while the state machine has work left for it. */
+  private @Nullable WorkClass unfinishedClass;
+
+  private long lostLeadershipCount;
   private boolean isDestroyed;
 
   /** Creates a replica. {@code changeListener} is told when a caller has given it work. */
@@ -64,6 +76,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
       Environment environment,
       ShardLog log,
       Peers peers,
+      WorkScheduler work,
       LongSupplier shardUnappliedBytes,
       Consumer<GroupReplica<?>> changeListener) {
     this.id = id;
@@ -73,6 +86,8 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     this.peers = peers;
     this.shardUnappliedBytes = shardUnappliedBytes;
     this.changeListener = changeListener;
+    clock = environment.clock();
+    grantor = new CreditGrantor(work, this::sendGrant);
     raft = new Raft(environment.address().node(), stored.raftState, this, environment.random());
   }
 
@@ -89,26 +104,68 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     return isDestroyed;
   }
 
-  void tick(long tickCount) {
+  void tick(long tickCount, int backgroundGroupCount) {
     raft.tick(tickCount);
     barriers.tick();
     updateLeadership();
+    credit.tick(backgroundGroupCount);
+    appendBackgroundCommands();
   }
 
-  /** Applies committed entries until about {@code maxBytes} are applied, and returns their size. */
-  long applyEntries(long maxBytes) {
-    long appliedBytes = 0;
-    while (appliedBytes < maxBytes && hasUnappliedEntries()) {
-      Entry entry = raft.getLog().getEntry(++stored.appliedIndex);
-      appliedBytes += entry.getSizeBytes();
-      applyEntry(entry);
+  /** Applies one committed entry, or a part of a large one, and continues while {@code hasTime}. */
+  void applyEntries(BooleanSupplier hasTime) {
+    while (hasUnappliedEntries()) {
+      long startNanos = clock.getMonotonicNanos();
+      boolean isResumed = unfinishedClass != null;
+      WorkClass workClass = unfinishedClass != null ? unfinishedClass : applyNextEntry();
+      if (isResumed || getStateMachine().hasUnfinishedCommand()) {
+        getStateMachine().continueCommand(hasTime);
+      }
+      unfinishedClass = getStateMachine().hasUnfinishedCommand() ? workClass : null;
+      grantor.chargeEntry(getAppliedIndex(), workClass, clock.getMonotonicNanos() - startNanos);
+      if (isResumed) {
+        // Every slice may end inside an entry, so reads must also get their turn in between.
+        completeBarriers();
+      }
+      if (!hasTime.getAsBoolean()) {
+        break;
+      }
     }
-    updateLeadership();
-    return appliedBytes;
   }
 
   boolean hasUnappliedEntries() {
-    return hasState() && stored.appliedIndex < raft.getCommitIndex();
+    return getApplicableCount() > 0;
+  }
+
+  /** Returns the number of entries that are committed, but not completely applied yet. */
+  long getApplicableCount() {
+    return hasState()
+        ? Math.max(0, raft.getCommitIndex() - stored.appliedIndex)
+            + (unfinishedClass == null ? 0 : 1)
+        : 0;
+  }
+
+  /** Returns whether this leader has background entries that wait for credit. */
+  boolean hasBackgroundEntries() {
+    return credit.isActive();
+  }
+
+  void recordGrant(int node, long index) {
+    credit.recordGrant(node, Math.min(index, getLastIndex()));
+    appendBackgroundCommands();
+  }
+
+  /** Returns how often this replica has stopped leading since the last call. */
+  long pollLostLeadershipCount() {
+    long count = lostLeadershipCount;
+    lostLeadershipCount = 0;
+    return count;
+  }
+
+  /** Writes the state as of {@link #getAppliedIndex} to the store. */
+  void saveState() {
+    finishEntry();
+    getStateMachine().saveState();
   }
 
   void completeBarriers() {
@@ -125,7 +182,9 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     if (leadership != null
         && !(leadership.equals(leader) && leadership.isReady(getAppliedIndex()))) {
       leadership = null;
+      lostLeadershipCount++;
       getStateMachine().onLeadershipChanged(false);
+      credit.abandon();
     }
     if (leader == null) {
       // Proposals up to the commit index get their result when they are applied.
@@ -138,13 +197,14 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   SnapshotSource openSnapshot() {
-    getStateMachine().saveState();
+    saveState();
     return getStateMachine().openSnapshot();
   }
 
   void restoreSnapshot(LogPrefix prefix) {
     raft.restoreSnapshot(prefix);
     stored.appliedIndex = prefix.index();
+    unfinishedClass = null;
     getStateMachine().finishInstall();
   }
 
@@ -171,8 +231,10 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
         raftLog.getPrefix(getLastIndex()).term() == ledTerm
             ? raft.getCommitIndex()
             : getLastIndex();
+    finishEntry();
     while (stored.appliedIndex < lastIndex) {
-      applyEntry(raftLog.getEntry(++stored.appliedIndex));
+      applyNextEntry();
+      finishEntry();
     }
     return new StoppedReplica(id, raftLog.getPrefix(getAppliedIndex()).term(), getAppliedIndex());
   }
@@ -251,12 +313,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   @Override
   public void propose(byte[] command, @Nullable ProposalListener<R> listener) {
-    if (leadership != null) {
-      long index = leadership.propose(command);
-      if (listener != null) {
-        proposals.add(new Proposal<>(index, getTerm(), listener));
-      }
-      changeListener.accept(this);
+    if (leadership != null && getStateMachine().getWorkClass(command).isBackground()) {
+      credit.add(command, listener);
+      appendBackgroundCommands();
+    } else if (leadership != null) {
+      appendCommand(leadership, command, listener);
     } else if (listener != null) {
       environment.scheduler().defer(listener::onUnknown);
     }
@@ -349,7 +410,54 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   private long getReadableIndex() {
-    return hasState() && !isRecovering() ? getAppliedIndex() : -1;
+    return hasState() && !isRecovering() && unfinishedClass == null ? getAppliedIndex() : -1;
+  }
+
+  private void appendCommand(
+      Leader leader, byte[] command, @Nullable ProposalListener<R> listener) {
+    long index = leader.propose(command);
+    if (listener != null) {
+      proposals.add(new Proposal<>(index, getTerm(), listener));
+    }
+    changeListener.accept(this);
+  }
+
+  private void appendBackgroundCommands() {
+    while (leadership != null && credit.isActive()) {
+      BackgroundCredit.WaitingCommand<R> next =
+          credit.poll(leadership, getLatestMembership().getMembers(), getLastIndex() + 1);
+      if (next == null) {
+        return;
+      }
+      appendCommand(leadership, next.command(), next.listener());
+    }
+  }
+
+  private void sendGrant(long index) {
+    int leaderNode = getLeaderNode();
+    if (isLeader()) {
+      recordGrant(leaderNode, index);
+    } else if (leaderNode != Raft.NO_NODE) {
+      environment
+          .network()
+          .send(
+              environment.address().withNode(leaderNode), new GroupMessage.CreditGrant(id, index));
+    }
+  }
+
+  private void finishEntry() {
+    if (getStateMachine().hasUnfinishedCommand()) {
+      getStateMachine().continueCommand(() -> true);
+    }
+  }
+
+  /** Starts to apply the next entry, and returns its class. */
+  private WorkClass applyNextEntry() {
+    Entry entry = raft.getLog().getEntry(++stored.appliedIndex);
+    applyEntry(entry);
+    return entry.type() == Entry.Type.COMMAND
+        ? getStateMachine().getWorkClass(entry.data())
+        : WorkClass.LOG_APPLY;
   }
 
   private void applyEntry(Entry entry) {

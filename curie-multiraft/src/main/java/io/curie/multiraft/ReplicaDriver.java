@@ -1,10 +1,13 @@
 package io.curie.multiraft;
 
+import io.curie.runtime.Clock;
+import io.curie.runtime.Environment;
 import io.curie.runtime.Scheduler;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.Consumer;
 
 /**
  * Runs the replicas that have work, in two stages at the end of each batch of events. The progress
@@ -12,28 +15,36 @@ import java.util.function.Consumer;
  * callbacks deferred, so that one log write and one message per peer carry the whole iteration.
  */
 final class ReplicaDriver {
-  /** Bounds the time between two polls of the network. */
-  static final int MAX_SLICE_BYTES = 256 << 10;
+  /**
+   * A slice grows up to this length, so that applying keeps half of a shard with long iterations.
+   */
+  private static final long MAX_SLICE_NANOS = Duration.ofMillis(4).toNanos();
 
-  /** The nominal cost of one step of an urgent snapshot installation. */
-  private static final int SNAPSHOT_STEP_BYTES = MAX_SLICE_BYTES / 4;
+  private static final int MAX_SLICE_STEP_COUNT = 1024;
 
+  private final Clock clock;
   private final Scheduler scheduler;
-  private final Consumer<Runnable> background;
+  private final WorkScheduler work;
   private final ShardLog log;
   private final Runnable afterFlush;
   private final Queue<GroupReplica<?>> progressQueue = new ArrayDeque<>();
+  private final Queue<GroupReplica<?>> applyQueue = new ArrayDeque<>();
   private final Queue<GroupReplica<?>> flushQueue = new ArrayDeque<>();
   private final Queue<GroupReplica<?>> syncQueue = new ArrayDeque<>();
   private final Runnable progressTrigger;
   private final Runnable flushTrigger;
-  private long sliceBytes = MAX_SLICE_BYTES;
+  private long sliceEndNanos;
+  private int sliceStepCount;
+
+  /** The time since the last slice ended with entries left, or 0 if it left none. */
+  private long waitedNanos;
+
   private boolean isNextSliceScheduled;
 
-  ReplicaDriver(
-      Scheduler scheduler, Consumer<Runnable> background, ShardLog log, Runnable afterFlush) {
-    this.background = background;
-    this.scheduler = scheduler;
+  ReplicaDriver(Environment environment, WorkScheduler work, ShardLog log, Runnable afterFlush) {
+    clock = environment.clock();
+    scheduler = environment.scheduler();
+    this.work = work;
     this.log = log;
     this.afterFlush = afterFlush;
     progressTrigger = scheduler.createTrigger(this::runProgressStage);
@@ -65,54 +76,61 @@ final class ReplicaDriver {
   }
 
   private void runProgressStage() {
-    boolean isWorkLeft = false;
-    if (!isNextSliceScheduled) {
-      sliceBytes = MAX_SLICE_BYTES;
-    }
-    for (int count = progressQueue.size(); count > 0; count--) {
-      GroupReplica<?> replica = progressQueue.remove();
-      replica.isProgressQueued = false;
-      // A congested store is retried at the next tick.
-      boolean isCongested = log.isStoreCongested();
-      if (!isCongested && runSlice(replica, count)) {
-        isWorkLeft = true;
-        queueProgress(replica);
-      }
-      replica.completeBarriers();
-    }
-    if (isWorkLeft && !isNextSliceScheduled) {
-      isNextSliceScheduled = true;
-      scheduler.schedule(Duration.ZERO, this::startNextSlice);
+    updateReplicas();
+    // A congested store is retried at the next tick, or when its checkpoint ends.
+    if (!applyQueue.isEmpty() && !isNextSliceScheduled && !log.isStoreCongested()) {
+      runApplySlice();
+      updateReplicas();
     }
     flushTrigger.run();
   }
 
-  /** Gives {@code replica} its share of the slice, and returns whether it has work left. */
-  private boolean runSlice(GroupReplica<?> replica, int remainingReplicaCount) {
-    SnapshotReceiver receiver = replica.snapshotReceiver;
-    if (receiver != null && receiver.hasWork()) {
-      if (!receiver.isUrgent()) {
+  private void updateReplicas() {
+    for (int count = progressQueue.size(); count > 0; count--) {
+      GroupReplica<?> replica = progressQueue.remove();
+      replica.isProgressQueued = false;
+      SnapshotReceiver receiver = replica.snapshotReceiver;
+      if (receiver != null && receiver.hasWork()) {
         queueSnapshotStep(replica, receiver);
-        return false;
       }
-      if (sliceBytes > 0) {
-        sliceBytes -= SNAPSHOT_STEP_BYTES;
-        receiver.runStep();
-      }
-      return receiver.hasWork();
+      queueApply(replica);
+      replica.updateLeadership();
+      replica.completeBarriers();
     }
-    // Every replica applies at least one entry, so that no backlog delays another group.
-    sliceBytes -= replica.applyEntries(Math.max(1, sliceBytes / remainingReplicaCount));
-    return replica.hasUnappliedEntries();
   }
 
-  /**
-   * An installation yields to live requests until its leader says that it may not finish in time.
-   */
+  /** Applies entries for one slice. The replicas take turns, so no backlog stops another group. */
+  private void runApplySlice() {
+    sliceEndNanos =
+        clock.getMonotonicNanos()
+            + Math.clamp(waitedNanos, WorkScheduler.SLICE_NANOS, MAX_SLICE_NANOS);
+    sliceStepCount = 0;
+    waitedNanos = 0;
+    do {
+      GroupReplica<?> replica = applyQueue.remove();
+      replica.isApplyQueued = false;
+      replica.applyEntries(this::hasTime);
+      queueProgress(replica);
+      queueApply(replica);
+    } while (!applyQueue.isEmpty() && hasTime());
+    if (!applyQueue.isEmpty()) {
+      isNextSliceScheduled = true;
+      long endNanos = clock.getMonotonicNanos();
+      scheduler.schedule(Duration.ZERO, () -> startNextSlice(endNanos));
+    }
+  }
+
+  private boolean hasTime() {
+    return ++sliceStepCount < MAX_SLICE_STEP_COUNT
+        && clock.getMonotonicNanos() < sliceEndNanos
+        && !log.isStoreCongested();
+  }
+
   private void queueSnapshotStep(GroupReplica<?> replica, SnapshotReceiver receiver) {
     if (!receiver.isStepQueued) {
       receiver.isStepQueued = true;
-      background.accept(
+      work.submit(
+          WorkClass.SNAPSHOT_INSTALL,
           () -> {
             receiver.isStepQueued = false;
             if (receiver.equals(replica.snapshotReceiver) && receiver.hasWork()) {
@@ -123,7 +141,8 @@ final class ReplicaDriver {
     }
   }
 
-  private void startNextSlice() {
+  private void startNextSlice(long lastEndNanos) {
+    waitedNanos = clock.getMonotonicNanos() - lastEndNanos;
     isNextSliceScheduled = false;
     requestRun();
   }
@@ -155,6 +174,13 @@ final class ReplicaDriver {
     if (!replica.isProgressQueued) {
       replica.isProgressQueued = true;
       progressQueue.add(replica);
+    }
+  }
+
+  private void queueApply(GroupReplica<?> replica) {
+    if (!replica.isApplyQueued && replica.hasUnappliedEntries()) {
+      replica.isApplyQueued = true;
+      applyQueue.add(replica);
     }
   }
 

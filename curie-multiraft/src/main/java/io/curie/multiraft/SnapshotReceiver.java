@@ -6,6 +6,8 @@ import io.curie.multiraft.GroupMessage.SnapshotChunk;
 import io.curie.multiraft.GroupMessage.SnapshotOffer;
 import io.curie.multiraft.GroupMessage.SnapshotReply;
 import io.curie.multiraft.GroupMessage.TransferId;
+import io.curie.protocol.ByteReader;
+import io.curie.raft.RaftMessage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -19,13 +21,15 @@ final class SnapshotReceiver {
     CLEARING,
     RECEIVING,
     CHECKPOINTING,
-    DONE
+    /** The state is durable. Further chunks come from the leader's {@link LogSpool}. */
+    APPENDING
   }
 
   /** Whether a step waits in the background queue. */
   boolean isStepQueued;
 
   private final GroupReplica<?> replica;
+  private final int leaderNode;
   private final SnapshotOffer offer;
   private final ShardLog log;
   private final Consumer<GroupMessage> channel;
@@ -35,11 +39,15 @@ final class SnapshotReceiver {
 
   private Phase phase = Phase.CLEARING;
   private long nextSequence;
-  private boolean isUrgent;
 
   SnapshotReceiver(
-      GroupReplica<?> replica, SnapshotOffer offer, ShardLog log, Consumer<GroupMessage> channel) {
+      GroupReplica<?> replica,
+      int leaderNode,
+      SnapshotOffer offer,
+      ShardLog log,
+      Consumer<GroupMessage> channel) {
     this.replica = replica;
+    this.leaderNode = leaderNode;
     this.offer = offer;
     this.log = log;
     this.channel = channel;
@@ -53,14 +61,9 @@ final class SnapshotReceiver {
     return phase != Phase.CHECKPOINTING && id.isAfter(offer.id());
   }
 
-  boolean isUrgent() {
-    return isUrgent;
-  }
-
   void onChunk(SnapshotChunk chunk) {
-    isUrgent |= chunk.isUrgent();
     boolean isNew =
-        phase == Phase.RECEIVING
+        acceptsChunks()
             && chunk.sequence() >= nextSequence
             && pendingChunks.put(chunk.sequence(), chunk) == null;
     // The reply to a retransmission replaces a lost one, or shows that a stalled receiver is alive.
@@ -71,7 +74,10 @@ final class SnapshotReceiver {
 
   boolean hasWork() {
     return phase == Phase.CLEARING
-        || (phase == Phase.RECEIVING && pendingChunks.containsKey(nextSequence) && log.hasSpace());
+        || (acceptsChunks()
+            && pendingChunks.containsKey(nextSequence)
+            && log.hasSpace()
+            && !replica.hasUnappliedEntries());
   }
 
   /** Clears a part of the old state, or installs one chunk. Requires {@link #hasWork}. */
@@ -84,6 +90,10 @@ final class SnapshotReceiver {
       return;
     }
     byte[] data = requireNonNull(pendingChunks.remove(nextSequence)).data();
+    if (phase == Phase.APPENDING) {
+      appendEntries(requireNonNull(data));
+      return;
+    }
     if (data != null) {
       stateMachine.installChunk(data);
       advance(Phase.RECEIVING);
@@ -94,12 +104,29 @@ final class SnapshotReceiver {
     log.requestCheckpoint(
         () -> {
           replica.raft.onSnapshotDurable();
-          advance(Phase.DONE);
+          advance(Phase.APPENDING);
         });
   }
 
   void acknowledge() {
     channel.accept(new SnapshotReply(offer.id(), nextSequence));
+  }
+
+  private boolean acceptsChunks() {
+    return phase == Phase.RECEIVING || phase == Phase.APPENDING;
+  }
+
+  /**
+   * To Raft, a spooled append is a delayed message. Only a new snapshot can close a gap before it.
+   */
+  private void appendEntries(byte[] chunk) {
+    var append = (RaftMessage.Append) RaftMessage.decode(new ByteReader(chunk));
+    replica.raft.receive(leaderNode, append);
+    if (replica.raft.getCommitIndex() >= append.commitIndex()) {
+      advance(Phase.APPENDING);
+    } else {
+      channel.accept(new SnapshotReply(offer.id(), SnapshotReply.REJECTED));
+    }
   }
 
   private void advance(Phase nextPhase) {

@@ -35,7 +35,11 @@ final class SnapshotReceivers {
             source.node(), id.term(), offer.prefix(), offer.senderBase())) {
       replica.snapshotReceiver =
           new SnapshotReceiver(
-              replica, offer, log, reply -> environment.network().send(source, reply));
+              replica,
+              source.node(),
+              offer,
+              log,
+              reply -> environment.network().send(source, reply));
       replica.updateLeadership();
       driver.schedule(replica);
     } else {

@@ -8,10 +8,14 @@ import io.curie.raft.Leader;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Sends one snapshot to one member, with a sliding window and retransmission. */
+/**
+ * Sends one snapshot to one member, with a sliding window and retransmission, and then the entries
+ * after it that the log no longer holds.
+ */
 final class SnapshotSender {
-  private static final int WINDOW_CHUNK_COUNT = 8;
+  private static final int WINDOW_CHUNK_COUNT = 16;
 
   /** A chunk ends with a whole record, which may have megabytes. */
   private static final int WINDOW_BYTES = 1 << 20;
@@ -24,25 +28,28 @@ final class SnapshotSender {
 
   private final Leader leader;
   private final long index;
-  private final SnapshotSource source;
+  private final SnapshotChunks chunks;
   private final Consumer<GroupMessage> channel;
   private final Queue<GroupMessage> unacknowledged = new ArrayDeque<>();
   private long acknowledgedCount;
   private int stalledTicks;
   private int silentTicks;
-  private boolean isSourceOpen = true;
+
+  /** The number of messages up to the end of the state. */
+  private long stateMessageCount = Long.MAX_VALUE;
+
   private boolean isRejected;
 
   SnapshotSender(
       SnapshotOffer offer,
       int node,
       Leader leader,
-      SnapshotSource source,
+      SnapshotChunks chunks,
       Consumer<GroupMessage> channel) {
 
     this.node = node;
     this.leader = leader;
-    this.source = source;
+    this.chunks = chunks;
     this.channel = channel;
     id = offer.id();
     index = offer.prefix().index();
@@ -51,7 +58,7 @@ final class SnapshotSender {
 
   /**
    * Returns whether the transfer has failed or is over. It is over only when the member has also
-   * caught up from the log, which is retained until then.
+   * caught up from the log.
    */
   boolean isFinished() {
     return isRejected || silentTicks > TIMEOUT_TICKS || (isInstalled() && leader.isCaughtUp(node));
@@ -66,8 +73,17 @@ final class SnapshotSender {
     return index;
   }
 
-  void onReply(SnapshotReply reply, boolean isUrgent) {
-    if (isInstalled()) {
+  LogSpool getSpool() {
+    return chunks.spool;
+  }
+
+  /** Returns whether the member has acknowledged the state and all spooled entries. */
+  boolean isIdle() {
+    return unacknowledged.isEmpty() && chunks.isExhausted();
+  }
+
+  void onReply(SnapshotReply reply) {
+    if (unacknowledged.isEmpty()) {
       return;
     }
     // A receiver that restarted and accepted a duplicate offer stays behind, and must time out.
@@ -75,48 +91,53 @@ final class SnapshotSender {
       silentTicks = 0;
     }
     isRejected |= reply.nextSequence() == SnapshotReply.REJECTED;
+    boolean wasInstalled = isInstalled();
     while (acknowledgedCount < reply.nextSequence() && unacknowledged.poll() != null) {
       acknowledgedCount++;
       stalledTicks = 0;
     }
-    while (acknowledgedCount > 0 && isSourceOpen && hasOpenWindow()) {
-      byte[] data = source.readChunk();
-      send(new SnapshotChunk(id, acknowledgedCount + unacknowledged.size(), isUrgent, data));
-      if (data == null) {
-        close();
-      }
-    }
-    if (isInstalled()) {
+    fillWindow();
+    if (isInstalled() && !wasInstalled) {
       leader.onSnapshotInstalled(node, index);
     }
   }
 
   void tick() {
-    silentTicks++;
-    if (++stalledTicks % RETRANSMISSION_TICKS == 0) {
+    // A read that waits for its turn is not the member's fault.
+    silentTicks += unacknowledged.isEmpty() && !isIdle() ? 0 : 1;
+    fillWindow();
+    if (!unacknowledged.isEmpty() && ++stalledTicks % RETRANSMISSION_TICKS == 0) {
       unacknowledged.forEach(channel);
     }
   }
 
   void close() {
-    if (isSourceOpen) {
-      isSourceOpen = false;
-      source.close();
-    }
+    chunks.close();
   }
 
   boolean isInstalled() {
-    return !isSourceOpen && unacknowledged.isEmpty();
+    return acknowledgedCount >= stateMessageCount;
   }
 
-  private boolean hasOpenWindow() {
+  private void fillWindow() {
     long byteCount = 0;
     for (GroupMessage message : unacknowledged) {
       if (message instanceof SnapshotChunk chunk && chunk.data() != null) {
         byteCount += chunk.data().length;
       }
     }
-    return unacknowledged.size() < WINDOW_CHUNK_COUNT && byteCount < WINDOW_BYTES;
+    int chunkCount = WINDOW_CHUNK_COUNT / 2;
+    if (acknowledgedCount > 0 && unacknowledged.size() <= chunkCount && byteCount < WINDOW_BYTES) {
+      chunks.read(chunkCount, WINDOW_BYTES - byteCount, this::sendChunk, this::fillWindow);
+    }
+  }
+
+  private void sendChunk(byte @Nullable [] data) {
+    long sequence = acknowledgedCount + unacknowledged.size();
+    send(new SnapshotChunk(id, sequence, data));
+    if (data == null) {
+      stateMessageCount = sequence + 1;
+    }
   }
 
   private void send(GroupMessage message) {

@@ -7,6 +7,8 @@ import io.curie.raft.Leader;
 import io.curie.raft.RaftLog;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
+import io.curie.runtime.work.WorkScheduler;
+import io.curie.storage.Store;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +19,18 @@ import org.slf4j.LoggerFactory;
 final class SnapshotSenders {
   private static final int MAX_TRANSFER_COUNT = 8;
 
-  /** A transfer is urgent once the entries after it take this part of the log's retention bound. */
-  private static final int URGENT_LOG_DIVISOR = 4;
+  private static final int CATCH_UP_CHUNK_COUNT = 32;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSenders.class);
 
   private final Environment environment;
+  private final Store store;
+  private final WorkScheduler work;
   private final Map<GroupReplica<?>, SnapshotSender> senders = new LinkedHashMap<>();
 
-  SnapshotSenders(Environment environment) {
+  SnapshotSenders(Environment environment, Store store, WorkScheduler work) {
+    this.store = store;
+    this.work = work;
     this.environment = environment;
   }
 
@@ -33,13 +38,29 @@ final class SnapshotSenders {
     return senders.containsKey(replica);
   }
 
+  /**
+   * Returns whether the transfer of {@code replica}'s group may have spooled the entry at {@code
+   * index}.
+   */
+  boolean maySpoolEntry(GroupReplica<?> replica, long index) {
+    SnapshotSender sender = senders.get(replica);
+    return sender != null && sender.getIndex() < index;
+  }
+
+  /**
+   * Spools the entries that a transfer needs, except for the last {@code retainedBytes} of applied
+   * ones.
+   */
+  void spoolEntries(long retainedBytes) {
+    senders.forEach(
+        (replica, sender) ->
+            sender.getSpool().append(replica.findRetainedStart(retainedBytes), Integer.MAX_VALUE));
+  }
+
   void onReply(GroupReplica<?> replica, int node, SnapshotReply reply) {
     SnapshotSender sender = senders.get(replica);
     if (sender != null && sender.node == node && sender.id.equals(reply.id())) {
-      long retainedBytes =
-          replica.raft.getLog().getSizeBytes(sender.getIndex(), replica.getAppliedIndex());
-      sender.onReply(
-          reply, retainedBytes > environment.tuning().retainedLogBytes() / URGENT_LOG_DIVISOR);
+      sender.onReply(reply);
     }
   }
 
@@ -49,11 +70,11 @@ final class SnapshotSenders {
     SnapshotSender sender = senders.get(replica);
     Integer waitingNode = leader == null ? null : findWaitingNode(replica, leader);
     if (sender != null) {
-      // An installed member that is recovering may be unable to catch up without the waiting one.
-      if (leader != null
-          && sender.belongsTo(leader)
-          && !sender.isFinished()
-          && !(sender.isInstalled() && waitingNode != null)) {
+      if (leader != null && sender.belongsTo(leader) && !isOver(replica, sender, waitingNode)) {
+        if (sender.isIdle() && waitingNode != null) {
+          // The log's base advances too, so the member must get ahead of it.
+          sender.getSpool().append(replica.getAppliedIndex(), CATCH_UP_CHUNK_COUNT);
+        }
         sender.tick();
         return;
       }
@@ -69,6 +90,15 @@ final class SnapshotSenders {
     if (sender != null) {
       sender.close();
     }
+  }
+
+  private static boolean isOver(
+      GroupReplica<?> replica, SnapshotSender sender, @Nullable Integer waitingNode) {
+    boolean hasSpooled = !sender.getSpool().isUnused();
+    // An installed member that is recovering may be unable to catch up without the waiting one.
+    boolean isNextTransferDue =
+        sender.isInstalled() && waitingNode != null && !(waitingNode == sender.node && hasSpooled);
+    return sender.isFinished() || isNextTransferDue || (hasSpooled && !replica.canStoreCommands());
   }
 
   private static @Nullable Integer findWaitingNode(GroupReplica<?> replica, Leader leader) {
@@ -95,7 +125,11 @@ final class SnapshotSenders {
             offer,
             node,
             leader,
-            replica.openSnapshot(),
+            new SnapshotChunks(
+                store,
+                work,
+                replica.openSnapshot(),
+                new LogSpool(store, replica, environment.tuning().chunkBytes())),
             message -> environment.network().send(destination, message)));
   }
 }

@@ -8,6 +8,7 @@ import io.curie.runtime.Message;
 import io.curie.runtime.Network;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.Tuning;
+import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
 import io.curie.storage.wal.MemoryDisk;
@@ -70,7 +71,12 @@ final class TestNode implements Clock, Network {
           return machine;
         };
     host =
-        new GroupHost(environment, createLog(disk), store, environment.scheduler()::defer, factory);
+        new GroupHost(
+            environment,
+            createLog(disk),
+            store,
+            new WorkScheduler(this, scheduler, () -> false),
+            factory);
     runNow(host::start);
   }
 

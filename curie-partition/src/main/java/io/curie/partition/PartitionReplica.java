@@ -116,18 +116,14 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     Command command = Command.fromBytes(bytes);
     WriteResult result = null;
     switch (command) {
-      case Command.StageRows _ ->
-          services.work().runCharged(WorkClass.CATCH_UP_RECEIVE, () -> state.apply(command));
-      case Command.ApplyRows _ ->
-          services.work().runCharged(WorkClass.WRITE_BACK, () -> state.apply(command));
       case Command.Advance advance -> {
         if (leader != null) {
           leader.prepareAdvance(advance.epoch());
           // Reads on the followers wait in ReadGate until this entry is applied there.
           group.announceCommitIndex();
         }
+        readGate.prepareAdvance();
         state.apply(command);
-        state.getAdmittedDeltas().mergeAll();
         releaseReads.run();
       }
       case Command.RotateIdempotency _ -> {

@@ -28,6 +28,9 @@ final class PartitionSnapshot implements SnapshotSource {
           StoreTable.IDEMPOTENCY,
           StoreTable.METADATA);
 
+  /** A chunk is installed in one step, and this many records take about one slice. */
+  private static final int MAX_CHUNK_RECORD_COUNT = 24;
+
   private final StoreSnapshot snapshot;
   private final int partition;
   private final int chunkBytes;
@@ -76,12 +79,8 @@ final class PartitionSnapshot implements SnapshotSource {
     }
     var chunk = new ByteWriter(chunkBytes).writeByte(sectionIndex);
     StoreTable table = SECTIONS.get(sectionIndex);
-    if (table == StoreTable.RECORDS) {
-      copyRecords(chunk);
-    } else {
-      copyRows(table, chunk);
-    }
-    if (chunk.size() < chunkBytes) {
+    boolean isFull = table == StoreTable.RECORDS ? copyRecords(chunk) : copyRows(table, chunk);
+    if (!isFull) {
       sectionIndex++;
       lastKey = null;
     }
@@ -93,17 +92,23 @@ final class PartitionSnapshot implements SnapshotSource {
     snapshot.close();
   }
 
-  private void copyRecords(ByteWriter chunk) {
+  private boolean copyRecords(ByteWriter chunk) {
     RecordKey after = lastKey == null ? null : RecordKey.fromBytes(lastKey);
     try (var cursor = new RecordCursor(snapshot, partition, null, after)) {
-      while (chunk.size() < chunkBytes && cursor.next()) {
+      for (int recordCount = 0;
+          chunk.size() < chunkBytes && recordCount < MAX_CHUNK_RECORD_COUNT;
+          recordCount++) {
+        if (!cursor.next()) {
+          return false;
+        }
         lastKey = cursor.getKey().toBytes();
         chunk.writeBytes(lastKey).writeBytes(cursor.getRecord().toBytes());
       }
     }
+    return true;
   }
 
-  private void copyRows(StoreTable table, ByteWriter chunk) {
+  private boolean copyRows(StoreTable table, ByteWriter chunk) {
     byte[] prefix = getKeyPrefix(table, partition);
     byte[] start = lastKey == null ? prefix : StoreKeys.getSuccessor(lastKey);
     try (StoreCursor cursor =
@@ -113,6 +118,7 @@ final class PartitionSnapshot implements SnapshotSource {
         chunk.writeBytes(lastKey).writeBytes(cursor.getValue());
       }
     }
+    return chunk.size() >= chunkBytes;
   }
 
   private static byte[] getKeyPrefix(StoreTable table, int partition) {

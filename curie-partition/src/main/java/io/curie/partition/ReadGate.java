@@ -23,6 +23,10 @@ final class ReadGate {
   private final Group<?> group;
   private final PartitionState state;
   private final Queue<WaitingRead> waitingReads = new ArrayDeque<>();
+
+  /** The epoch before the last {@link Command.Advance}. */
+  private long previousEpochNumber;
+
   private boolean isClosed;
 
   ReadGate(ShardServices services, Group<?> group, PartitionState state) {
@@ -40,12 +44,17 @@ final class ReadGate {
     }
   }
 
+  /** Called before the state starts to apply a {@link Command.Advance}. */
+  void prepareAdvance() {
+    previousEpochNumber = state.getEpochNumber();
+  }
+
   /** Completes the reads whose epoch the state has reached, or whose deadline has passed. */
   void releaseReads() {
     long nowNanos = services.environment().clock().getMonotonicNanos();
     while (!waitingReads.isEmpty()) {
       WaitingRead read = waitingReads.element();
-      boolean isReadable = !isClosed && !state.isChangedBy(read.epoch());
+      boolean isReadable = !isClosed && !isBehind(read.epoch());
       if (!isReadable && !isClosed && nowNanos < read.deadlineNanos()) {
         return;
       }
@@ -59,10 +68,15 @@ final class ReadGate {
     releaseReads();
   }
 
+  private boolean isBehind(Epoch epoch) {
+    return state.isChangedBy(epoch)
+        || (epoch.number() > previousEpochNumber && !state.getAdmittedDeltas().isEmpty());
+  }
+
   private void awaitAdvance(@Nullable Epoch epoch, Consumer<Boolean> callback) {
     if (epoch == null || isClosed) {
       callback.accept(false);
-    } else if (state.isChangedBy(epoch)) {
+    } else if (isBehind(epoch)) {
       long deadlineNanos = services.environment().clock().getMonotonicNanos() + TIMEOUT_NANOS;
       waitingReads.add(new WaitingRead(epoch, deadlineNanos, callback));
     } else {

@@ -1,6 +1,6 @@
 package io.curie.runtime;
 
-/** Time source. Neither reading decides safety. */
+/** Thread-safe time source. Neither reading decides safety. */
 public interface Clock {
   /** Returns nanoseconds since the process started. The value never decreases. */
   long getMonotonicNanos();

@@ -18,6 +18,9 @@ public final class Scheduler {
     }
   }
 
+  /** The longest time for which due timers postpone a task of {@link #scheduleAfterOutput}. */
+  private static final long MAX_YIELD_NANOS = Duration.ofMillis(3).toNanos();
+
   private final Clock clock;
   private final Queue<Timer> timers = new PriorityQueue<>();
   private final Queue<Timer> afterOutputTimers = new PriorityQueue<>();
@@ -101,8 +104,10 @@ public final class Scheduler {
     }
     runDeferredTasks();
     flushOutput.run();
-    if (!afterOutputTimers.isEmpty()
-        && getNextDeadlineNanos(afterOutputTimers) <= clock.getMonotonicNanos()) {
+    nowNanos = clock.getMonotonicNanos();
+    // A timer that is due again continues foreground work.
+    long yieldNanos = getNextDeadlineNanos(timers) <= nowNanos ? MAX_YIELD_NANOS : 0;
+    if (getNextDeadlineNanos(afterOutputTimers) <= nowNanos - yieldNanos) {
       afterOutputTimers.remove().task().run();
       runDeferredTasks();
       flushOutput.run();

@@ -25,7 +25,6 @@ import io.curie.runtime.Environment;
 import io.curie.runtime.Message;
 import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.Scheduler;
-import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.rpc.RequestMessage;
@@ -78,13 +77,7 @@ public final class Shard {
             directory,
             (request, callback) ->
                 control.handleAdmin(request.operation(), request.arguments(), callback));
-    groups =
-        new GroupHost(
-            environment,
-            log,
-            store,
-            step -> services.work().submit(WorkClass.SNAPSHOT_INSTALL, step),
-            this::createStateMachine);
+    groups = new GroupHost(environment, log, store, services.work(), this::createStateMachine);
     scrubber =
         new Scrubber(environment, replicas, groups, records.getIndexes(), router::rebuildIndex);
     purger = new Purger(services, replicas, groups, log);

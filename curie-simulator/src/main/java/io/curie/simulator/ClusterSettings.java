@@ -22,13 +22,35 @@ record ClusterSettings(
     Tuning tuning,
     long localDelayNanos,
     long remoteDelayNanos,
-    long syncNanos) {
+    long syncNanos,
+    CostModel costs) {
 
   /** Returns settings with 80 ms round trips between sites and fast disks. */
   static ClusterSettings of(
       int siteCount, int nodeCount, int partitionCount, int shardCount, Tuning tuning) {
     return new ClusterSettings(
-        siteCount, nodeCount, partitionCount, shardCount, tuning, 100_000, 40_000_000, 1_500_000);
+        siteCount,
+        nodeCount,
+        partitionCount,
+        shardCount,
+        tuning,
+        100_000,
+        40_000_000,
+        1_500_000,
+        CostModel.FREE);
+  }
+
+  ClusterSettings withCosts(CostModel newCosts) {
+    return new ClusterSettings(
+        siteCount,
+        nodeCount,
+        partitionCount,
+        shardCount,
+        tuning,
+        localDelayNanos,
+        remoteDelayNanos,
+        syncNanos,
+        newCosts);
   }
 
   /** Returns random settings. Small clusters are likelier, because they are cheaper to run. */
@@ -53,7 +75,8 @@ record ClusterSettings(
         tuning,
         random.nextLogUniform(50_000, 2_000_000),
         random.nextLogUniform(2_000_000, 80_000_000),
-        random.nextLogUniform(500_000, 15_000_000));
+        random.nextLogUniform(500_000, 15_000_000),
+        random.nextBoolean(0.5) ? CostModel.of(random.nextLogUniform(2, 20)) : CostModel.FREE);
   }
 
   /** A simulation may add one site. */

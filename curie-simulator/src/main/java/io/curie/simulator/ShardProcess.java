@@ -17,6 +17,8 @@ import io.curie.storage.Store;
 import io.curie.storage.wal.Disk;
 import io.curie.storage.wal.WriteAheadLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -34,8 +36,18 @@ final class ShardProcess implements Clock, Network {
   private final long startNanos;
   private final Scheduler scheduler = new Scheduler(this);
   private final Queue<Runnable> inbox = new ArrayDeque<>();
+  private final CostModel costs;
+  private final MemoryStorage storage;
   private final Store store;
   private final Shard shard;
+  private List<Runnable> output = new ArrayList<>();
+
+  /**
+   * The time at which the thread has finished its work so far. A batch runs ahead of the events.
+   */
+  private long busyUntilNanos;
+
+  private long chargedStoreNanos;
   private long wakeUpNanos = Long.MAX_VALUE;
   private long timerNanos = Long.MAX_VALUE;
   private boolean hasCrashed;
@@ -53,6 +65,9 @@ final class ShardProcess implements Clock, Network {
     random = cluster.splitRandom();
     startNanos = events.getNowNanos();
     store = storage.openStore(this::completeDiskOperation);
+    this.storage = storage;
+    costs = cluster.getSettings().costs();
+    chargedStoreNanos = getStoreNanos();
     Tuning tuning = cluster.getSettings().tuning();
     var environment =
         new Environment(address, cluster.getConfig(), tuning, this, scheduler, random, this);
@@ -70,7 +85,11 @@ final class ShardProcess implements Clock, Network {
   }
 
   void receive(Address source, byte[] message) {
-    execute(() -> shard.receive(source, MessageCodec.decode(new ByteReader(message))));
+    execute(
+        () -> {
+          consumeTime(costs.messageNanos() + costs.kibibyteNanos() * message.length / 1024);
+          shard.receive(source, MessageCodec.decode(new ByteReader(message)));
+        });
   }
 
   void onUnreachable(Address peer) {
@@ -78,7 +97,11 @@ final class ShardProcess implements Clock, Network {
   }
 
   void submit(Request request, Consumer<Response> callback) {
-    execute(() -> shard.submit(request, callback));
+    execute(
+        () -> {
+          consumeTime(costs.messageNanos());
+          shard.submit(request, response -> addOutput(() -> callback.accept(response)));
+        });
   }
 
   void handOffLeaderships(Runnable onDone) {
@@ -98,7 +121,7 @@ final class ShardProcess implements Clock, Network {
   void completeDiskOperation(Runnable completion) {
     long maxNanos = node.getSyncNanos();
     events.schedule(
-        random.nextLong(maxNanos / 8, maxNanos),
+        getBusyNanos() + random.nextLong(maxNanos / 8, maxNanos),
         () -> {
           if (!hasCrashed && node.checkDisk()) {
             execute(completion);
@@ -108,7 +131,7 @@ final class ShardProcess implements Clock, Network {
 
   @Override
   public long getMonotonicNanos() {
-    return events.getNowNanos() - startNanos;
+    return events.getNowNanos() + getBusyNanos() - startNanos;
   }
 
   @Override
@@ -118,12 +141,53 @@ final class ShardProcess implements Clock, Network {
 
   @Override
   public void send(Address destination, Message message) {
-    cluster.getNetwork().send(address, destination, message);
+    addOutput(() -> cluster.getNetwork().send(address, destination, message));
   }
 
   @Override
   public void setEndpoint(int site, int nodeId, String endpoint) {
     // The simulated network routes by address.
+  }
+
+  private long getStoreNanos() {
+    return store.getWriteCount() * costs.storeWriteNanos()
+        + storage.getReadRowCount() * costs.diskReadNanos();
+  }
+
+  private void consumeTime(long durationNanos) {
+    busyUntilNanos = Math.max(busyUntilNanos, events.getNowNanos()) + durationNanos;
+  }
+
+  /** Returns for how long after the present event the thread is busy. */
+  private long getBusyNanos() {
+    long storeNanos = getStoreNanos();
+    consumeTime(storeNanos - chargedStoreNanos);
+    chargedStoreNanos = storeNanos;
+    return busyUntilNanos - events.getNowNanos();
+  }
+
+  private void addOutput(Runnable transmission) {
+    if (costs.equals(CostModel.FREE)) {
+      transmission.run();
+    } else {
+      consumeTime(costs.messageNanos());
+      output.add(transmission);
+    }
+  }
+
+  /** Sends the output when the work before it has ended, as the server's loop does. */
+  private void flushOutput() {
+    if (!output.isEmpty()) {
+      List<Runnable> transmissions = output;
+      output = new ArrayList<>();
+      events.schedule(
+          getBusyNanos(),
+          () -> {
+            if (!hasCrashed) {
+              transmissions.forEach(Runnable::run);
+            }
+          });
+    }
   }
 
   private void execute(Runnable task) {
@@ -132,7 +196,9 @@ final class ShardProcess implements Clock, Network {
     }
     inbox.add(task);
     if (wakeUpNanos == Long.MAX_VALUE) {
-      long delayNanos = random.nextLong(MAX_WAKE_UP_DELAY_NANOS);
+      long delayNanos =
+          Math.max(0, busyUntilNanos - events.getNowNanos())
+              + random.nextLong(MAX_WAKE_UP_DELAY_NANOS);
       wakeUpNanos = events.getNowNanos() + delayNanos;
       events.schedule(
           delayNanos,
@@ -147,15 +213,26 @@ final class ShardProcess implements Clock, Network {
     if (hasCrashed || node.isPaused()) {
       return;
     }
+    if (busyUntilNanos > events.getNowNanos()) {
+      resume();
+      return;
+    }
+    // Checkers read the store between batches, at no cost.
+    chargedStoreNanos = getStoreNanos();
     long deadlineNanos;
     try {
       while (!inbox.isEmpty()) {
         inbox.remove().run();
       }
-      deadlineNanos = startNanos + scheduler.runTasks();
+      deadlineNanos = startNanos + scheduler.runTasks(this::flushOutput);
+      deadlineNanos = Math.max(deadlineNanos, events.getNowNanos() + getBusyNanos());
     } catch (RuntimeException e) {
       throw new Violation("exception", address + " stopped with " + e, e);
     }
+    setTimer(deadlineNanos);
+  }
+
+  private void setTimer(long deadlineNanos) {
     if (deadlineNanos < timerNanos) {
       timerNanos = deadlineNanos;
       events.schedule(

@@ -32,7 +32,11 @@ final class ScriptedCluster {
   final SimulatedCluster cluster;
 
   ScriptedCluster(long seed, int siteCount, Tuning tuning) {
-    cluster = new SimulatedCluster(seed, ClusterSettings.of(siteCount, 3, 4, 1, tuning));
+    this(seed, ClusterSettings.of(siteCount, 3, 4, 1, tuning));
+  }
+
+  ScriptedCluster(long seed, ClusterSettings settings) {
+    cluster = new SimulatedCluster(seed, settings);
     assertThat(cluster.startNodes()).isTrue();
     assertThat(call(0, new Request.PutTable(TABLE, false))).isNotInstanceOf(Response.Failure.class);
     assertThat(call(0, new Request.PutIndex(TABLE, INDEX, List.of(FieldPath.parse("status")))))

@@ -15,6 +15,7 @@ public final class MemoryStorage {
   private MemoryTables tables = new MemoryTables();
   private @Nullable MemoryEngine openEngine;
   private boolean isFull;
+  private long readRowCount;
 
   /**
    * Opens a store on the durable contents, and crashes the previous one.
@@ -25,6 +26,14 @@ public final class MemoryStorage {
   public Store openStore(Executor executor) {
     openEngine = new MemoryEngine(executor);
     return new Store(openEngine);
+  }
+
+  /**
+   * Returns how many rows its stores have read from this storage on their own thread, other than
+   * through snapshots.
+   */
+  public long getReadRowCount() {
+    return readRowCount;
   }
 
   /** Returns an independent copy of the durable contents, as a disk image would be. */
@@ -42,6 +51,35 @@ public final class MemoryStorage {
     }
   }
 
+  private final class CountingCursor implements StoreCursor {
+    private final StoreCursor cursor;
+
+    CountingCursor(StoreCursor cursor) {
+      this.cursor = cursor;
+    }
+
+    @Override
+    public boolean next() {
+      readRowCount++;
+      return cursor.next();
+    }
+
+    @Override
+    public byte[] getKey() {
+      return cursor.getKey();
+    }
+
+    @Override
+    public byte[] getValue() {
+      return cursor.getValue();
+    }
+
+    @Override
+    public void close() {
+      cursor.close();
+    }
+  }
+
   private final class MemoryEngine implements Engine {
     private final Executor executor;
     private @Nullable Runnable blockedWrite;
@@ -52,13 +90,14 @@ public final class MemoryStorage {
 
     @Override
     public byte @Nullable [] get(StoreTable table, byte[] key) {
+      readRowCount++;
       return tables.get(table, key);
     }
 
     @Override
     public StoreCursor openCursor(
         StoreTable table, byte[] from, byte @Nullable [] toExclusive, boolean reverse) {
-      return tables.openCursor(table, from, toExclusive, reverse);
+      return new CountingCursor(tables.openCursor(table, from, toExclusive, reverse));
     }
 
     @Override
@@ -76,7 +115,13 @@ public final class MemoryStorage {
 
     @Override
     public <T> void readInBackground(Supplier<T> read, Consumer<T> onRead) {
-      executeUnlessCrashed(() -> onRead.accept(read.get()));
+      executeUnlessCrashed(
+          () -> {
+            long foregroundRowCount = readRowCount;
+            T result = read.get();
+            readRowCount = foregroundRowCount;
+            onRead.accept(result);
+          });
     }
 
     @Override

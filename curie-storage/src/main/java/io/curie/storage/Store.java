@@ -36,6 +36,7 @@ public final class Store implements StoreReader, AutoCloseable {
 
   private WriteBuffer activeBuffer = new WriteBuffer();
   private OverlayReader reader;
+  private long writeCount;
   private long frozenBytes;
   private long retainedBytes;
 
@@ -118,17 +119,23 @@ public final class Store implements StoreReader, AutoCloseable {
       byte @Nullable [] toExclusive,
       long maxBytes,
       Runnable onLoaded) {
+    loadRange(table, new KeyRange(from, toExclusive), maxBytes, _ -> onLoaded.run());
+  }
+
+  /** Like {@link #prefetchRange}. {@code onLoaded} gets the first key that was not loaded. */
+  void loadRange(StoreTable table, KeyRange range, long maxBytes, Consumer<byte[]> onLoaded) {
     readInBackground(
         () -> {
-          try (StoreCursor cursor = engine.openCursor(table, from, toExclusive, false)) {
-            long byteCount = 0;
-            while (byteCount < maxBytes && cursor.next()) {
-              byteCount += cursor.getKey().length + cursor.getValue().length;
+          try (StoreCursor cursor = range.openCursor(engine, table, false)) {
+            byte[] end = range.from();
+            for (long byteCount = 0; byteCount < maxBytes && cursor.next(); ) {
+              end = StoreKeys.getSuccessor(cursor.getKey());
+              byteCount += end.length + cursor.getValue().length;
             }
-            return byteCount;
+            return end;
           }
         },
-        _ -> onLoaded.run());
+        onLoaded);
   }
 
   public void put(StoreTable table, byte[] key, byte[] value) {
@@ -137,7 +144,7 @@ public final class Store implements StoreReader, AutoCloseable {
 
   /** Acts as {@link #insert} if {@code isAbsent}. */
   public void put(StoreTable table, byte[] key, byte[] value, boolean isAbsent) {
-    activeBuffer.getTable(table).put(key, value, isAbsent);
+    countWrite(table).put(key, value, isAbsent);
   }
 
   /**
@@ -156,7 +163,7 @@ public final class Store implements StoreReader, AutoCloseable {
    */
   public void putDeferred(
       StoreTable table, byte[] key, Supplier<byte[]> encoder, int valueBytes, boolean isAbsent) {
-    activeBuffer.getTable(table).putDeferred(key, encoder, valueBytes, isAbsent);
+    countWrite(table).putDeferred(key, encoder, valueBytes, isAbsent);
   }
 
   /**
@@ -167,11 +174,11 @@ public final class Store implements StoreReader, AutoCloseable {
    * @return false, without any effect, if the buffer has the whole value, which is cheap to replace
    */
   public boolean tryAppend(StoreTable table, byte[] key, byte[] suffix) {
-    return activeBuffer.getTable(table).tryAppend(key, suffix);
+    return countWrite(table).tryAppend(key, suffix);
   }
 
   public void delete(StoreTable table, byte[] key) {
-    activeBuffer.getTable(table).delete(key);
+    countWrite(table).delete(key);
   }
 
   /**
@@ -181,7 +188,7 @@ public final class Store implements StoreReader, AutoCloseable {
   public void deleteRange(StoreTable table, byte[] from, byte @Nullable [] toExclusive) {
     var range = new KeyRange(from, toExclusive);
     if (!range.isEmpty()) {
-      activeBuffer.getTable(table).deleteRange(range);
+      countWrite(table).deleteRange(range);
     }
   }
 
@@ -198,6 +205,11 @@ public final class Store implements StoreReader, AutoCloseable {
     long ordinal = openedSnapshotCount++;
     openSnapshots.put(ordinal, overlay.buffers());
     return new Snapshot(overlay, base, () -> releaseSnapshot(ordinal));
+  }
+
+  /** Returns how many writes this store has received. */
+  public long getWriteCount() {
+    return writeCount;
   }
 
   /** Returns how many snapshots were ever opened. */
@@ -284,6 +296,11 @@ public final class Store implements StoreReader, AutoCloseable {
   @Override
   public void close() {
     engine.close();
+  }
+
+  private TableBuffer countWrite(StoreTable table) {
+    writeCount++;
+    return activeBuffer.getTable(table);
   }
 
   private void freezeActiveBuffer() {

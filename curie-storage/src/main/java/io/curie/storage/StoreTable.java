@@ -23,7 +23,7 @@ public enum StoreTable {
   IDEMPOTENCY,
   /**
    * Small state. The first key byte names the owner: 'g' Raft groups, 'c' control plane, 'p'
-   * partitions, 'i' indexes, 'k' catalog, 'e' pending purges.
+   * partitions, 'i' indexes, 'k' catalog, 'e' pending purges, 'l' spooled log entries.
    */
   METADATA
 }

@@ -22,7 +22,7 @@ final class ShareController {
   private static final int IGNORED_LATE_COUNT = 2;
 
   private static final double TOLERATED_DELAY_FACTOR = 1.3;
-  private static final long MIN_NORMAL_DELAY_NANOS = Duration.ofMillis(2).toNanos();
+  private static final double MIN_NORMAL_DELAY_NANOS = 2e6;
 
   /** Bounds the change of the normal delay per interval, so that a pause hardly affects it. */
   private static final double LEARNING_RATE = 0.02;

@@ -7,7 +7,9 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +37,13 @@ public final class WorkScheduler {
     final WorkClass workClass;
     final Queue<Runnable> steps = new ArrayDeque<>();
 
+    /** Time on other threads, which the next step pays for. */
+    final AtomicLong unchargedNanos = new AtomicLong();
+
     /** The charged time divided by the weight. The queue with the lowest value runs next. */
     long virtualNanos;
+
+    long totalNanos;
 
     ClassQueue(WorkClass workClass) {
       this.workClass = workClass;
@@ -113,11 +120,32 @@ public final class WorkScheduler {
     return controller.getShare(clock.getMonotonicNanos());
   }
 
-  /** Runs {@code work} now, because the log demands it, and delays later steps accordingly. */
-  public void runCharged(WorkClass workClass, Runnable work) {
-    long startNanos = clock.getMonotonicNanos();
-    work.run();
-    charge(getQueue(workClass), startNanos, clock.getMonotonicNanos() - startNanos);
+  /** Charges the running step with {@code durationNanos} of work that it stands for. */
+  public void charge(WorkClass workClass, long durationNanos) {
+    chargeQueue(getQueue(workClass), clock.getMonotonicNanos(), durationNanos, true);
+  }
+
+  /**
+   * Returns {@code task} for a step to run on another thread. Its time then counts against the
+   * share and the weight of {@code workClass}, but does not occupy the shard.
+   */
+  public <T> Supplier<T> chargeTo(WorkClass workClass, Supplier<T> task) {
+    return () -> {
+      long startNanos = clock.getMonotonicNanos();
+      T result = task.get();
+      getQueue(workClass).unchargedNanos.addAndGet(clock.getMonotonicNanos() - startNanos);
+      return result;
+    };
+  }
+
+  /** Counts work that delays no step, for {@link #getWorkNanos} only. */
+  public void recordUnpacedWork(WorkClass workClass, long durationNanos) {
+    getQueue(workClass).totalNanos += durationNanos;
+  }
+
+  /** Returns the total time of the work of {@code workClass}. */
+  public long getWorkNanos(WorkClass workClass) {
+    return getQueue(workClass).totalNanos;
   }
 
   /** Returns whether the shard has time to check an index hit against its pending row. */
@@ -144,8 +172,7 @@ public final class WorkScheduler {
     sliceEndNanos = nowNanos + Math.clamp(guaranteedNanos, SLICE_NANOS, MAX_SLICE_NANOS);
     ClassQueue queue = selectQueue();
     for (int count = 0; queue != null && count < MAX_SLICE_STEP_COUNT; count++) {
-      virtualNanos = Math.max(virtualNanos, queue.virtualNanos);
-      runCharged(queue.workClass, queue.steps.remove());
+      runStep(queue);
       queue = selectQueue();
       if (!hasTime()) {
         break;
@@ -165,6 +192,14 @@ public final class WorkScheduler {
     }
   }
 
+  private void runStep(ClassQueue queue) {
+    virtualNanos = Math.max(virtualNanos, queue.virtualNanos);
+    long startNanos = clock.getMonotonicNanos();
+    queue.steps.remove().run();
+    chargeQueue(queue, startNanos, clock.getMonotonicNanos() - startNanos, true);
+    chargeQueue(queue, startNanos, queue.unchargedNanos.getAndSet(0), false);
+  }
+
   private @Nullable ClassQueue selectQueue() {
     boolean mayWrite = !isStoreBehind.getAsBoolean();
     ClassQueue selected = null;
@@ -178,7 +213,9 @@ public final class WorkScheduler {
     return selected;
   }
 
-  private void charge(ClassQueue queue, long startNanos, long durationNanos) {
+  private void chargeQueue(
+      ClassQueue queue, long startNanos, long durationNanos, boolean occupiesShard) {
+    queue.totalNanos += durationNanos;
     double share = controller.getShare(startNanos);
     controller.recordWork(durationNanos);
     queue.virtualNanos =
@@ -186,6 +223,9 @@ public final class WorkScheduler {
     // A step that took very long was probably paused, which must not stop the work ten times
     // longer.
     long pauseNanos = (long) (Math.min(durationNanos, 10 * MAX_SLICE_NANOS) * (1 / share - 1));
-    resumeNanos = Math.max(resumeNanos, startNanos - MAX_BURST_NANOS) + durationNanos + pauseNanos;
+    resumeNanos =
+        Math.max(resumeNanos, startNanos - MAX_BURST_NANOS)
+            + (occupiesShard ? durationNanos : 0)
+            + pauseNanos;
   }
 }

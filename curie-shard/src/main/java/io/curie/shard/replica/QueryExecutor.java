@@ -399,7 +399,7 @@ public final class QueryExecutor {
           hasOmitted = true;
         } else if (isPending || isDelayed || request.includesRecords()) {
           CrdtRecord record = replica.getRecord(hit.key());
-          if (!(isPending || isDelayed) || filter.test(record)) {
+          if (filter.test(record)) {
             add(hit, record, current);
           }
         } else {

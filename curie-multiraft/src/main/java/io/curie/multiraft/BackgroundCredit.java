@@ -1,0 +1,91 @@
+package io.curie.multiraft;
+
+import io.curie.raft.Leader;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's window of background entries. Requests wait for every committed entry, so background
+ * work can yield only before it enters the log. Each member grants credit for an entry once its
+ * scheduler has accounted for applying it, so the busiest member sets the pace.
+ *
+ * @param <R> the result of a command
+ */
+final class BackgroundCredit<R> {
+  /** The groups that a shard leads divide this window, which hides the latency of a commit. */
+  static final int SHARD_WINDOW_ENTRY_COUNT = 24;
+
+  private static final int MIN_WINDOW_ENTRY_COUNT = 2;
+
+  /** Replaces a grant that was lost with its message or in a restart. */
+  private static final int TIMEOUT_TICKS = 20;
+
+  record WaitingCommand<R>(byte[] command, @Nullable ProposalListener<R> listener) {}
+
+  private record AppendedEntry(long index, long tickCount) {}
+
+  private final Queue<WaitingCommand<R>> waitingCommands = new ArrayDeque<>();
+  private final Queue<AppendedEntry> window = new ArrayDeque<>();
+  private final Map<Integer, Long> grantedIndexesByNode = new HashMap<>();
+  private int windowEntryCount = MIN_WINDOW_ENTRY_COUNT;
+  private long tickCount;
+
+  void add(byte[] command, @Nullable ProposalListener<R> listener) {
+    waitingCommands.add(new WaitingCommand<>(command, listener));
+  }
+
+  /** Returns the next command that {@code leader} may append at {@code index}, or null. */
+  @Nullable WaitingCommand<R> poll(Leader leader, List<Integer> members, long index) {
+    while (!window.isEmpty() && isGranted(window.element(), leader, members)) {
+      window.remove();
+    }
+    if (waitingCommands.isEmpty() || window.size() >= windowEntryCount) {
+      return null;
+    }
+    window.add(new AppendedEntry(index, tickCount));
+    return waitingCommands.remove();
+  }
+
+  void recordGrant(int node, long index) {
+    grantedIndexesByNode.merge(node, index, Math::max);
+  }
+
+  boolean isActive() {
+    return !window.isEmpty() || !waitingCommands.isEmpty();
+  }
+
+  /**
+   * Counts a tick, at which {@code activeGroupCount} groups of the shard were {@link #isActive}.
+   */
+  void tick(int activeGroupCount) {
+    tickCount++;
+    windowEntryCount =
+        activeGroupCount == 0
+            ? MIN_WINDOW_ENTRY_COUNT
+            : Math.max(MIN_WINDOW_ENTRY_COUNT, SHARD_WINDOW_ENTRY_COUNT / activeGroupCount);
+  }
+
+  /** Drops the waiting commands, because the leadership has ended. */
+  void abandon() {
+    window.clear();
+    for (WaitingCommand<R> waiting; (waiting = waitingCommands.poll()) != null; ) {
+      if (waiting.listener != null) {
+        waiting.listener.onUnknown();
+      }
+    }
+  }
+
+  /** A member that is down or far behind serves no requests, and must not stop the others. */
+  private boolean isGranted(AppendedEntry entry, Leader leader, List<Integer> members) {
+    for (int node : members) {
+      if (grantedIndexesByNode.getOrDefault(node, 0L) < entry.index && leader.isCaughtUp(node)) {
+        return tickCount - entry.tickCount > TIMEOUT_TICKS;
+      }
+    }
+    return true;
+  }
+}

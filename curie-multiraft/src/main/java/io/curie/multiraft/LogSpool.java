@@ -1,0 +1,112 @@
+package io.curie.multiraft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.curie.protocol.ByteWriter;
+import io.curie.raft.Entry;
+import io.curie.raft.RaftLog;
+import io.curie.raft.RaftMessage;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * The applied entries after a snapshot in transfer, queued on the leader's disk. The log in memory
+ * can then be compacted as usual, however long the transfer takes.
+ *
+ * <p>Row {@code 'l' + group + sequence} in {@link StoreTable#METADATA} is a {@link
+ * RaftMessage.Append}. No row outlives its process.
+ */
+final class LogSpool {
+  private static final byte KEY_TAG = 'l';
+
+  private final Store store;
+  private final GroupReplica<?> replica;
+  private final long term;
+  private final int chunkBytes;
+  private long lastIndex;
+  private long readCount;
+  private long writeCount;
+  private boolean isClosed;
+
+  /** Creates an empty spool of the entries that the leader {@code replica} applies from now on. */
+  LogSpool(Store store, GroupReplica<?> replica, int chunkBytes) {
+    this.store = store;
+    this.replica = replica;
+    this.chunkBytes = chunkBytes;
+    term = replica.getTerm();
+    lastIndex = replica.getAppliedIndex();
+  }
+
+  /** Deletes the rows that an earlier process has left. */
+  static void deleteAll(Store store) {
+    store.deletePrefix(StoreTable.METADATA, new byte[] {KEY_TAG});
+  }
+
+  boolean isEmpty() {
+    return readCount == writeCount;
+  }
+
+  boolean isUnused() {
+    return writeCount == 0;
+  }
+
+  /** Adds the entries up to {@code endIndex}, or as many as {@code maxChunkCount} chunks hold. */
+  void append(long endIndex, int maxChunkCount) {
+    int chunkCount = 0;
+    while (chunkCount < maxChunkCount && appendChunk(endIndex)) {
+      chunkCount++;
+    }
+  }
+
+  private boolean appendChunk(long endIndex) {
+    RaftLog log = replica.raft.getLog();
+    // Entries are compacted without being spooled only once every member has them.
+    long previousIndex = Math.max(lastIndex, log.getBaseIndex());
+    if (previousIndex >= endIndex) {
+      return false;
+    }
+    List<Entry> entries = new ArrayList<>();
+    lastIndex = previousIndex;
+    while (lastIndex < endIndex && log.getSizeBytes(previousIndex, lastIndex) < chunkBytes) {
+      entries.add(log.getEntry(++lastIndex));
+    }
+    long previousTerm = log.getPrefix(previousIndex).term();
+    var writer = new ByteWriter();
+    new RaftMessage.Append(term, previousIndex, previousTerm, entries, lastIndex, 0, null)
+        .encode(writer);
+    store.put(StoreTable.METADATA, getKey(writeCount++), writer.toByteArray());
+    return true;
+  }
+
+  /** Passes the next chunks, at most {@code maxCount}, to {@code callback}; none once closed. */
+  void readChunks(int maxCount, Consumer<List<byte[]>> callback) {
+    List<byte[]> keys =
+        LongStream.range(readCount, writeCount).limit(maxCount).mapToObj(this::getKey).toList();
+    readCount += keys.size();
+    store.prefetch(
+        StoreTable.METADATA,
+        keys,
+        () -> callback.accept(isClosed ? List.of() : keys.stream().map(this::getChunk).toList()));
+  }
+
+  void close() {
+    isClosed = true;
+    store.deleteRange(StoreTable.METADATA, getKey(0), getKey(writeCount));
+  }
+
+  private byte[] getChunk(byte[] key) {
+    return requireNonNull(store.get(StoreTable.METADATA, key));
+  }
+
+  private byte[] getKey(long sequence) {
+    return new ByteWriter()
+        .writeByte(KEY_TAG)
+        .writeShort(replica.getId())
+        .writeLong(sequence)
+        .toByteArray();
+  }
+}

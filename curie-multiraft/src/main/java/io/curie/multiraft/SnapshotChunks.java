@@ -1,0 +1,108 @@
+package io.curie.multiraft;
+
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
+import io.curie.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the chunks of one transfer as background work, off the shard's thread: first those of the
+ * state, then a null that ends it, then those of the {@link LogSpool}.
+ */
+final class SnapshotChunks {
+  /** Receives the chunks in order. */
+  interface Listener {
+    void onChunk(byte @Nullable [] data);
+  }
+
+  private record ReadResult(List<byte[]> chunks, boolean isLast) {}
+
+  final LogSpool spool;
+  private final Store store;
+  private final WorkScheduler work;
+  private final SnapshotSource source;
+  private boolean isSourceOpen = true;
+  private boolean isReading;
+  private boolean isClosed;
+
+  SnapshotChunks(Store store, WorkScheduler work, SnapshotSource source, LogSpool spool) {
+    this.store = store;
+    this.work = work;
+    this.source = source;
+    this.spool = spool;
+  }
+
+  /** Returns whether every chunk that exists has been passed on. */
+  boolean isExhausted() {
+    return !isReading && !isSourceOpen && spool.isEmpty();
+  }
+
+  /**
+   * Reads at most {@code maxCount} chunks, of the state about {@code maxBytes}, and then runs
+   * {@code onRead}. Does nothing if a read is in progress or no chunk is left.
+   */
+  void read(int maxCount, long maxBytes, Listener listener, Runnable onRead) {
+    if (isReading || isExhausted()) {
+      return;
+    }
+    isReading = true;
+    Consumer<ReadResult> finish = result -> finishRead(result, listener, onRead);
+    work.submit(
+        WorkClass.SNAPSHOT_SEND,
+        () -> {
+          if (isSourceOpen) {
+            store.readInBackground(
+                work.chargeTo(WorkClass.SNAPSHOT_SEND, () -> readState(maxCount, maxBytes)),
+                finish);
+          } else {
+            spool.readChunks(maxCount, chunks -> finish.accept(new ReadResult(chunks, false)));
+          }
+        });
+  }
+
+  /** Releases the state, once no other thread reads it, and the spool. */
+  void close() {
+    isClosed = true;
+    spool.close();
+    if (!isReading) {
+      closeSource();
+    }
+  }
+
+  private ReadResult readState(int maxCount, long maxBytes) {
+    List<byte[]> chunks = new ArrayList<>();
+    for (long byteCount = 0; chunks.size() < maxCount && byteCount < maxBytes; ) {
+      byte[] chunk = source.readChunk();
+      if (chunk == null) {
+        return new ReadResult(chunks, true);
+      }
+      chunks.add(chunk);
+      byteCount += chunk.length;
+    }
+    return new ReadResult(chunks, false);
+  }
+
+  private void finishRead(ReadResult result, Listener listener, Runnable onRead) {
+    isReading = false;
+    if (isClosed || result.isLast) {
+      closeSource();
+    }
+    if (!isClosed) {
+      result.chunks.forEach(listener::onChunk);
+      if (result.isLast) {
+        listener.onChunk(null);
+      }
+      onRead.run();
+    }
+  }
+
+  private void closeSource() {
+    if (isSourceOpen) {
+      isSourceOpen = false;
+      source.close();
+    }
+  }
+}
