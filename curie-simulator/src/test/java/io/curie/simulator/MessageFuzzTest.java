@@ -42,9 +42,9 @@ final class MessageFuzzTest {
     }
 
     assertThat(undeclaredFailures).isEmpty();
-    for (String protocol : List.of("group", "control", "stream", "catchup", "request")) {
-      assertThat(samples.keySet())
-          .anyMatch(name -> name.startsWith("io.curie.replication." + protocol));
+    for (String protocol :
+        List.of("multiraft", "control", "partition.stream", "partition.catchup", "shard.rpc")) {
+      assertThat(samples.keySet()).anyMatch(name -> name.startsWith("io.curie." + protocol));
     }
   }
 
