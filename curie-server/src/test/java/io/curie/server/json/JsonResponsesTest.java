@@ -53,7 +53,7 @@ final class JsonResponsesTest {
     parse("{\"status\": \"closed\"}").encode(body);
     FieldPath.of("status").encode(body.writeBoolean(true));
     Value.of("closed").encode(body.writeBoolean(true).writeString("site3").writeVarLong(1000));
-    body.writeBoolean(false).writeBoolean(false).writeBoolean(true);
+    body.writeBoolean(false).writeBoolean(false).writeBoolean(true).writeString("1f");
     var record = new RecordData("case-17", body.toByteArray(), new byte[] {1}, new byte[] {2});
 
     assertThat(parse(format(new Response.Records(Arrays.asList(null, record)))))
@@ -61,7 +61,7 @@ final class JsonResponsesTest {
             parse(
                 """
         {"records": [null, {"key": "case-17", "fields": {"status": "closed"},
-          "conflicts": {"status": [{"value": "closed", "site": "site3", "time": "1970-01-01T00:00:01.000Z"}]},
+          "conflicts": {"status": [{"value": "closed", "site": "site3", "time": "1970-01-01T00:00:01.000Z", "id": "1f"}]},
           "deleted_concurrently": true, "context": "AQ", "version": "Ag"}]}
         """));
   }
