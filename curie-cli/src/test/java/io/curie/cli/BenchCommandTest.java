@@ -51,6 +51,19 @@ final class BenchCommandTest extends TlsClusterFixture {
   }
 
   @Test
+  void checksAnswersAndCostsOfAHeal() throws IOException {
+    JsonNode heal =
+        runBenchmark("--workload heal --records 300 --split 0 --evict-page-cache").get(3);
+
+    assertThat(heal.path("cohort_answer_count").asLong()).isPositive();
+    assertThat(heal.get("max_wrong_key_count")).hasToString("0");
+    assertThat(heal.get("max_count_error")).hasToString("0");
+    assertThat(heal.path("cpu_micros_per_row").asDouble()).isPositive();
+    assertThat(heal.path("write_back_seconds").asDouble())
+        .isGreaterThan(heal.path("convergence_seconds").asDouble());
+  }
+
+  @Test
   void runsEachAccessPatternOverHttp() throws IOException {
     assertThat(
             runBenchmark(

@@ -40,6 +40,7 @@ public final class Phase {
   private final Map<OperationClass, Histogram> totals = new EnumMap<>(OperationClass.class);
   private final List<PhaseResult.Window> windows = new ArrayList<>();
   private final Map<String, Object> figures = new LinkedHashMap<>();
+  private Map<OperationClass, Double> baselineP99Millis = Map.of();
   private double excludedSeconds;
   private double excludedCpuSeconds;
   private long windowStartNanos;
@@ -104,6 +105,11 @@ public final class Phase {
     figures.put(figure, value);
   }
 
+  /** Adds {@code worst_p99_ratio}: per class, the highest p99 of a window over the baseline's. */
+  public synchronized void setBaseline(PhaseResult baseline) {
+    baselineP99Millis = baseline.p99Ms();
+  }
+
   /** Leaves time and server CPU that did not serve the operations out of the result. */
   public synchronized void excludeWork(double seconds, double cpuSeconds) {
     excludedSeconds += seconds;
@@ -145,6 +151,9 @@ public final class Phase {
     latencies.forEach((type, latency) -> p99Millis.put(type, latency.p99()));
     Map<String, Long> errorCountByCode = new TreeMap<>();
     errorCounts.forEach((code, count) -> errorCountByCode.put(code.getWireName(), count.sum()));
+    if (!baselineP99Millis.isEmpty()) {
+      figures.put("worst_p99_ratio", computeWorstP99Ratios());
+    }
     long successCount = operationCount.sum();
     return new PhaseResult(
         name,
@@ -162,6 +171,18 @@ public final class Phase {
         Latency.summarize(visibility.getIntervalHistogram()),
         List.copyOf(windows),
         new LinkedHashMap<>(figures));
+  }
+
+  private Map<OperationClass, Double> computeWorstP99Ratios() {
+    Map<OperationClass, Double> ratios = new EnumMap<>(OperationClass.class);
+    baselineP99Millis.forEach(
+        (type, baseline) -> {
+          for (PhaseResult.Window window : windows) {
+            double ratio = window.p99Ms().getOrDefault(type, 0.0) / baseline;
+            ratios.merge(type, Math.round(100 * ratio) / 100.0, Math::max);
+          }
+        });
+    return ratios;
   }
 
   private void closeWindow() {

@@ -6,10 +6,12 @@ import io.curie.bench.oracle.Visibility;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 
@@ -82,6 +84,17 @@ public final class Convergence {
         "the replication lag did not recover within " + settings.timeout().toSeconds() + " s");
   }
 
+  /** Waits until no site has a catch-up, so that all admitted rows are written back. */
+  public void awaitWriteBack() throws IOException, InterruptedException {
+    long deadlineNanos = Clock.getNanos() + settings.timeout().toNanos();
+    for (Driver.Connection connection : connections) {
+      waitUntil(
+          () -> hasNoCatchUp(connection),
+          deadlineNanos,
+          "the catch-ups did not end within " + settings.timeout().toSeconds() + " s");
+    }
+  }
+
   /** Waits until a new index is ready in {@code sites}, and includes it in later waits. */
   void awaitIndex(String index, List<Integer> sites) throws IOException, InterruptedException {
     long deadlineNanos = Clock.getNanos() + settings.timeout().toNanos();
@@ -95,6 +108,14 @@ public final class Convergence {
           "index " + index + " is not ready in site " + site);
     }
     indexes.add(index);
+  }
+
+  private static boolean hasNoCatchUp(Driver.Connection connection) {
+    var request = new Request.Admin("status", Value.from(Map.of()));
+    return connection.send(request).join() instanceof Response.Admin status
+        && status.result().asMap().get("peers") instanceof Value.ArrayValue peers
+        && peers.elements().stream()
+            .noneMatch(peer -> peer.asMap().get("catch_up") instanceof Value.ObjectValue);
   }
 
   private static void waitUntil(

@@ -1,6 +1,7 @@
 package io.curie.bench.run;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,12 @@ public interface FaultInjector {
 
   /** Applies {@code fault} to one node or, if {@code node} is null, to all nodes of the site. */
   void injectFault(NodeFault fault, int site, @Nullable Integer node) throws IOException;
+
+  /**
+   * Drops the data files of all nodes from the page cache; {@code localDirectories} holds those on
+   * this machine.
+   */
+  void evictPageCache(List<Path> localDirectories) throws IOException;
 
   /** Returns the bytes that each link has delivered so far. */
   Map<Link, Long> readLinkBytes() throws IOException;

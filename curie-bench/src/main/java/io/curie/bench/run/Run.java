@@ -77,6 +77,7 @@ public final class Run implements AutoCloseable {
   private volatile Phase phase;
   private volatile boolean isPhaseOpen;
   private volatile boolean hasCutLinks;
+  private long healNanos;
 
   /** Creates a run that reports status lines to {@code progress}, from any thread. */
   public Run(
@@ -233,6 +234,12 @@ public final class Run implements AutoCloseable {
     visibility.recordHeal();
     getFaultInjector().healLinks();
     hasCutLinks = false;
+    healNanos = Clock.getNanos();
+  }
+
+  /** Returns the time at which {@link #healLinks} last took effect. */
+  public long getHealNanos() {
+    return healNanos;
   }
 
   public void injectFault(FaultInjector.NodeFault fault, int site, @Nullable Integer node)
@@ -330,7 +337,7 @@ public final class Run implements AutoCloseable {
   }
 
   /** Counts a wrong answer, and prints it if it is among the first. */
-  private void reportWrongResult(String description) {
+  public void reportWrongResult(String description) {
     phase.recordWrongResult();
     if (wrongResultCount.incrementAndGet() <= MAX_PRINTED_FAULTS) {
       progress.accept("wrong result: " + description);

@@ -5,6 +5,7 @@ import io.curie.bench.measure.CpuMeter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,16 @@ public record Testbed(
     Driver trafficDriver,
     Driver setupDriver,
     CpuMeter cpuMeter,
+    MetricReader metrics,
     ReplicaVerifier verifier,
     @Nullable FaultInjector faultInjector,
     List<Path> dataDirectories) {
+  /** Reads the nodes' Prometheus metrics. */
+  public interface MetricReader {
+    /** Returns the value of {@code series} on each node that reports it, by a stable name. */
+    Map<String, Double> readSeries(String series);
+  }
+
   /** Compares the records of all sites with each other, and each index with a full scan. */
   public interface ReplicaVerifier {
     /** Returns a description of each difference in {@code table}. */

@@ -2,12 +2,15 @@ package io.curie.bench.workload;
 
 import io.curie.bench.measure.Clock;
 import io.curie.bench.measure.Phase;
+import io.curie.bench.measure.PhaseResult;
 import io.curie.bench.run.Load;
 import io.curie.bench.run.Pacing;
 import io.curie.bench.run.Run;
+import io.curie.bench.run.Session;
 import io.curie.bench.run.Workload;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import java.io.IOException;
 import java.util.List;
@@ -23,6 +26,8 @@ public final class HealWorkload implements Workload {
 
   private static final List<FieldPath> TEXT_FIELD_BY_SIDE =
       List.of(FieldPath.of("exposure"), FieldPath.of("travel"));
+
+  private static final int REPLICA_COUNT = 3;
 
   private final WorkloadOptions options;
   private final List<CompressedSize> changesBySide =
@@ -40,50 +45,93 @@ public final class HealWorkload implements Workload {
   @Override
   public void execute(Run run) throws IOException, InterruptedException {
     Registry registry = Steps.loadRegistry(run, options);
+    var cohort = new Cohort(run.getTable(), getChangedKeyCount());
+    Steps.runBulkPhase(
+        run,
+        "cohort",
+        Cohort.CASE_COUNT,
+        TEXT_LENGTH,
+        (index, _) -> cohort.createCase((int) index));
     Pacing pacing = options.getPacing();
     Load.Source liveSource = pacing.isOpenLoop() ? registry::createRequest : (_, _) -> null;
+    PhaseResult steady = null;
     if (pacing.isOpenLoop()) {
       Steps.runWarmup(run, liveSource, options);
-      Steps.runTimedPhase(run, "steady", liveSource, pacing, options.durationSeconds);
+      steady = Steps.runTimedPhase(run, "steady", liveSource, pacing, options.durationSeconds);
     }
 
+    changeBothSides(run, registry, cohort);
+    if (options.splitSeconds > 0) {
+      run.getConvergence().awaitSides();
+      run.beginPhase("split", pacing.isOpenLoop());
+      Steps.applyLoad(run, liveSource, pacing, options.splitSeconds);
+    }
+    run.beginPhase("heal", true);
+    try (var monitor = new HealMonitor(run, cohort);
+        Load _ = run.startLoad(liveSource, pacing)) {
+      if (options.evictsPageCache) {
+        monitor.startEviction();
+      }
+      measureHeal(run, pacing.isOpenLoop());
+    }
+    if (steady != null) {
+      run.getPhase().setBaseline(steady);
+    }
+    Steps.runVerification(run);
+  }
+
+  private void changeBothSides(Run run, Registry registry, Cohort cohort)
+      throws IOException, InterruptedException {
     run.cutLinks(Steps.listSplitLinks(run));
     run.beginPhase("changes", false);
+    for (int side = 0; side < 2; side++) {
+      Session session = run.getSession(Steps.listSites(run, side).getFirst(), 0);
+      Response response =
+          session.execute(cohort.createChanges(side), Clock.getNanos()).join().response();
+      if (!(response instanceof Response.BulkResults results) || results.countFailures() > 0) {
+        throw new IOException("side " + side + " failed to change the cohort");
+      }
+    }
+    run.getConvergence().awaitSides();
     List<Load.Source> changesBySite =
         IntStream.range(0, run.getSiteCount())
             .mapToObj(site -> createChangeSource(run, registry, site))
             .toList();
     Steps.sendBulks(run, (site, random) -> changesBySite.get(site).createRequest(site, random));
     Steps.recordDiskBytes(run);
-    if (options.splitSeconds > 0) {
-      run.getConvergence().awaitSides();
-      if (pacing.isOpenLoop()) {
-        run.beginPhase("split", true);
-        Steps.applyLoad(run, liveSource, pacing, options.splitSeconds);
-      }
+  }
+
+  private void measureHeal(Run run, boolean hasLiveTraffic)
+      throws IOException, InterruptedException {
+    Phase heal = run.getPhase();
+    var cpuSeconds = new CounterIncrease(run, "process_cpu_seconds_total");
+    var diskBytes = new CounterIncrease(run, "curie_disk_written_bytes_total");
+    var lostLeaderships = new CounterIncrease(run, "curie_leaderships_lost_total");
+    long wireBytes = Steps.healSplit(run);
+    run.getConvergence().awaitLagRecovery();
+    heal.addFigure("lag_recovery_seconds", Clock.getSecondsSince(run.getHealNanos()));
+    run.getConvergence().awaitWriteBack();
+    heal.addFigure("write_back_seconds", Clock.getSecondsSince(run.getHealNanos()));
+    heal.addFigure("lost_leadership_count", lostLeaderships.readSum());
+    if (!hasLiveTraffic) {
+      double rowCount = (double) getChangedKeyCount() * run.getSiteCount() * REPLICA_COUNT;
+      heal.addFigure("cpu_micros_per_row", cpuSeconds.readSum() * 1e6 / rowCount);
+      heal.addFigure("disk_bytes_per_row", diskBytes.readSum() / rowCount);
+      long changeBytes = countDeliveredChangeBytes(run);
+      heal.addFigure("compressed_change_bytes", changeBytes);
+      heal.addFigure("wire_bytes_ratio", (double) wireBytes / changeBytes);
     }
-    Phase heal = run.beginPhase("heal", true);
-    try (Load _ = run.startLoad(liveSource, pacing)) {
-      long wireBytes = Steps.healSplit(run);
-      if (pacing.isOpenLoop()) {
-        run.getConvergence().awaitLagRecovery();
-        heal.addFigure("lag_recovery_seconds", Clock.getSecondsSince(heal.getStartNanos()));
-      } else {
-        long changeBytes = countDeliveredChangeBytes(run);
-        heal.addFigure("compressed_change_bytes", changeBytes);
-        heal.addFigure("wire_bytes_ratio", (double) wireBytes / changeBytes);
-      }
-    }
-    Steps.runVerification(run);
+  }
+
+  private int getChangedKeyCount() {
+    return options.changedKeyCount == 0 ? options.recordCount : options.changedKeyCount;
   }
 
   /** The sites of a side share the changed keys; each writes its share in rounds. */
   private Load.Source createChangeSource(Run run, Registry registry, int site) {
     int side = Steps.getSide(run, site);
     List<Integer> sites = Steps.listSites(run, side);
-    int changedKeyCount =
-        options.changedKeyCount == 0 ? options.recordCount : options.changedKeyCount;
-    int keyCount = Math.ceilDiv(changedKeyCount - sites.indexOf(site), sites.size());
+    int keyCount = Math.ceilDiv(getChangedKeyCount() - sites.indexOf(site), sites.size());
     long writeCount = (long) keyCount * options.writesPerKey;
     return Steps.createBulkSource(
         run,

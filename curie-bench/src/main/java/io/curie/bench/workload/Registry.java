@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /** Generates the records and requests of a synthetic case registry. Thread-safe. */
 public final class Registry {
-  private static final FieldPath POSTCODE = FieldPath.of("postcode");
+  static final FieldPath POSTCODE = FieldPath.of("postcode");
   static final FieldPath STATUS = FieldPath.of("status");
   static final FieldPath DISEASE = FieldPath.of("disease");
   private static final FieldPath PATIENT_ID = FieldPath.of("patient_id");
@@ -55,7 +55,7 @@ public final class Registry {
               "treatment",
               "notes"));
 
-  private static final String POSTCODE_INDEX = "by_postcode_status";
+  static final String POSTCODE_INDEX = "by_postcode_status";
   private static final String PATIENT_INDEX = "by_patient";
   private static final String DISEASE_INDEX = "by_disease_status_onset";
 
@@ -132,10 +132,7 @@ public final class Registry {
       case EDIT -> createUpdate(population.drawCase(isUniform, random), drawEdits(random));
       case READ -> new Request.Get(table, drawKey(isUniform, random), null);
       case POSTCODE_PAGE ->
-          createQuery(
-              POSTCODE_INDEX,
-              matchValue(POSTCODE, drawPostcode(random)).and(STATUS, new Condition.Equal(OPEN)),
-              Order.ANY);
+          createQuery(POSTCODE_INDEX, matchOpenCases(drawPostcode(random)), Order.ANY);
       case PATIENT_PAGE ->
           createQuery(
               PATIENT_INDEX,
@@ -238,6 +235,10 @@ public final class Registry {
 
   private Value drawPostcode(RandomGenerator random) {
     return postcodes.get(postcodeRanks.drawRank(random));
+  }
+
+  static Where matchOpenCases(Value postcode) {
+    return matchValue(POSTCODE, postcode).and(STATUS, new Condition.Equal(OPEN));
   }
 
   private static Where matchValue(FieldPath field, Value value) {

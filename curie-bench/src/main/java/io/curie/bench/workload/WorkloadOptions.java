@@ -86,6 +86,11 @@ public final class WorkloadOptions {
   int writesPerKey = 1;
 
   @Option(
+      names = "--evict-page-cache",
+      description = "heal: keep the nodes' data files out of the page cache during the heal.")
+  boolean evictsPageCache;
+
+  @Option(
       names = "--elements",
       paramLabel = "N",
       description = "large-set: elements of the set (default: ${DEFAULT-VALUE}).")

@@ -6,6 +6,7 @@ import io.curie.cli.dev.NodeId;
 import io.curie.cli.proxy.LinkId;
 import io.curie.cli.proxy.LinkStatus;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Injects faults as {@code curie dev} does. */
 final class DevFaultInjector implements FaultInjector {
+  /** A compaction may delete a file before {@code dd} opens it. */
+  private static final String EVICTION_SCRIPT =
+      "find \"$0\" -ignore_readdir_race -name '*.sst' -exec dd if={} iflag=nocache count=0 \\;"
+          + " 2>/dev/null";
+
   private final DevCluster cluster;
 
   DevFaultInjector(DevCluster cluster) {
@@ -39,6 +45,14 @@ final class DevFaultInjector implements FaultInjector {
       case PAUSE -> cluster.pause(nodes);
       case RESUME -> cluster.resume(nodes);
       case WIPE -> cluster.wipe(nodes);
+    }
+  }
+
+  @Override
+  public void evictPageCache(List<Path> localDirectories) throws IOException {
+    for (Path directory : localDirectories) {
+      ProgramFaultInjector.runCommand(
+          List.of("sh", "-c", EVICTION_SCRIPT, directory.toAbsolutePath().toString()));
     }
   }
 

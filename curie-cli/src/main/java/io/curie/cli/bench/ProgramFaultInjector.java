@@ -46,6 +46,11 @@ final class ProgramFaultInjector implements FaultInjector {
   }
 
   @Override
+  public void evictPageCache(List<Path> localDirectories) throws IOException {
+    runProgram("evict", List.of());
+  }
+
+  @Override
   public Map<Link, Long> readLinkBytes() {
     Map<Link, Long> bytesByLink = new HashMap<>();
     for (int source = 0; source < sites.size(); source++) {
@@ -70,14 +75,18 @@ final class ProgramFaultInjector implements FaultInjector {
   private void runProgram(String action, List<String> arguments) throws IOException {
     List<String> command = new ArrayList<>(List.of(program.toAbsolutePath().toString(), action));
     command.addAll(arguments);
+    runCommand(command);
+  }
+
+  static void runCommand(List<String> command) throws IOException {
     try {
       int exitCode = new ProcessBuilder(command).inheritIO().start().waitFor();
       if (exitCode != 0) {
-        throw new IOException("`%s %s` exited with %d".formatted(program, action, exitCode));
+        throw new IOException("`%s` exited with %d".formatted(String.join(" ", command), exitCode));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for " + program);
+      throw new InterruptedIOException("interrupted while waiting for " + command.getFirst());
     }
   }
 }

@@ -48,6 +48,7 @@ public final class Testbeds {
         isLocal
             ? new ProcessCpuMeter(directory)
             : () -> metrics.readSeries(listNodes(cluster), "process_cpu_seconds_total"),
+        series -> metrics.readSeries(listNodes(cluster), series),
         table -> findDifferences(cluster, table),
         faultInjector,
         isLocal
