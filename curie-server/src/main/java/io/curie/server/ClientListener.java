@@ -3,27 +3,36 @@ package io.curie.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.curie.protocol.Frames;
+import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.api.ClientErrors;
 import io.curie.server.api.Gateway;
 import io.curie.server.binary.HelloReader;
 import io.curie.server.http.HttpConnection;
+import io.curie.server.http.InputQuota;
 import io.curie.server.http.PublicPages;
+import io.curie.server.net.ConnectionQuota;
 import io.curie.server.net.TlsContexts;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.Future;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP and the binary protocol on one port, told apart by the first byte. Thread-safe. */
 final class ClientListener {
   private static final int MAX_CONNECTION_COUNT = 20_000;
+  private static final double DESCRIPTOR_SHARE = 0.5;
+
+  /** Exceeds the time that a write can wait for its response. */
+  private static final Duration ACTIVITY_CHECK_PERIOD = Duration.ofSeconds(30);
+
   private static final long HELLO_TIMEOUT_SECONDS = 60;
   private static final byte FIRST_MAGIC_BYTE = (byte) (Frames.MAGIC >> 24);
   private static final WriteBufferWaterMark WRITE_LIMITS =
@@ -32,66 +41,80 @@ final class ClientListener {
   private final List<Gateway> gateways;
   private final PublicPages pages;
   private final @Nullable TlsContexts tls;
-  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final ConnectionQuota quota;
+  private final List<InputQuota> inputQuotas;
 
   ClientListener(
       List<Gateway> gateways,
       PublicPages pages,
       @Nullable TlsContexts tls,
-      PrometheusRegistry registry) {
+      PrometheusRegistry registry,
+      MemoryBudget memory) {
     this.gateways = gateways;
     this.pages = pages;
     this.tls = tls;
+    quota =
+        new ConnectionQuota(
+            Math.min(MAX_CONNECTION_COUNT, gateways.size() * memory.getMaxConnectionCount()),
+            DESCRIPTOR_SHARE);
+
+    inputQuotas = gateways.stream().map(_ -> new InputQuota(memory.getHttpInputBytes())).toList();
     GaugeWithCallback.builder()
         .name("curie_client_connections")
         .help("Open client connections")
-        .callback(gauge -> gauge.call(connectionCount.get()))
+        .callback(gauge -> gauge.call(quota.getConnectionCount()))
         .register(registry);
   }
 
   /** Serves a connection that was accepted on the loop of shard {@code shardIndex}. */
   void accept(Channel channel, int shardIndex) {
-    if (connectionCount.incrementAndGet() > MAX_CONNECTION_COUNT) {
-      connectionCount.decrementAndGet();
-      channel.close();
+    if (!quota.admit(channel)) {
       return;
     }
     Future<?> helloTimer =
         channel.eventLoop().schedule(() -> channel.close(), HELLO_TIMEOUT_SECONDS, SECONDS);
-    channel
-        .closeFuture()
-        .addListener(
-            closed -> {
-              connectionCount.decrementAndGet();
-              helloTimer.cancel(false);
-            });
+    channel.closeFuture().addListener(_ -> helloTimer.cancel(false));
     channel.config().setWriteBufferWaterMark(WRITE_LIMITS);
     if (tls != null) {
       tls.secureClientConnection(channel);
     }
-    channel.pipeline().addLast(new ProtocolDetector(gateways.get(shardIndex), helloTimer));
+    var activity = new ClientActivity(channel, quota, ACTIVITY_CHECK_PERIOD);
+    channel.pipeline().addLast(activity, new ProtocolDetector(shardIndex, activity, helloTimer));
   }
 
   private final class ProtocolDetector extends ChannelInboundHandlerAdapter {
-    private final Gateway gateway;
+    private final int shardIndex;
+    private final ClientActivity activity;
     private final Future<?> helloTimer;
 
-    ProtocolDetector(Gateway gateway, Future<?> helloTimer) {
-      this.gateway = gateway;
+    ProtocolDetector(int shardIndex, ClientActivity activity, Future<?> helloTimer) {
+      this.shardIndex = shardIndex;
+      this.activity = activity;
       this.helloTimer = helloTimer;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       var input = (ByteBuf) message;
+      context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       if (input.getByte(input.readerIndex()) == FIRST_MAGIC_BYTE) {
-        context.pipeline().addLast(new HelloReader(gateways, () -> helloTimer.cancel(false)));
+        context.pipeline().addLast(new HelloReader(gateways, this::onHelloAuthenticated));
       } else {
         helloTimer.cancel(false);
-        HttpConnection.install(context.channel(), gateway, pages);
+        HttpConnection.install(
+            context.channel(),
+            gateways.get(shardIndex),
+            pages,
+            inputQuotas.get(shardIndex),
+            activity::onAuthenticated);
       }
       context.pipeline().remove(this);
       context.fireChannelRead(input);
+    }
+
+    private void onHelloAuthenticated() {
+      helloTimer.cancel(false);
+      activity.onAuthenticated();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.curie.server;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,10 +8,13 @@ import io.curie.storage.FileSync;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's locked directory:
@@ -21,22 +23,28 @@ import java.util.List;
  * lock
  * identity              the format version, and whose data this is
  * reserve               see {@link DiskReserve}
- * shardN/{store,log}/
- * shardN/corrupt        marks a shard whose store failed a checksum while it ran
+ * shardN/               see {@link ShardDirectory}
  * corrupt-shardN-TIME/  kept for the operator, since it may hold the last copy of a write
  * audit/
  * </pre>
  */
 final class DataDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
-  private static final String CORRUPTION_MARKER = "corrupt";
+  private static final int FORMAT_VERSION = 2;
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
   private final Path root;
   private final FileChannel lockFile;
+  private final List<String> nodeIdentity;
+  private final List<ShardDirectory> shards;
 
-  private DataDirectory(Path root, FileChannel lockFile) {
-    this.root = root;
+  private DataDirectory(NodeConfig config, FileChannel lockFile) {
     this.lockFile = lockFile;
+    root = config.dataDirectory();
+    nodeIdentity = describeIdentity(config);
+    shards =
+        IntStream.range(0, config.cluster().shardCount())
+            .mapToObj(shard -> new ShardDirectory(root, nodeIdentity, shard))
+            .toList();
   }
 
   /** Creates or opens the directory, and checks that it belongs to the configured node. */
@@ -45,10 +53,10 @@ final class DataDirectory implements AutoCloseable {
     try {
       PrivateFiles.createDirectories(root);
       var directory =
-          new DataDirectory(root, FileChannel.open(root.resolve("lock"), CREATE, WRITE));
+          new DataDirectory(config, FileChannel.open(root.resolve("lock"), CREATE, WRITE));
       try {
         directory.acquireLock();
-        directory.checkIdentity(describeIdentity(config));
+        directory.checkIdentity();
       } catch (IOException | RuntimeException e) {
         directory.close();
         throw e;
@@ -72,7 +80,6 @@ final class DataDirectory implements AutoCloseable {
   private static List<String> describeIdentity(NodeConfig config) {
     String secretHash = Credential.hashToken(HexFormat.of().formatHex(config.cluster().secret()));
     return List.of(
-        "format_version=" + FORMAT_VERSION,
         "cluster.secret.fingerprint=" + secretHash.substring(0, 16),
         "cluster.partition_count=" + config.cluster().partitionCount(),
         "cluster.shard_count=" + config.cluster().shardCount(),
@@ -80,49 +87,35 @@ final class DataDirectory implements AutoCloseable {
         "node.id=" + config.node().id());
   }
 
-  private void checkIdentity(List<String> expectedLines) throws IOException {
-    Path file = root.resolve("identity");
-    if (!Files.exists(file)) {
-      PrivateFiles.write(file, String.join("\n", expectedLines) + "\n");
-      FileSync.syncPath(PrivateFiles.getDirectory(root));
-    }
-    List<String> actualLines = Files.readAllLines(file);
-    for (int i = 0; i < expectedLines.size(); i++) {
-      String actual = i < actualLines.size() ? actualLines.get(i) : "nothing";
-      if (!actual.equals(expectedLines.get(i))) {
-        throw new ConfigurationException(
-            "data_directory: %s has %s, but this node has %s"
-                .formatted(file, actual, expectedLines.get(i)));
+  private void checkIdentity() throws IOException {
+    IdentityFile identity = IdentityFile.read(root.resolve("identity"));
+    boolean isVersion1 = identity.lines().contains("format_version=1");
+    identity.checkOwner(listIdentityLines(isVersion1 ? 1 : FORMAT_VERSION));
+    for (ShardDirectory shard : shards) {
+      shard.checkOwner();
+      if (isVersion1) {
+        shard.upgradeFromVersion1();
       }
     }
+    if (!identity.isIntact() && !shards.stream().allMatch(ShardDirectory::isEmpty)) {
+      LOG.warn("{} is missing or damaged, and is written again", identity.path());
+    }
+    if (isVersion1 || !identity.isIntact()) {
+      new IdentityFile(identity.path(), listIdentityLines(FORMAT_VERSION)).write();
+      FileSync.syncPath(PrivateFiles.getDirectory(root));
+    }
+  }
+
+  private List<String> listIdentityLines(int version) {
+    return Stream.concat(Stream.of("format_version=" + version), nodeIdentity.stream()).toList();
   }
 
   Path createAuditDirectory() throws IOException {
     return PrivateFiles.createDirectories(root.resolve("audit"));
   }
 
-  Path createShardDirectory(int shard) throws IOException {
-    Path directory = PrivateFiles.createDirectories(getShardDirectory(shard));
-    FileSync.syncPath(root);
-    return directory;
-  }
-
-  void markCorrupt(int shard) throws IOException {
-    Files.writeString(getShardDirectory(shard).resolve(CORRUPTION_MARKER), "");
-  }
-
-  boolean isMarkedCorrupt(int shard) {
-    return Files.exists(getShardDirectory(shard).resolve(CORRUPTION_MARKER));
-  }
-
-  /** Renames a shard's store and log together, and returns their new directory. */
-  Path quarantineShard(int shard) throws IOException {
-    Path target = root.resolve("corrupt-shard" + shard + "-" + System.currentTimeMillis());
-    return Files.move(getShardDirectory(shard), target, ATOMIC_MOVE);
-  }
-
-  private Path getShardDirectory(int shard) {
-    return root.resolve("shard" + shard);
+  ShardDirectory getShard(int shard) {
+    return shards.get(shard);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.curie.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.api.Gateway;
 import io.curie.server.api.RequestMetrics;
 import io.curie.server.audit.AuditLog;
@@ -129,7 +130,15 @@ public final class Server implements AutoCloseable {
     listen(
         "node.client_endpoint",
         clientEndpoint,
-        new ClientListener(gateways, pages, tls, registry)::accept);
+        new ClientListener(gateways, pages, tls, registry, MemoryBudget.forShard(loops.size()))
+            ::accept);
+    ShardLoop firstLoop = loops.getFirst();
+    firstLoop
+        .getGuardedExecutor()
+        .execute(
+            () ->
+                EndpointPublisher.publishEndpoints(
+                    config.node(), hosts.getFirst(), firstLoop.getScheduler()));
     resources.push(this::drainRequests);
     resources.push(
         () ->
@@ -146,10 +155,14 @@ public final class Server implements AutoCloseable {
 
   private @Nullable TlsContexts loadTls() {
     NodeConfig.Tls files = config.tls();
+    if (files == null) {
+      return null;
+    }
     try {
-      return files == null
-          ? null
-          : new TlsContexts(files.caCertificate(), files.certificate(), files.privateKey());
+      var contexts =
+          new TlsContexts(files.caCertificate(), files.certificate(), files.privateKey());
+      contexts.checkOwnCertificate(Endpoint.parse(config.node().peerEndpoint()));
+      return contexts;
     } catch (IOException | IllegalArgumentException e) {
       throw new ConfigurationException("tls: " + e.getMessage(), e);
     }
@@ -170,7 +183,8 @@ public final class Server implements AutoCloseable {
     for (int shard = 0; shard < loops.size(); shard++) {
       storages.add(
           register(
-              ShardStorage.open(directory, shard, rocks, loops.get(shard).getGuardedExecutor())));
+              ShardStorage.open(
+                  directory.getShard(shard), shard, rocks, loops.get(shard).getGuardedExecutor())));
     }
     resources.push(this::stopLoops);
     var metrics = new RequestMetrics(registry);
@@ -230,7 +244,7 @@ public final class Server implements AutoCloseable {
   private static void haltShard(DataDirectory directory, int shard, Throwable error) {
     try {
       if (error instanceof StoreCorruptedException) {
-        directory.markCorrupt(shard);
+        directory.getShard(shard).markCorrupt();
       }
     } catch (IOException e) {
       error.addSuppressed(e);

@@ -16,30 +16,34 @@ record ShardStorage(Store store, FileDisk logDisk) implements AutoCloseable {
 
   /** Opens the shard's files. If they are corrupt it starts empty, and its peers then refill it. */
   static ShardStorage open(
-      DataDirectory directory, int shard, RocksStorage rocks, Executor executor)
+      ShardDirectory directory, int shard, RocksStorage rocks, Executor executor)
       throws IOException {
-    String fault = "a checksum failed during the previous run";
-    if (!directory.isMarkedCorrupt(shard)) {
+    String damage = directory.findDamage();
+    if (damage == null) {
       try {
-        return openFiles(directory.createShardDirectory(shard), rocks, executor);
+        return openFiles(directory, rocks, executor);
       } catch (StoreCorruptedException e) {
-        fault = String.valueOf(e.getMessage());
+        damage = e.getMessage();
       }
     }
+    Path quarantinePath = directory.quarantine();
     LOG.error(
         "shard {} is corrupt ({}); it restarts empty and its files are now in {}",
         shard,
-        fault,
-        directory.quarantineShard(shard));
-    return openFiles(directory.createShardDirectory(shard), rocks, executor);
+        damage,
+        quarantinePath);
+    return openFiles(directory, rocks, executor);
   }
 
-  private static ShardStorage openFiles(Path directory, RocksStorage rocks, Executor executor)
-      throws IOException {
-    Store store = rocks.openStore(directory.resolve("store"), executor);
+  private static ShardStorage openFiles(
+      ShardDirectory directory, RocksStorage rocks, Executor executor) throws IOException {
+    if (directory.isEmpty()) {
+      directory.writeOwner();
+    }
+    Store store = rocks.openStore(directory.getStorePath(), executor);
     try {
       return new ShardStorage(
-          store, new FileDisk(directory.resolve("log"), FileDisk.DEFAULT_RESERVE_BYTES, executor));
+          store, new FileDisk(directory.getLogPath(), FileDisk.DEFAULT_RESERVE_BYTES, executor));
     } catch (IOException e) {
       store.close();
       throw e;

@@ -80,6 +80,22 @@ final class BinaryProtocolTest {
     }
   }
 
+  @ParameterizedTest(name = "shardIndex={0}")
+  @ValueSource(ints = {0, 1})
+  void answersAfterTheClientShutsDownItsOutput(int shardIndex) throws Exception {
+    node.script = request -> null;
+    new Hello(FakeNode.TOKEN, shardIndex).encode(output);
+    Frames.writeRequest(1, GET, output);
+    flush();
+    socket.shutdownOutput();
+
+    node.takeCall().responder().accept(DONE);
+
+    assertThat(readReply()).isEqualTo(new Reply(Frames.HELLO_REQUEST_ID, DONE));
+    assertThat(readReply()).isEqualTo(new Reply(1, DONE));
+    assertThat(socket.getInputStream().read()).isEqualTo(-1);
+  }
+
   @Test
   void reassemblesFramesFromSingleBytes() throws Exception {
     new Hello(FakeNode.TOKEN, 1).encode(output);

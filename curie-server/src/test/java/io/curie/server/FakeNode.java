@@ -69,7 +69,11 @@ final class FakeNode implements AutoCloseable {
     }
     var listener =
         new ClientListener(
-            gateways, new PublicPages(() -> isReady, () -> new byte[0]), null, registry);
+            gateways,
+            new PublicPages(() -> isReady, () -> new byte[0]),
+            null,
+            registry,
+            new MemoryBudget(64 << 20));
     Sockets.listen(endpoint, loops, listener::accept);
   }
 

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
-/** Disk errors that halt the JVM. */
+/** Disk errors that halt the JVM, or stop its writes. */
 @EnabledOnOs(OS.LINUX)
 final class FatalErrorTest extends ChildNodeFixture {
   private static final int FATAL_EXIT_STATUS = 70;
@@ -45,6 +45,20 @@ final class FatalErrorTest extends ChildNodeFixture {
     assertThat(Files.readString(getLogFile()))
         .contains("write-ahead log I/O failed", "force")
         .doesNotContain(KEY_PREFIX);
+  }
+
+  @Test
+  void logsTheCauseOfAFailedSegmentAllocation() throws Exception {
+    var limit = new ProcessBuilder("prlimit", "--pid=" + process.pid(), "--fsize=" + (6 << 20));
+    assertThat(limit.start().waitFor()).isZero();
+
+    // The purge after an erasure replaces the segments.
+    waitUntil(
+        "the record is erased", () -> send("POST", TABLE_PATH + "/records/case/erase", "") == 200);
+
+    waitUntil(
+        "the cause is logged", () -> Files.readString(getLogFile()).contains("File too large"));
+    assertThat(process.isAlive()).isTrue();
   }
 
   @Test

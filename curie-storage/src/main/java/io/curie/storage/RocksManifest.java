@@ -1,8 +1,11 @@
 package io.curie.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
@@ -22,11 +25,24 @@ final class RocksManifest {
     Files.createDirectories(directory);
     // RocksDB syncs its own directory, but not that directory's entry in the parent.
     FileSync.syncPath(directory.resolve(".."));
+    Path currentFile = directory.resolve("CURRENT");
     // Without CURRENT, RocksDB would create an empty database and delete the data files.
     try (var dataFiles = Files.newDirectoryStream(directory, "*.sst")) {
-      if (dataFiles.iterator().hasNext() && Files.notExists(directory.resolve("CURRENT"))) {
+      if (dataFiles.iterator().hasNext() && Files.notExists(currentFile)) {
         throw new StoreCorruptedException("directory=" + directory + " has no CURRENT file", null);
       }
+    }
+    // RocksDB reports a missing manifest as an I/O error.
+    if (Files.exists(currentFile)
+        && !hasFile(directory, Files.readString(currentFile, ISO_8859_1).strip())) {
+      throw new StoreCorruptedException(
+          "directory=" + directory + " lacks the manifest that CURRENT names", null);
+    }
+  }
+
+  private static boolean hasFile(Path directory, String name) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.anyMatch(file -> file.getFileName().toString().equals(name));
     }
   }
 

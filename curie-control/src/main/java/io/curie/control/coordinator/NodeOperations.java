@@ -1,5 +1,7 @@
 package io.curie.control.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.layout.LayoutEditor;
@@ -43,6 +45,7 @@ final class NodeOperations {
       case "node.drain" -> planDrain(getExistingId("id"), -1);
       case "node.replace" ->
           planAddition().andThen(planDrain(getExistingId("old_id"), getId("id")));
+      case "node.set_endpoints" -> planEndpointChange();
       case "node.remove" -> planRemoval();
       default -> throw CurieException.invalidRequest("unknown operation " + operation);
     };
@@ -79,13 +82,29 @@ final class NodeOperations {
         .toList();
   }
 
+  private Node parseNode() {
+    return new Node(
+        getId("id"),
+        arguments.getString("zone"),
+        getEndpoint("peer_endpoint"),
+        getEndpoint("client_endpoint"));
+  }
+
+  /** Allows an endpoint that another node still has, so that two nodes can exchange theirs. */
+  private Consumer<LayoutEditor> planEndpointChange() {
+    Node node = parseNode();
+    String zone = requireNonNull(layout.findNode(getExistingId("id"))).zone();
+    if (!zone.equals(node.zone())) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "node %d has zone=%s, not %s; replace the node to change its zone"
+              .formatted(node.id(), zone, node.zone()));
+    }
+    return editor -> editor.updateNode(node);
+  }
+
   private Consumer<LayoutEditor> planAddition() {
-    var node =
-        new Node(
-            getId("id"),
-            arguments.getString("zone"),
-            getEndpoint("peer_endpoint"),
-            getEndpoint("client_endpoint"));
+    Node node = parseNode();
     for (Node existing : layout.nodes()) {
       boolean collides =
           existing.id() == node.id() || existing.peerEndpoint().equals(node.peerEndpoint());

@@ -57,13 +57,18 @@ public final class LayoutEditor {
 
   /** Adds {@code node} to the local site, or replaces the node with its id, as not drained. */
   public void putNode(Node node) {
+    updateNode(node);
+    drainedNodeIds.remove(node.id());
+  }
+
+  /** Like {@link #putNode}, but a drained node stays drained. */
+  public void updateNode(Node node) {
     List<Node> nodes = new ArrayList<>(getNodes());
     nodes.replaceAll(existing -> existing.id() == node.id() ? node : existing);
     if (!nodes.contains(node)) {
       nodes.add(node);
     }
     setSiteNodes(Actor.getSite(base.actor()), nodes);
-    drainedNodeIds.remove(node.id());
   }
 
   public void openSite() {

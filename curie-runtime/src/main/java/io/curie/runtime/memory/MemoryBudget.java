@@ -54,6 +54,16 @@ public record MemoryBudget(long heapBytes) {
     return getShare(20, 5L * Limits.MAX_RECORD_BYTES / 2, 64 * MIB);
   }
 
+  /** Returns how many client connections may be open. An idle one occupies up to 8 KiB. */
+  public long getMaxConnectionCount() {
+    return heapBytes / (64 * KIB);
+  }
+
+  /** Returns the memory of large HTTP request heads and pipelined requests that wait. */
+  public long getHttpInputBytes() {
+    return getShare(64, MIB, 256 * MIB);
+  }
+
   /** Bounds the encoded requests that are being received or served, by connection. */
   public MemoryLimit getClientInputLimit() {
     return MemoryLimit.of(getShare(64, 3L * Limits.MAX_BODY_BYTES / 2, 256 * MIB), SMALL_BYTES / 2);

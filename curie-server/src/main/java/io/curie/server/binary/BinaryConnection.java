@@ -13,10 +13,12 @@ import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
 import io.curie.server.api.Session;
 import io.curie.server.net.ShardLoop.Output;
+import io.curie.server.net.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,8 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   private byte @Nullable [] content;
 
   private int missingBytes;
+  private int pendingRequestCount;
+  private boolean isInputShutdown;
 
   BinaryConnection(Channel channel, Gateway gateway, Session session) {
     this.channel = channel;
@@ -137,11 +141,13 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
         requestMemory.release(reservedBytes);
       }
     }
+    pendingRequestCount++;
     gateway.serve(
         session,
         request,
         response -> {
           requestMemory.release(reservedBytes);
+          pendingRequestCount--;
           respond(requestId, response);
         });
   }
@@ -181,6 +187,10 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
       writeResponses();
     }
     channel.flush();
+    if (isInputShutdown && pendingRequestCount == 0) {
+      readDeadline.startTransferTimeout();
+      Sockets.closeAfterFlush(channel);
+    }
   }
 
   private long getRequestId() {
@@ -192,8 +202,16 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      isInputShutdown = true;
+      flushTrigger.run();
+    }
+  }
+
+  @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    channel.config().setAutoRead(channel.isWritable());
+    channel.config().setAutoRead(channel.isWritable() && !isInputShutdown);
     if (channel.isWritable()) {
       writeDeadline.clear();
     } else {

@@ -15,6 +15,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
 
@@ -28,6 +29,7 @@ public final class HelloReader extends ByteToMessageDecoder {
   private final List<Gateway> gateways;
   private final Runnable onAuthenticated;
   private boolean hasHello;
+  private boolean isInputShutdown;
 
   public HelloReader(List<Gateway> gateways, Runnable onAuthenticated) {
     this.gateways = gateways;
@@ -76,8 +78,11 @@ public final class HelloReader extends ByteToMessageDecoder {
             sendReply(channel, failure).addListener(ChannelFutureListener.CLOSE);
           } else if (sendReply(channel, new Response.Done()).channel().isOpen()) {
             onAuthenticated.run();
-            channel.config().setAutoRead(true);
+            channel.config().setAutoRead(!isInputShutdown);
             channel.pipeline().replace(this, null, new BinaryConnection(channel, gateway, session));
+            if (isInputShutdown) {
+              channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+            }
           }
         });
   }
@@ -86,6 +91,15 @@ public final class HelloReader extends ByteToMessageDecoder {
     var writer = new ByteWriter();
     Frames.writeResponse(Frames.HELLO_REQUEST_ID, response, writer);
     return channel.writeAndFlush(Unpooled.wrappedBuffer(writer.toByteArray()));
+  }
+
+  /** The superclass would discard the buffered requests when the client shuts down its output. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    isInputShutdown |= event instanceof ChannelInputShutdownEvent;
+    if (isInputShutdown && !hasHello) {
+      context.close();
+    }
   }
 
   /** The superclass would request another read although reading is stopped. */

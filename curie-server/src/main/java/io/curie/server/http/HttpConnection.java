@@ -10,22 +10,22 @@ import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
 import io.curie.server.api.Session;
 import io.curie.server.net.ShardLoop.Output;
+import io.curie.server.net.Sockets;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -35,6 +35,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,16 +43,24 @@ import org.jspecify.annotations.Nullable;
  * answered in order. It stops reading while a request waits or the client does not read.
  */
 public final class HttpConnection extends ChannelInboundHandlerAdapter {
-  private static final int MAX_HEAD_BYTES = 64 << 10;
+
   private static final String BEARER_PREFIX = "Bearer ";
+  private static final Pattern COMPRESSION_NAME =
+      Pattern.compile("(?i)\\b(gzip|deflate|br|zstd|compress)\\b");
   private static final Failure MALFORMED =
       new Failure(ErrorCode.INVALID_REQUEST, "request is not valid HTTP/1.1");
   private static final Failure HEAD_TOO_LARGE =
       new Failure(
           ErrorCode.TOO_LARGE,
-          "request line or headers have more than " + MAX_HEAD_BYTES + " bytes");
+          "request line or headers have more than " + RequestDecoder.MAX_HEAD_BYTES + " bytes");
   private static final Failure NO_TOKEN =
       new Failure(ErrorCode.UNAUTHENTICATED, "header \"Authorization: Bearer TOKEN\" is missing");
+  private static final Failure COMPRESSED_BODY =
+      new Failure(
+          ErrorCode.INVALID_REQUEST,
+          "a compressed body is not supported; send no Content-Encoding, and no Transfer-Encoding other than chunked");
+
+  private record Part(HttpObject object, int memoryBytes) {}
 
   private final Channel channel;
   private final Gateway gateway;
@@ -59,7 +68,16 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final ConnectionLimits.Deadline deadline;
   private final ConnectionLimits.Output output;
   private final Runnable flushTrigger;
-  private final Queue<HttpObject> backlog = new ArrayDeque<>();
+  private final InputQuota inputQuota;
+  private final Runnable onAuthenticated;
+  private final RequestDecoder decoder = new RequestDecoder();
+  private final Queue<Part> backlog = new ArrayDeque<>();
+  private long backlogBytes;
+
+  /** The memory of the last request head, whose token the session retains. */
+  private int headBytes;
+
+  private boolean isInputShutdown;
   private @Nullable Session session;
 
   /** The request whose content is being received. */
@@ -68,10 +86,17 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Whether the backlog must wait, for a token check, for a response or for the close. */
   private boolean isBlocked;
 
-  private HttpConnection(Channel channel, Gateway gateway, PublicPages pages) {
+  private HttpConnection(
+      Channel channel,
+      Gateway gateway,
+      PublicPages pages,
+      InputQuota inputQuota,
+      Runnable onAuthenticated) {
     this.channel = channel;
     this.gateway = gateway;
     this.pages = pages;
+    this.inputQuota = inputQuota;
+    this.onAuthenticated = onAuthenticated;
     output = gateway.getLimits().createOutput(channel);
     deadline = gateway.getLimits().createDeadline(channel);
     deadline.startTransferTimeout();
@@ -79,37 +104,61 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Appends the HTTP handlers to a channel on {@code gateway}'s loop. */
-  public static void install(Channel channel, Gateway gateway, PublicPages pages) {
-    var config =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_HEAD_BYTES)
-            .setMaxHeaderSize(MAX_HEAD_BYTES)
-            .setMaxChunkSize(MAX_HEAD_BYTES);
-    channel
-        .pipeline()
-        .addLast(
-            new HttpRequestDecoder(config),
-            new HttpResponseEncoder(),
-            new HttpConnection(channel, gateway, pages));
+  public static void install(
+      Channel channel,
+      Gateway gateway,
+      PublicPages pages,
+      InputQuota inputQuota,
+      Runnable onAuthenticated) {
+    var connection = new HttpConnection(channel, gateway, pages, inputQuota, onAuthenticated);
+    channel.pipeline().addLast(connection.decoder, new HttpResponseEncoder(), connection);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    backlog.add((HttpObject) message);
+    var part = new Part((HttpObject) message, decoder.takePartBytes());
+    backlog.add(part);
+    backlogBytes += part.memoryBytes();
     processBacklog();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    reportHeldBytes();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      isInputShutdown = true;
+      processBacklog();
+    }
+  }
+
+  private void reportHeldBytes() {
+    inputQuota.setHeldBytes(channel, headBytes + backlogBytes + decoder.getIncompleteBytes());
   }
 
   private void processBacklog() {
     try {
       while (!isBlocked && channel.isWritable() && !backlog.isEmpty()) {
-        HttpObject part = backlog.remove();
+        Part part = backlog.remove();
+        backlogBytes -= part.memoryBytes();
+        if (part.object() instanceof HttpRequest) {
+          headBytes = part.memoryBytes();
+        }
         try {
-          processPart(part);
+          processPart(part.object());
         } finally {
-          ReferenceCountUtil.release(part);
+          ReferenceCountUtil.release(part.object());
         }
       }
-      channel.config().setAutoRead(backlog.isEmpty());
+      channel.config().setAutoRead(backlog.isEmpty() && !isInputShutdown);
+      reportHeldBytes();
+      if (isInputShutdown && !isBlocked && backlog.isEmpty()) {
+        isBlocked = true;
+        Sockets.closeAfterFlush(channel);
+      }
     } catch (RuntimeException | OutOfMemoryError e) {
       ClientErrors.closeOnError(channel, e);
     }
@@ -133,7 +182,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
    */
   private void unblock() {
     isBlocked = false;
-    if (!backlog.isEmpty()) {
+    if (!backlog.isEmpty() || isInputShutdown) {
       gateway.getLoop().getScheduler().defer(this::processBacklog);
     }
   }
@@ -179,8 +228,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (exchange != null) {
       exchange.body.release();
     }
-    backlog.forEach(ReferenceCountUtil::release);
+    backlog.forEach(part -> ReferenceCountUtil.release(part.object()));
     backlog.clear();
+    inputQuota.setHeldBytes(channel, 0);
   }
 
   @Override
@@ -219,6 +269,11 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void acceptContent(@Nullable Failure authenticationFailure) {
       if (authenticationFailure != null) {
         body.refuse(authenticationFailure);
+      } else {
+        onAuthenticated.run();
+        if (isCompressed()) {
+          body.refuse(COMPRESSED_BODY);
+        }
       }
       if (HttpUtil.is100ContinueExpected(head)) {
         Failure refusal = body.getRefusal();
@@ -230,6 +285,17 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
       }
       unblock();
+    }
+
+    private boolean isCompressed() {
+      return namesCompression(HttpHeaderNames.CONTENT_ENCODING)
+          || namesCompression(HttpHeaderNames.TRANSFER_ENCODING);
+    }
+
+    /** Other values are ignored, because some clients put a charset in Content-Encoding. */
+    private boolean namesCompression(CharSequence headerName) {
+      String value = head.headers().get(headerName);
+      return value != null && COMPRESSION_NAME.matcher(value).find();
     }
 
     void receiveContent(HttpContent content) {

@@ -1,5 +1,7 @@
 package io.curie.server.peer;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.curie.runtime.Address;
 import io.curie.server.net.Endpoint;
 import io.curie.server.net.ShardLoop;
@@ -33,6 +35,9 @@ final class Dialer {
   private long lastAttemptNanos = -RETRY_AFTER_SILENCE_NANOS;
   private boolean isResolving;
 
+  /** The attempts since the last established connection. Each tries the next known endpoint. */
+  private int attemptCount;
+
   Dialer(
       PeerTransport transport,
       ShardLoop loop,
@@ -57,15 +62,19 @@ final class Dialer {
     if (attempts.size() >= MAX_ATTEMPT_COUNT) {
       attempts.getLast().close();
     }
-    Endpoint endpoint = transport.getDialEndpoint(route.destination());
-    if (endpoint == null) {
+    PeerNode peer = transport.getPeer(route.destination());
+    Endpoint advertised = peer.chooseEndpoint(attemptCount++);
+    if (advertised == null) {
       onAttemptFailed.run();
-    } else if (endpoint.isIpAddress()) {
-      connect(endpoint, endpoint.resolve());
+      return;
+    }
+    Endpoint dialed = requireNonNullElse(peer.getDialOverride(), advertised);
+    if (dialed.isIpAddress()) {
+      connect(advertised, dialed.resolve());
     } else {
       isResolving = true;
-      CompletableFuture.supplyAsync(endpoint::resolve, Thread::startVirtualThread)
-          .thenAcceptAsync(address -> connect(endpoint, address), loop.getGuardedExecutor());
+      CompletableFuture.supplyAsync(dialed::resolve, Thread::startVirtualThread)
+          .thenAcceptAsync(address -> connect(advertised, address), loop.getGuardedExecutor());
     }
   }
 
@@ -76,7 +85,7 @@ final class Dialer {
     }
   }
 
-  private void connect(Endpoint endpoint, InetSocketAddress address) {
+  private void connect(Endpoint advertised, InetSocketAddress address) {
     isResolving = false;
     if (address.isUnresolved()) {
       onAttemptFailed.run();
@@ -88,7 +97,7 @@ final class Dialer {
         channel -> {
           var attempt = new OutboundConnection(transport, channel, route, this::finishAttempt);
           attempts.add(attempt);
-          transport.secureOutbound(channel, route.destination(), endpoint);
+          transport.secureOutbound(channel, advertised);
           channel.pipeline().addLast(attempt);
           channel
               .closeFuture()
@@ -103,6 +112,7 @@ final class Dialer {
 
   private void finishAttempt(OutboundConnection established) {
     attempts.remove(established);
+    attemptCount = 0;
     cancel();
     onEstablished.accept(established);
   }

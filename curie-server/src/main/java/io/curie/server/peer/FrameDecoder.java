@@ -38,10 +38,13 @@ final class FrameDecoder implements AutoCloseable {
 
   private void decompress(ByteBuffer input, ByteBuffer output) {
     if (decompressor == null) {
-      decompressor = new ZstdDecompressCtx();
+      decompressor = new ZstdDecompressCtx().setLongMax(FrameEncoder.ZSTD_WINDOW_LOG);
     }
     decompressor.decompressByteBufferStream(output, input);
-    if (input.hasRemaining() || output.hasRemaining()) {
+    // zstd buffers the part of a block that does not fit the output.
+    ByteBuffer excess = ByteBuffer.allocate(1);
+    decompressor.decompressByteBufferStream(excess, input);
+    if (input.hasRemaining() || output.hasRemaining() || excess.position() > 0) {
       throw new MalformedDataException("frame does not decompress to its stated length");
     }
   }

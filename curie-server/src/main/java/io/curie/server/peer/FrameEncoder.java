@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class FrameEncoder implements AutoCloseable {
   static final int HEADER_BYTES = 8;
   static final int MAX_PAYLOAD_BYTES = 128 << 20;
+  static final int ZSTD_WINDOW_LOG = 17;
 
   /** Smaller frames, mostly heartbeats and acknowledgments, are not worth a call to zstd. */
   private static final int MIN_COMPRESSED_BYTES = 512;
 
   private static final int ZSTD_LEVEL = 1;
-  private static final int ZSTD_WINDOW_LOG = 17;
   private static final int ZSTD_STREAM_HEADER_BYTES = 32;
 
   private final ByteBufAllocator allocator;

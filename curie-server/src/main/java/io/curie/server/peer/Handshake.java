@@ -16,7 +16,8 @@ import javax.crypto.spec.SecretKeySpec;
  * when TLS is configured. Each step is one frame:
  *
  * <pre>
- * dialer:   hello     = magic minVersion maxVersion source destination isBulk endpoint constants nonce
+ * dialer:   hello     = magic minVersion maxVersion source destination isBulk endpoint processId
+ *                       constants nonce
  * acceptor: challenge = version nonce HMAC(secret, 'A' hello version nonce)
  *           refusal   = 0 reason
  * dialer:   proof     = HMAC(secret, 'D' hello challenge)
@@ -33,8 +34,14 @@ final class Handshake {
   private static final String MAC_ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** What a dialer states about itself. {@code endpoint} is its own peer listener. */
-  record Hello(Address source, Address destination, boolean isBulk, String endpoint) {}
+  /**
+   * What a dialer states about itself.
+   *
+   * @param endpoint its own peer listener
+   * @param processId a random number that each start of a node draws
+   */
+  record Hello(
+      Address source, Address destination, boolean isBulk, String endpoint, long processId) {}
 
   /** The acceptor's view of a valid hello, which is unauthenticated until the proof matches. */
   record Acceptance(Hello hello, byte[] challenge, byte[] expectedProof) {
@@ -76,7 +83,8 @@ final class Handshake {
     var writer = new ByteWriter().writeInt(MAGIC).writeVarInt(MIN_VERSION).writeVarInt(MAX_VERSION);
     hello.source().encode(writer);
     hello.destination().encode(writer);
-    writer.writeBoolean(hello.isBulk()).writeString(hello.endpoint()).writeString(constants);
+    writer.writeBoolean(hello.isBulk()).writeString(hello.endpoint());
+    writer.writeLong(hello.processId()).writeString(constants);
     return writer.writeRaw(generateNonce()).toByteArray();
   }
 
@@ -97,19 +105,21 @@ final class Handshake {
             Address.decode(reader),
             Address.decode(reader),
             reader.readBoolean(),
-            reader.readString());
+            reader.readString(),
+            reader.readLong());
     // While a site is being added, one list of sites extends the other.
     String dialerConstants = reader.readString();
     if (!dialerConstants.startsWith(constants) && !constants.startsWith(dialerConstants)) {
       throw new RefusedException("the cluster settings differ; the acceptor has " + constants);
     }
     Address destination = hello.destination();
-    if (destination.site() != site
-        || destination.node() != node
-        || !isInCluster(destination)
-        || !isInCluster(hello.source())) {
+    if (destination.site() != site || destination.node() != node || !isInCluster(destination)) {
       throw new RefusedException(
           "the acceptor is node %d of site %d, not %s".formatted(node, site, destination));
+    }
+    if (!isInCluster(hello.source())) {
+      throw new RefusedException(
+          "cluster.sites of node %d of site %d lacks %s".formatted(node, site, hello.source()));
     }
     var writer = new ByteWriter().writeVarInt(version).writeRaw(generateNonce());
     byte[] challenge =

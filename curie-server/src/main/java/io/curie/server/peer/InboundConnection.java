@@ -22,8 +22,9 @@ final class InboundConnection extends PeerConnection {
 
   /** Tells the dialer that bytes arrived since the last call, even if no frame is complete. */
   void acknowledgeProgress() {
-    if (hasProgress && channel.isWritable()) {
+    if (hasProgress && acceptance != null && channel.isWritable()) {
       hasProgress = false;
+      transport.getPeer(acceptance.hello().source()).recordReceive();
       channel.writeAndFlush(channel.alloc().directBuffer(1).writeByte(0));
     }
   }
@@ -67,12 +68,10 @@ final class InboundConnection extends PeerConnection {
         .adoptChannel(channel, () -> sendHandshakeFrame(challenge));
   }
 
-  private void finishHandshake(Handshake.Hello hello) {
+  private void finishHandshake(Handshake.Hello hello) throws Handshake.RefusedException {
+    transport.addInbound(hello, this);
     cancelHandshakeTimer();
     isAuthenticated = true;
-    // A node that is joining needs replies before any configuration lists it.
-    transport.setEndpoint(hello.source().site(), hello.source().node(), hello.endpoint());
-    getNetwork(hello).addInbound(hello, this);
   }
 
   private void receiveBatch(Handshake.Hello hello, byte[] payload, int wireBytes) {

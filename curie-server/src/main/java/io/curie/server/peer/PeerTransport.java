@@ -6,13 +6,16 @@ import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Message;
 import io.curie.runtime.memory.MemoryBudget;
+import io.curie.server.net.ConnectionQuota;
 import io.curie.server.net.Endpoint;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.TlsContexts;
+import io.curie.server.peer.PeerNode.EndpointSource;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.DecoderException;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +36,8 @@ public final class PeerTransport {
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final int MAX_HANDSHAKE_COUNT = 4096;
+  private static final double HANDSHAKE_DESCRIPTOR_SHARE = 0.125;
 
   /** Converts messages to and from a self-delimiting encoding. */
   public record Codec(
@@ -47,8 +52,10 @@ public final class PeerTransport {
   private final @Nullable TlsContexts tls;
   private final List<PeerMetrics> metricsBySite;
   private final List<ShardNetwork> networks;
-  private final Map<NodeKey, Endpoint> endpoints = new ConcurrentHashMap<>();
-  private final Map<NodeKey, Endpoint> dialOverrides = new ConcurrentHashMap<>();
+  private final long processId = new SecureRandom().nextLong();
+  private final Map<NodeKey, PeerNode> peers = new ConcurrentHashMap<>();
+  private final ConnectionQuota handshakeQuota =
+      new ConnectionQuota(MAX_HANDSHAKE_COUNT, HANDSHAKE_DESCRIPTOR_SHARE);
   private final AtomicLong lastWarningNanos =
       new AtomicLong(System.nanoTime() - WARNING_INTERVAL_NANOS);
 
@@ -68,7 +75,7 @@ public final class PeerTransport {
     metricsBySite = PeerMetrics.register(cluster, registry);
     for (int index = 0; index < cluster.sites().size(); index++) {
       for (ClusterConfig.Node peer : cluster.sites().get(index).nodes()) {
-        setEndpoint(index, peer.id(), peer.peerEndpoint());
+        setEndpoint(EndpointSource.CONFIGURATION, index, peer.id(), peer.peerEndpoint());
       }
     }
     var memory = MemoryBudget.forShard(loops.size());
@@ -87,48 +94,64 @@ public final class PeerTransport {
 
   /** Makes connections to the given node go to {@code endpoint}, whatever the node advertises. */
   public void overrideEndpoint(int peerSite, int peerNode, Endpoint endpoint) {
-    dialOverrides.put(new NodeKey(peerSite, peerNode), endpoint);
+    getPeer(peerSite, peerNode).setDialOverride(endpoint);
   }
 
   /** Serves a connection that the peer listener accepted. */
   public void accept(Channel channel) {
+    if (!handshakeQuota.admit(channel)) {
+      return;
+    }
     if (tls != null) {
       tls.secureInboundPeer(channel);
     }
     channel.pipeline().addLast(new InboundConnection(this, channel));
   }
 
-  void setEndpoint(int peerSite, int peerNode, String endpoint) {
+  /** Registers a connection whose dialer has proved {@code hello}. */
+  void addInbound(Handshake.Hello hello, InboundConnection connection)
+      throws Handshake.RefusedException {
+    Address source = hello.source();
+    getPeer(source).addConnection(hello, connection);
+    handshakeQuota.release(connection.channel);
+    // A node that is joining needs replies before any configuration lists it.
+    setEndpoint(EndpointSource.HANDSHAKE, source.site(), source.node(), hello.endpoint());
+    getNetwork(hello.destination().shard()).addInbound(hello, connection);
+  }
+
+  void setEndpoint(EndpointSource source, int peerSite, int peerNode, String endpoint) {
     try {
-      endpoints.put(new NodeKey(peerSite, peerNode), Endpoint.parse(endpoint));
+      getPeer(peerSite, peerNode).setEndpoint(source, Endpoint.parse(endpoint));
     } catch (IllegalArgumentException e) {
       // The endpoint comes from an operator through a replicated log, so it must not stop nodes.
       LOG.warn("the peer endpoint of node {} of site {} {}", peerNode, peerSite, e.getMessage());
     }
   }
 
-  /** Returns where to connect, or null if the node is unknown. */
-  @Nullable Endpoint getDialEndpoint(Address destination) {
-    var key = new NodeKey(destination.site(), destination.node());
-    return dialOverrides.getOrDefault(key, endpoints.get(key));
+  PeerNode getPeer(Address address) {
+    return getPeer(address.site(), address.node());
+  }
+
+  private PeerNode getPeer(int peerSite, int peerNode) {
+    return peers.computeIfAbsent(new NodeKey(peerSite, peerNode), _ -> new PeerNode());
   }
 
   /** Adds TLS. The certificate must name the advertised host, even if a proxy was dialed. */
-  void secureOutbound(Channel channel, Address destination, Endpoint dialed) {
+  void secureOutbound(Channel channel, Endpoint advertised) {
     if (tls != null) {
-      tls.secureOutboundPeer(
-          channel,
-          endpoints.getOrDefault(new NodeKey(destination.site(), destination.node()), dialed));
+      tls.secureOutboundPeer(channel, advertised);
     }
   }
 
   byte[] createHello(Address source, Address destination, boolean isBulk) {
     return handshake.createHello(
-        new Handshake.Hello(source, destination, isBulk, node.peerEndpoint()));
+        new Handshake.Hello(source, destination, isBulk, node.peerEndpoint(), processId));
   }
 
   Handshake.Acceptance acceptHello(byte[] hello) throws Handshake.RefusedException {
-    return handshake.acceptHello(hello, site, node.id());
+    Handshake.Acceptance acceptance = handshake.acceptHello(hello, site, node.id());
+    getPeer(acceptance.hello().source()).checkProcess(acceptance.hello());
+    return acceptance;
   }
 
   Handshake getHandshake() {

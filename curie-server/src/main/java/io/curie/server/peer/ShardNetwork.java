@@ -76,7 +76,7 @@ public final class ShardNetwork implements Network {
 
   @Override
   public void setEndpoint(int site, int node, String endpoint) {
-    transport.setEndpoint(site, node, endpoint);
+    transport.setEndpoint(PeerNode.EndpointSource.LAYOUT, site, node, endpoint);
   }
 
   public Address getAddress() {

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class PeerTransportTest {
@@ -238,6 +239,43 @@ final class PeerTransportTest {
     assertThat(sender.getCounter("curie_peer_connections")).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void connectsIfOnlyOneSourceHasTheCurrentEndpoint(PeerNode.EndpointSource currentSource)
+      throws Exception {
+    List<NodeConfig> configs = createConfigs(false);
+    var sender = new TestNode(configs.get(0));
+    for (PeerNode.EndpointSource source : PeerNode.EndpointSource.values()) {
+      NodeConfig owner = configs.get(source == currentSource ? 1 : 0);
+      sender.transport.setEndpoint(source, 1, 0, owner.node().peerEndpoint());
+    }
+    sendUntilDelivered(sender, new TestNode(configs.get(1)), "current");
+  }
+
+  @Test
+  void refusesASecondProcessOfANodeUntilTheFirstStops() throws Exception {
+    List<NodeConfig> configs = createConfigs(false);
+    NodeConfig config = configs.getFirst();
+    var original = new TestNode(config);
+    var receiver = new TestNode(configs.get(1));
+    ClusterConfig.Node otherEndpoints = TestSupport.createSites(1, 1).getFirst().nodes().getFirst();
+    var copy = new TestNode(config.withNode(0, otherEndpoints, config.dataDirectory()));
+    CuttableProxy proxy = insertProxy(copy, configs.get(1));
+
+    waitUntil(
+        "the copy was refused twice",
+        () -> {
+          sendUntilDelivered(original, receiver, "original");
+          copy.send(RECEIVER, new byte[1], false);
+          return proxy.getConnectionCount() >= 3;
+        });
+    assertThat(copy.getCounter("curie_peer_connections")).isZero();
+    assertThat(original.getCounter("curie_peer_connections")).isOne();
+
+    original.close();
+    sendUntilDelivered(copy, receiver, "copy");
+  }
+
   @Test
   void reportsAPeerThatRefusesConnections() throws Exception {
     List<NodeConfig> configs = createConfigs(false);
@@ -351,7 +389,7 @@ final class PeerTransportTest {
 
     if (difference.equals("host name")) {
       // Only the proxy is dialed; the receiver's certificate lacks this advertised name.
-      sender.transport.setEndpoint(1, 0, "other.invalid:1");
+      sender.transport.setEndpoint(PeerNode.EndpointSource.CONFIGURATION, 1, 0, "other.invalid:1");
     }
 
     waitUntil(

@@ -66,8 +66,10 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   /** Adds an end mark to the log in {@code directory}, which release 0.1.0 wrote without one. */
   public static void addEndMark(Path directory) throws IOException {
-    try (var files = new EndMarkFiles(directory)) {
-      if (files.read() == null) {
+    try (var files = new EndMarkFiles(directory);
+        var segments = Files.newDirectoryStream(directory, "*.wal")) {
+      // A log that has lost all its segments stays without a mark, so recovery reports it.
+      if (files.read() == null && segments.iterator().hasNext()) {
         files.write(EndMark.ZERO);
       }
     }

@@ -1,0 +1,94 @@
+package io.curie.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sends raw HTTP on connections that are half closed, left incomplete or compressed. */
+final class HttpConnectionTest {
+  private static final String HEAD_START =
+      "PUT /v1/tables/t HTTP/1.1\r\nAuthorization: Bearer "
+          + FakeNode.TOKEN
+          + "\r\nContent-Length: 2\r\n";
+
+  private final FakeNode node = new FakeNode(Duration.ofHours(1));
+  private final List<Socket> sockets = new ArrayList<>();
+
+  HttpConnectionTest() throws IOException {}
+
+  @AfterEach
+  void closeNode() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    node.close();
+  }
+
+  @Test
+  void answersCompleteRequestsAndClosesAfterClientShutsDownItsOutput() throws Exception {
+    node.script = request -> null;
+    Socket socket = sendText((HEAD_START + "\r\n{}").repeat(2) + HEAD_START + "\r\n{");
+    socket.shutdownOutput();
+    node.takeCall().responder().accept(new Response.Done());
+    node.takeCall().responder().accept(new Response.Done());
+
+    assertThat(readUntilClosed(socket)).containsSubsequence("HTTP/1.1 200", "HTTP/1.1 200");
+    assertThat(node.calls).isEmpty();
+  }
+
+  @Test
+  void sendsResponseLargerThanSocketBufferAfterHalfClose() throws Exception {
+    node.script = request -> null;
+    Socket socket = sendText((HEAD_START + "\r\n{}").repeat(2));
+    socket.shutdownOutput();
+    for (int count = 0; count < 2; count++) {
+      node.takeCall().responder().accept(new Response.Admin(Value.from("x".repeat(count << 24))));
+    }
+    assertThat(readUntilClosed(socket).length()).isGreaterThan(1 << 24);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"gzip, 400, Content-Encoding", "identity, 200, OK", "UTF-8, 200, OK"})
+  void refusesOnlyCompressedBodies(String encoding, int expectedStatus, String expectedText)
+      throws Exception {
+    Socket socket =
+        sendText(HEAD_START + "Connection: close\r\nContent-Encoding: " + encoding + "\r\n\r\n{}");
+    assertThat(readUntilClosed(socket))
+        .startsWith("HTTP/1.1 " + expectedStatus)
+        .contains(expectedText);
+  }
+
+  @Test
+  void closesOldestConnectionWhenIncompleteHeadsExceedTheirQuota() throws Exception {
+    for (int count = 0; count < 8; count++) {
+      Socket socket = sendText("GET /healthz HTTP/1.1\r\n\r\nGET / HTTP/1.1\r\n");
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+      socket.getOutputStream().write("a:b\r\n".repeat(5000).getBytes(ISO_8859_1));
+    }
+
+    assertThat(readUntilClosed(sockets.getFirst())).contains("200 OK");
+    assertThat(readUntilClosed(sendText(HEAD_START + "Connection: close\r\n\r\n{}")))
+        .startsWith("HTTP/1.1 200");
+  }
+
+  private Socket sendText(String text) throws IOException {
+    sockets.add(node.connect());
+    sockets.getLast().getOutputStream().write(text.getBytes(ISO_8859_1));
+    return sockets.getLast();
+  }
+
+  private static String readUntilClosed(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+  }
+}
