@@ -78,6 +78,8 @@ final class CompatibilityTest {
     startSite("empty-data");
 
     execute("backup restore " + backups).assertSuccess();
+    executeWith("reader-token", "get cases typed").assertFailure(1, "unauthenticated");
+    execute("token enable reader").assertSuccess();
     assertContent("conflicted", "typed");
   }
 
