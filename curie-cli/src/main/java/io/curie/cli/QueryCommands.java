@@ -75,9 +75,6 @@ final class QueryCommands {
       } else {
         page.path("records").forEach(this::printResult);
       }
-      if (page.path("indexing").asBoolean()) {
-        printRemark("curie: merged changes are still being indexed; keys may be missing");
-      }
     }
   }
 

@@ -5,6 +5,8 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.ChangeIndex;
+import io.curie.partition.catchup.Row;
+import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.StreamEntry;
 import io.curie.protocol.ByteReader;
@@ -28,8 +30,15 @@ sealed interface Command {
   /** Stages rows of a catch-up. */
   record StageRows(RowChunk chunk) implements Command {}
 
-  /** Applies the next {@code keyCount} keys of an admitted catch-up. */
-  record ApplyRows(int keyCount) implements Command {}
+  /** Like {@link StageRows}, as format version 1 proposed it. */
+  record StageVersion1Rows(RowChunk chunk) implements Command {}
+
+  /**
+   * Runs {@link StagedRows#runStep}.
+   *
+   * @param isUrgent whether an admission may be waiting for it
+   */
+  record ApplyRows(int keyCount, boolean isUrgent) implements Command {}
 
   /** Prunes the backlog and the change index; see {@link ChangeIndex#prune}. */
   record PruneBacklog(VersionVector acknowledged, VersionVector delivered) implements Command {}
@@ -67,8 +76,10 @@ sealed interface Command {
       }
       case Advance(Epoch epoch) -> epoch.encode(writer.writeByte(1));
       case StageDeltas(DeltaRun run) -> run.encode(writer.writeByte(2));
-      case StageRows(RowChunk chunk) -> chunk.encode(writer.writeByte(3));
-      case ApplyRows(int keyCount) -> writer.writeByte(4).writeVarInt(keyCount);
+      case StageRows(RowChunk chunk) -> chunk.encode(writer.writeByte(8));
+      case StageVersion1Rows(RowChunk chunk) -> chunk.encode(writer.writeByte(3));
+      case ApplyRows(int keyCount, boolean isUrgent) ->
+          writer.writeByte(isUrgent ? 9 : 4).writeVarInt(keyCount);
       case PruneBacklog(VersionVector acknowledged, VersionVector delivered) -> {
         acknowledged.encode(writer.writeByte(5));
         delivered.encode(writer);
@@ -95,7 +106,7 @@ sealed interface Command {
   static WorkClass getWorkClass(byte[] bytes) {
     return switch (bytes[0]) {
       case 1, 2 -> WorkClass.REMOTE_APPLY;
-      case 3 -> WorkClass.CATCH_UP_RECEIVE;
+      case 3, 8, 9 -> WorkClass.CATCH_UP_RECEIVE;
       case 4 -> WorkClass.WRITE_BACK;
       case 6 -> WorkClass.CLEANUP;
       case 16 -> WorkClass.SCRUB;
@@ -113,6 +124,7 @@ sealed interface Command {
               .map(entry -> StreamEntry.readKey(new ByteReader(entry)))
               .toList();
       case 6 -> ((PruneFloors) fromBytes(bytes)).keys();
+      case 8 -> Row.decodeKeys(RowChunk.decode(reader).rows());
       default -> List.of();
     };
   }
@@ -123,13 +135,15 @@ sealed interface Command {
       case 0 -> new Write(WriteCommand.decode(reader), reader.readSignedVarLong());
       case 1 -> new Advance(Epoch.decode(reader));
       case 2 -> new StageDeltas(DeltaRun.decode(reader));
-      case 3 -> new StageRows(RowChunk.decode(reader));
-      case 4 -> new ApplyRows(reader.readVarInt());
+      case 3 -> new StageVersion1Rows(RowChunk.decode(reader));
+      case 4 -> new ApplyRows(reader.readVarInt(), false);
       case 5 -> new PruneBacklog(VersionVector.decode(reader), VersionVector.decode(reader));
       case 6 ->
           new PruneFloors(
               reader.readInt(), VersionVector.decode(reader), reader.readList(RecordKey::decode));
       case 7 -> new RotateIdempotency();
+      case 8 -> new StageRows(RowChunk.decode(reader));
+      case 9 -> new ApplyRows(reader.readVarInt(), true);
       case 16 ->
           new Scrub(reader.readLong(), reader.readVarInt(), reader.readNullable(RecordKey::decode));
       case 17 -> new Discard(reader.readVarInt());

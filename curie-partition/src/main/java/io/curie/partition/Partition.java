@@ -22,6 +22,11 @@ public interface Partition {
   /** Returns false while a snapshot replaces the state, and after the replica is destroyed. */
   boolean isIntact();
 
+  /** Like {@link #isIntact}, for reads of more than single keys. */
+  default boolean isScannable() {
+    return isIntact();
+  }
+
   /** Replicates and applies {@code command} if this replica is the leader. */
   void write(WriteCommand command, Consumer<WriteResult> callback);
 
@@ -51,15 +56,6 @@ public interface Partition {
 
   /** Returns the applied sequences, which are the causal context of {@link #getRecord}. */
   VersionVector getSequences();
-
-  /** Returns whether the postings lag behind {@link #getRecord}, because of a catch-up. */
-  boolean isIndexing();
-
-  /** Returns false only if the postings of {@code key} agree with {@link #getRecord}. */
-  boolean mayHaveStalePostings(RecordKey key);
-
-  /** Returns whether the shard has time to check one more key that may have stale postings. */
-  boolean tryAcquireCheck();
 
   /**
    * Returns the records of {@code table} that follow {@code after}, in key order. Some may be

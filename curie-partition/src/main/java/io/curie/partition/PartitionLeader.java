@@ -13,6 +13,7 @@ import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
 import io.curie.partition.catchup.CatchUpReceiver;
 import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.catchup.StepProposer;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage;
@@ -41,6 +42,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
   private final Sealer sealer;
   private final FloorPruner floorPruner;
   private final RequestMeter requestMeter;
+  private final StepProposer stepProposer;
   private final Runnable update;
   private final List<EpochWatcher> watchers = new ArrayList<>();
   private Epoch latestEpoch;
@@ -67,6 +69,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
     sealer = new Sealer(group, update);
     requestMeter = new RequestMeter(services.environment().clock());
     floorPruner = new FloorPruner(services.records(), group.getId(), state);
+    stepProposer = new StepProposer(state.getRows(), this::proposeStep);
     streams =
         new StreamExchange(
             services.environment(),
@@ -190,9 +193,8 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
     propose(new Command.StageRows(chunk).toBytes(), _ -> onApplied.run(), () -> {});
   }
 
-  @Override
-  public void proposeApplyRows(int keyCount, Runnable onApplied) {
-    propose(new Command.ApplyRows(keyCount).toBytes(), _ -> onApplied.run(), () -> {});
+  private void proposeStep(int keyCount, boolean isUrgent, Runnable onApplied) {
+    propose(new Command.ApplyRows(keyCount, isUrgent).toBytes(), _ -> onApplied.run(), () -> {});
   }
 
   private void proposeDeltas(DeltaRun run) {
@@ -316,9 +318,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
               this);
       catchUp.sendHeartbeat();
     }
-    if (catchUp != null) {
-      catchUp.applyRows();
-    }
+    stepProposer.proposeBatch();
   }
 
   /** While a site is being added, an epoch may name it before this node is restarted. */

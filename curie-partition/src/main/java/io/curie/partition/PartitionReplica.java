@@ -8,7 +8,6 @@ import io.curie.multiraft.Group;
 import io.curie.multiraft.SnapshotSource;
 import io.curie.multiraft.StateMachine;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
-import io.curie.partition.catchup.StagedRows;
 import io.curie.records.RecordBatch;
 import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
@@ -16,7 +15,6 @@ import io.curie.runtime.work.WorkClass;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -215,6 +213,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
+  public boolean isScannable() {
+    return isIntact() && !state.getRows().hasUnjoinedRows();
+  }
+
+  @Override
   public void write(WriteCommand command, Consumer<WriteResult> callback) {
     if (leader == null) {
       callback.accept(new WriteResult.NotLeader());
@@ -268,36 +271,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
-  public boolean isIndexing() {
-    return state.getRows().getPhase() == StagedRows.Phase.APPLYING;
-  }
-
-  @Override
-  public boolean tryAcquireCheck() {
-    return services.work().tryAcquireCheck();
-  }
-
-  @Override
-  public boolean mayHaveStalePostings(RecordKey key) {
-    return state.getRows().mayHavePendingRow(key);
-  }
-
-  @Override
   public RecordBatch scanRecords(String table, @Nullable RecordKey after, int limit) {
     state.getAdmittedDeltas().mergeAll();
-    RecordBatch stored = services.records().scan(partition, table, after, limit);
-    if (!isIndexing()) {
-      return stored;
-    }
-    var keys =
-        new TreeSet<>(
-            state.getRows().listKeys(after == null ? RecordKey.of(table, "") : after, limit));
-    keys.removeIf(key -> !key.getTable().equals(table));
-    stored.records().forEach(record -> keys.add(record.key()));
-    if (!stored.isLast()) {
-      keys.tailSet(stored.records().getLast().key(), false).clear();
-    }
-    return RecordBatch.load(keys, stored.isLast(), limit, this::getRecord);
+    return services.records().scan(partition, table, after, limit);
   }
 
   @Override

@@ -159,8 +159,6 @@ public final class PartitionReplicas implements Partitions, Maintenance {
             || stoppedReplicas.stream().noneMatch(stopped -> stopped.groupId() == partition)
         ? null
         : BackupPage.readVisible(
-            services.store(),
-            partition,
             replica.getState().getRows(),
             replica.getState().getDeltas().getAppliedSequences(),
             after);

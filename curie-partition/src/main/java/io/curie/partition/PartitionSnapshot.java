@@ -1,11 +1,10 @@
 package io.curie.partition;
 
-import io.curie.crdt.CrdtRecord;
-import io.curie.crdt.RecordKey;
 import io.curie.multiraft.SnapshotSource;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.records.RecordCursor;
+import io.curie.records.RecordStore;
+import io.curie.storage.KeyRange;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreSnapshot;
@@ -14,19 +13,36 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A partition's state as Raft snapshot chunks. Postings are left out, because the receiver derives
+ * A partition's rows as Raft snapshot chunks. Postings are left out, because the receiver derives
  * them from the records. A chunk is a section's index, then length-prefixed keys and values.
  */
 final class PartitionSnapshot implements SnapshotSource {
-  /** The sections in order; the order is part of the wire format. */
-  private static final List<StoreTable> SECTIONS =
-      List.of(
-          StoreTable.RECORDS,
-          StoreTable.STREAMS,
-          StoreTable.CHANGES,
-          StoreTable.STAGING,
-          StoreTable.IDEMPOTENCY,
-          StoreTable.METADATA);
+  /** The order is part of the wire format. */
+  private enum Section {
+    GENERATION(StoreTable.METADATA),
+    RECORDS(StoreTable.RECORDS),
+    STAGING(StoreTable.STAGING),
+    STREAMS(StoreTable.STREAMS),
+    CHANGES(StoreTable.CHANGES),
+    IDEMPOTENCY(StoreTable.IDEMPOTENCY),
+    STATE(StoreTable.METADATA);
+
+    final StoreTable table;
+
+    Section(StoreTable table) {
+      this.table = table;
+    }
+
+    byte[] getKeyPrefix(int partition) {
+      return switch (this) {
+        case GENERATION -> RecordStore.getGenerationKey(partition);
+        case STATE -> PartitionState.getMetadataKey(partition);
+        default -> StoreKeys.getPartitionPrefix(partition);
+      };
+    }
+  }
+
+  private static final List<Section> SECTIONS = List.of(Section.values());
 
   /** A chunk is installed in one step, and this many records take about one slice. */
   private static final int MAX_CHUNK_RECORD_COUNT = 24;
@@ -35,7 +51,7 @@ final class PartitionSnapshot implements SnapshotSource {
   private final int partition;
   private final int chunkBytes;
   private int sectionIndex;
-  private byte @Nullable [] lastKey;
+  private byte[] lastKey = {};
 
   PartitionSnapshot(ShardServices services, int partition) {
     this.snapshot = services.store().openSnapshot();
@@ -48,26 +64,29 @@ final class PartitionSnapshot implements SnapshotSource {
     if (!services.records().clearPartitionStep(partition)) {
       return false;
     }
-    for (StoreTable table : SECTIONS.subList(1, SECTIONS.size())) {
-      services.store().deletePrefix(table, getKeyPrefix(table, partition));
+    for (Section section : SECTIONS) {
+      services.store().deletePrefix(section.table, section.getKeyPrefix(partition));
     }
     return true;
   }
 
   static void installChunk(ShardServices services, int partition, byte[] chunk) {
+    RecordStore records = services.records();
     var reader = new ByteReader(chunk);
-    StoreTable table = SECTIONS.get(reader.readByte());
+    Section section = SECTIONS.get(reader.readByte());
     while (reader.hasRemaining()) {
       byte[] key = reader.readBytes();
       byte[] value = reader.readBytes();
-      if (table == StoreTable.RECORDS) {
-        CrdtRecord record = CrdtRecord.fromBytes(value);
-        services.records().put(partition, RecordKey.fromBytes(key), CrdtRecord.EMPTY, record);
-        if (record.isErased()) {
-          services.purges().add(partition);
+      switch (section) {
+        case GENERATION -> records.installGeneration(partition, value);
+        case RECORDS -> {
+          boolean isErased = records.installRecordRow(partition, key, value);
+          if (isErased) {
+            services.purges().add(partition);
+          }
         }
-      } else {
-        services.store().put(table, key, value);
+        case STAGING -> records.installStagingRow(partition, key, value);
+        default -> services.store().put(section.table, key, value);
       }
     }
   }
@@ -78,11 +97,9 @@ final class PartitionSnapshot implements SnapshotSource {
       return null;
     }
     var chunk = new ByteWriter(chunkBytes).writeByte(sectionIndex);
-    StoreTable table = SECTIONS.get(sectionIndex);
-    boolean isFull = table == StoreTable.RECORDS ? copyRecords(chunk) : copyRows(table, chunk);
-    if (!isFull) {
+    if (copyRows(SECTIONS.get(sectionIndex), chunk)) {
       sectionIndex++;
-      lastKey = null;
+      lastKey = new byte[0];
     }
     return chunk.toByteArray();
   }
@@ -92,38 +109,19 @@ final class PartitionSnapshot implements SnapshotSource {
     snapshot.close();
   }
 
-  private boolean copyRecords(ByteWriter chunk) {
-    RecordKey after = lastKey == null ? null : RecordKey.fromBytes(lastKey);
-    try (var cursor = new RecordCursor(snapshot, partition, null, after)) {
-      for (int recordCount = 0;
-          chunk.size() < chunkBytes && recordCount < MAX_CHUNK_RECORD_COUNT;
-          recordCount++) {
+  /** Fills {@code chunk}, and returns true if {@code section} has ended. */
+  private boolean copyRows(Section section, ByteWriter chunk) {
+    int maxRowCount = section == Section.RECORDS ? MAX_CHUNK_RECORD_COUNT : Integer.MAX_VALUE;
+    KeyRange range = KeyRange.ofPrefix(section.getKeyPrefix(partition)).startAfter(lastKey);
+    try (StoreCursor cursor = range.openCursor(snapshot, section.table, false)) {
+      for (int rowCount = 0; rowCount < maxRowCount && chunk.size() < chunkBytes; rowCount++) {
         if (!cursor.next()) {
-          return false;
+          return true;
         }
-        lastKey = cursor.getKey().toBytes();
-        chunk.writeBytes(lastKey).writeBytes(cursor.getRecord().toBytes());
-      }
-    }
-    return true;
-  }
-
-  private boolean copyRows(StoreTable table, ByteWriter chunk) {
-    byte[] prefix = getKeyPrefix(table, partition);
-    byte[] start = lastKey == null ? prefix : StoreKeys.getSuccessor(lastKey);
-    try (StoreCursor cursor =
-        snapshot.openCursor(table, start, StoreKeys.getPrefixEnd(prefix), false)) {
-      while (chunk.size() < chunkBytes && cursor.next()) {
         lastKey = cursor.getKey();
         chunk.writeBytes(lastKey).writeBytes(cursor.getValue());
       }
     }
-    return chunk.size() >= chunkBytes;
-  }
-
-  private static byte[] getKeyPrefix(StoreTable table, int partition) {
-    return table == StoreTable.METADATA
-        ? PartitionState.getMetadataKey(partition)
-        : StoreKeys.getPartitionPrefix(partition);
+    return false;
   }
 }

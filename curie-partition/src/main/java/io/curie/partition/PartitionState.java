@@ -78,9 +78,10 @@ final class PartitionState {
     ByteReader saved = row == null ? null : new ByteReader(row);
     deltas = new DeltaLog(store, partition, tuning.chunkBytes(), saved);
     changes = new ChangeIndex(store, partition, tuning, deltas, saved);
-    rows = new StagedRows(store, records, partition, deltas, changes, this::writeRecord, saved);
+    rows =
+        new StagedRows(
+            records, partition, tuning.chunkBytes(), deltas, changes, new RowEffects(), saved);
     idempotency = new IdempotencyTable(store, partition, saved);
-    feed = new ChangeFeed(store, partition, tuning);
     catchUpSource = new CatchUpSource(environment, services.work(), services.rowWindows());
     if (saved != null) {
       lastWriteEpoch = saved.readVarLong();
@@ -90,6 +91,7 @@ final class PartitionState {
         setEpoch(savedEpoch);
       }
     }
+    feed = new ChangeFeed(store, partition, tuning, saved);
   }
 
   static byte[] getMetadataKey(int partition) {
@@ -102,9 +104,9 @@ final class PartitionState {
     changes.save(writer);
     rows.save(writer);
     idempotency.save(writer);
-    feed.save();
     writer.writeVarLong(lastWriteEpoch).writeVarLong(restartSequence);
     writer.writeNullable(epoch, Epoch::encode);
+    feed.save(writer);
     store.put(StoreTable.METADATA, getMetadataKey(partition), writer.toByteArray());
   }
 
@@ -211,7 +213,8 @@ final class PartitionState {
         }
       }
       case Command.StageRows stage -> rows.stage(stage.chunk());
-      case Command.ApplyRows(int keyCount) -> rows.applyNextRows(keyCount);
+      case Command.StageVersion1Rows stage -> rows.stageVersion1(stage.chunk());
+      case Command.ApplyRows step -> rows.runStep(step.keyCount());
       case Command.PruneBacklog prune -> changes.prune(prune.acknowledged(), prune.delivered());
       case Command.PruneFloors prune -> pruneFloors(prune);
       case Command.RotateIdempotency _ -> idempotency.rotate();
@@ -226,7 +229,7 @@ final class PartitionState {
     Outcome outcome = outcomes.find(id.slot());
     if (outcome == null) {
       ReadContext context = write.context();
-      CrdtRecord before = readForUpdate(write.key());
+      CrdtRecord before = rows.readForUpdate(write.key());
       if (context != null && before.isBehind(context, deltas.getAppliedSequences())) {
         purgeIfErased(before);
         // Not recorded, so that a retry succeeds once the changes have arrived.
@@ -257,7 +260,7 @@ final class PartitionState {
             Objects.requireNonNull(epoch).actor(),
             partition,
             environment.cluster().partitionCount());
-    CrdtRecord before = readForUpdate(key);
+    CrdtRecord before = rows.readForUpdate(key);
     evaluate(key, before, BranchHistory.fromRecord(before).append(branch), null, 0);
     if (start.mayFollowRollback()) {
       restartSequence = branch.firstSequence();
@@ -299,24 +302,24 @@ final class PartitionState {
     List<Pin> newPins = new ArrayList<>(next.pins());
     newPins.removeIf(pin -> catchUpSource.isListed(pin.catchUpId()));
     newPins.sort(Comparator.comparingLong(Pin::epoch));
-    for (Pin pin : newPins) {
-      admitDeltas(pin.vector());
-      catchUpSource.addPinnedState(
-          pin.catchUpId(), new PinnedState(store, partition, deltas, changes));
-    }
     CatchUp admitted = findAdmittedCatchUp(next);
+    long admittedEpoch = admitted == null ? Long.MAX_VALUE : admitted.admittedEpoch();
+    newPins.stream().filter(pin -> pin.epoch() < admittedEpoch).forEach(this::advanceToPin);
     CatchUp listed = next.catchUp();
     if (admitted != null) {
       admitDeltas(admitted.vectorBefore());
       rows.admit(admitted.id());
+      feed.publish();
     } else if (listed == null || !listed.isAdmitted()) {
       long id = listed == null ? 0 : listed.id();
       if (id != rows.getCatchUpId() && rows.getTransfer().getByteCount() > 0) {
-        // The aborted rows are never joined, so it is unknown whether they name an erased key.
+        feed.discardPrepared();
+        // Rows of format version 1 are never joined, so they may name an erased key.
         purges.add(partition);
       }
       rows.expect(id, listed == null ? 0 : listed.pinId());
     }
+    newPins.stream().filter(pin -> pin.epoch() >= admittedEpoch).forEach(this::advanceToPin);
     admittedDeltas.addAll(deltas.admit(next.vector()));
     if (!next.closedActors().equals(getClosedActors())
         && deltas.dropUnapplied(next.closedActors())) {
@@ -324,6 +327,14 @@ final class PartitionState {
       purges.add(partition);
     }
     setEpoch(next);
+  }
+
+  private void advanceToPin(Pin pin) {
+    admitDeltas(pin.vector());
+    if (!rows.hasUnjoinedRows()) {
+      catchUpSource.addPinnedState(
+          pin.catchUpId(), new PinnedState(store, partition, deltas, changes));
+    }
   }
 
   /**
@@ -354,20 +365,15 @@ final class PartitionState {
   }
 
   private void mergeDelta(RecordKey key, Delta delta) {
-    applyDelta(key, readForUpdate(key), delta);
+    applyDelta(key, rows.readForUpdate(key), delta);
   }
 
   private void pruneFloors(Command.PruneFloors prune) {
     for (RecordKey key : prune.keys()) {
-      CrdtRecord before = readForUpdate(key);
-      records.put(
-          partition, key, before, FloorPruner.prune(before, prune.owner(), prune.seenByOwner()));
+      rows.readForUpdate(key);
+      records.transform(
+          partition, key, record -> FloorPruner.prune(record, prune.owner(), prune.seenByOwner()));
     }
-  }
-
-  private CrdtRecord readForUpdate(RecordKey key) {
-    rows.applyRow(key);
-    return records.get(partition, key);
   }
 
   /** A change to an erased record has no effect, but it brings field data into the logs. */
@@ -378,18 +384,27 @@ final class PartitionState {
   }
 
   private void applyDelta(RecordKey key, CrdtRecord before, Delta delta) {
-    CrdtRecord after = records.apply(partition, key, before, delta);
+    CrdtRecord after = rows.applyDelta(key, before, delta);
     purgeIfErased(after);
     if (!after.equals(before)) {
       feed.append(key);
     }
   }
 
-  private void writeRecord(RecordKey key, CrdtRecord before, CrdtRecord after) {
-    purgeIfErased(after);
-    if (!after.equals(before)) {
-      records.put(partition, key, before, after);
+  private final class RowEffects implements StagedRows.Listener {
+    @Override
+    public void onChanged(RecordKey key) {
       feed.append(key);
+    }
+
+    @Override
+    public void onPrepared(RecordKey key) {
+      feed.prepare(key);
+    }
+
+    @Override
+    public void onErasedRecord() {
+      purges.add(partition);
     }
   }
 }

@@ -32,7 +32,7 @@ final class PartitionStateTest {
         new PartitionState(
             new ShardServices(environment, store, records, null, null, null, null, null, null), 0);
     state.apply(new Command.Advance(createEpoch(1, createCatchUp(CATCH_UP_ID, 0))));
-    var end = new Position(0, null, true, true);
+    var end = new Position(0, null, false, true);
     state.apply(
         new Command.StageRows(
             new RowChunk(

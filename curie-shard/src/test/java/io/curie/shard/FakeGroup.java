@@ -9,7 +9,6 @@ import io.curie.partition.WriteCommand;
 import io.curie.partition.WriteResult;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
-import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
 import java.time.Duration;
@@ -28,9 +27,6 @@ final class FakeGroup {
   final List<Integer> nodes;
   private final List<RecordKey> changes = new ArrayList<>();
   private final Map<List<?>, Outcome> outcomes = new HashMap<>();
-
-  /** Records that are admitted but neither stored nor indexed yet, as during a catch-up. */
-  final Map<RecordKey, CrdtRecord> unappliedRecords = new HashMap<>();
 
   long oldestChangePosition;
 
@@ -132,7 +128,7 @@ final class FakeGroup {
 
     @Override
     public CrdtRecord getRecord(RecordKey key) {
-      return unappliedRecords.getOrDefault(key, getRecords(node).get(id, key));
+      return getRecords(node).get(id, key);
     }
 
     @Override
@@ -146,25 +142,8 @@ final class FakeGroup {
     }
 
     @Override
-    public boolean tryAcquireCheck() {
-      return site.remainingCheckCount-- > 0;
-    }
-
-    @Override
-    public boolean mayHaveStalePostings(RecordKey key) {
-      return isIndexing();
-    }
-
-    @Override
-    public boolean isIndexing() {
-      return !unappliedRecords.isEmpty();
-    }
-
-    @Override
     public RecordBatch scanRecords(String table, RecordKey after, int limit) {
-      RecordBatch stored = getRecords(node).scan(id, table, after, limit);
-      List<RecordKey> keys = stored.records().stream().map(KeyedRecord::key).toList();
-      return RecordBatch.load(keys, stored.isLast(), limit, this::getRecord);
+      return getRecords(node).scan(id, table, after, limit);
     }
 
     @Override

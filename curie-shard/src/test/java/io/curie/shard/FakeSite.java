@@ -58,7 +58,6 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   final Set<List<Integer>> damagedReplicas = new HashSet<>();
 
   double lossProbability;
-  int remainingCheckCount = Integer.MAX_VALUE;
   double duplicateProbability;
   double leadershipLossProbability;
   VersionVector remoteEpochs = VersionVector.EMPTY;

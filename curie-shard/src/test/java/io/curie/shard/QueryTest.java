@@ -3,8 +3,6 @@ package io.curie.shard;
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.crdt.CrdtRecord;
-import io.curie.crdt.RecordKey;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
@@ -179,64 +177,6 @@ final class QueryTest {
         .isEqualTo(ErrorCode.NO_QUORUM);
     assertThat(site.executeFailing(new Request.Scan(TABLE, 1000, null, null)))
         .isEqualTo(ErrorCode.NO_QUORUM);
-  }
-
-  @Test
-  void stalePostingsAreSkippedWhileIndexing() {
-    FakeSite site = createSite(3, 1, 8);
-    List<String> expected = listKeysInIndexOrder(IS_OPEN);
-    for (String key : expected.subList(0, 30)) {
-      site.groups
-          .get(site.getPartition(key))
-          .unappliedRecords
-          .put(RecordKey.of(TABLE, key), CrdtRecord.EMPTY);
-    }
-
-    var page = site.execute(createQuery(OPEN, Order.ASCENDING, 10, null), Response.QueryPage.class);
-
-    assertThat(page.indexing()).isTrue();
-    assertThat(page.keys()).isEqualTo(expected.subList(30, 40));
-  }
-
-  @Test
-  void pagesBeyondTheCheckBudgetOmitPendingHitsButNeverReturnStaleOnes() {
-    FakeSite site = createSite(3, 1, 8);
-    List<String> keys = listKeysInIndexOrder(IS_OPEN);
-    List<String> matching = keys.subList(200, keys.size());
-    for (String key : keys.subList(0, 200)) {
-      site.groups
-          .get(site.getPartition(key))
-          .unappliedRecords
-          .put(RecordKey.of(TABLE, key), CrdtRecord.EMPTY);
-    }
-    Request.Query query = createQuery(OPEN, Order.ASCENDING, 1000, null);
-
-    var complete = site.execute(query, Response.QueryPage.class);
-    site.remainingCheckCount = 250;
-    var partial = site.execute(query, Response.QueryPage.class);
-
-    assertThat(complete.keys()).isEqualTo(matching);
-    assertThat(partial.indexing()).isTrue();
-    assertThat(partial.keys()).isNotEmpty().isSubsetOf(matching).hasSizeLessThan(matching.size());
-  }
-
-  @Test
-  void pageThatCanCheckNoHitDoesNotScanItsWholeTerm() {
-    FakeSite site = createSite(3, 1, 8);
-    for (String key : listKeysInIndexOrder(IS_OPEN)) {
-      site.groups
-          .get(site.getPartition(key))
-          .unappliedRecords
-          .put(RecordKey.of(TABLE, key), CrdtRecord.EMPTY);
-    }
-    site.remainingCheckCount = 0;
-
-    var page = site.execute(createQuery(OPEN, Order.ANY, 20, null), Response.QueryPage.class);
-
-    assertThat(page.indexing()).isTrue();
-    assertThat(page.keys()).isEmpty();
-    int refusedCheckCount = -site.remainingCheckCount;
-    assertThat(refusedCheckCount).isBetween(21, 3 * 21);
   }
 
   @Test

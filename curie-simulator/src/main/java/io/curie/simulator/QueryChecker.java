@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs paged queries, paged scans and counts, and checks them against the {@link History}. */
 final class QueryChecker {
-  /** A query misses no change older than this, unless it reports {@code indexing}. */
+  /** A query misses no change older than this. */
   private static final long INDEX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** One value of an indexed field. */
@@ -53,7 +53,7 @@ final class QueryChecker {
     client.submit(
         new Request.Count(Schema.TABLE, term.index(), term.toWhere(), null),
         response -> {
-          if (response instanceof Response.Counts counts && !counts.indexing()) {
+          if (response instanceof Response.Counts counts) {
             int min = listSettledKeys(read, term, true).size();
             int max = keys.size() - listSettledKeys(read, term, false).size();
             if (counts.count() < min || counts.count() > max) {
@@ -127,7 +127,6 @@ final class QueryChecker {
     final Order order = random.chooseElement(List.of(Order.values()));
     final boolean hasRecords = random.nextBoolean();
     final List<String> hits = new ArrayList<>();
-    boolean wasIndexing;
 
     QueryPages(SiteClient client, Term term) {
       this.client = client;
@@ -156,7 +155,6 @@ final class QueryChecker {
 
     void receivePage(Response.QueryPage page) {
       hits.addAll(page.keys());
-      wasIndexing |= page.indexing();
       for (RecordData record : Objects.requireNonNullElse(page.records(), List.<RecordData>of())) {
         history.checkRecord(read, record.key(), record);
         if (!term.value().equals(record.decodeBody().fields().get(term.field()))) {
@@ -170,7 +168,7 @@ final class QueryChecker {
       }
       if (page.cursor() != null) {
         requestPage(page.cursor());
-      } else if (!wasIndexing) {
+      } else {
         for (String key : listSettledKeys(read, term, true)) {
           if (Collections.frequency(hits, key) != 1) {
             throw createViolation(key, "is not returned exactly once");

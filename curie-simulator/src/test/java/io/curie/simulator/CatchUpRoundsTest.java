@@ -66,7 +66,7 @@ final class CatchUpRoundsTest {
   @ParameterizedTest(name = "lossProbability={0}")
   @CsvSource({"0.3, 35", "0.8, 75"})
   void connectedSitesSeeEachOtherThroughoutUnequalRounds(double lossProbability, int minSeconds) {
-    RowObserver rows = splitAndWrite(3, 500);
+    RowObserver rows = splitAndWrite(3, 600);
     ConcurrentClients clients = startClients(1);
     sites.heal();
     sites

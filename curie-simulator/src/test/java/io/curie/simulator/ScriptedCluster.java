@@ -142,7 +142,7 @@ final class ScriptedCluster {
     var query =
         new Request.Query(
             TABLE, INDEX, Where.equal("status", "open"), Order.ANY, 10_000, null, null);
-    if (!(call(site, query) instanceof Response.QueryPage page) || page.indexing()) {
+    if (!(call(site, query) instanceof Response.QueryPage page)) {
       return false;
     }
     List<String> expected = new ArrayList<>(records.keySet());

@@ -115,10 +115,8 @@ final class IndexChecker {
             query);
       }
     }
-    if (pages.valueStream().noneMatch(page -> page.path("indexing").asBoolean())) {
-      checkCompleteness(query, phase, hitCounts);
-      checkOrder(query, request.path("order").asText(), pages);
-    }
+    checkCompleteness(query, phase, hitCounts);
+    checkOrder(query, request.path("order").asText(), pages);
     hitCounts.keySet().forEach(key -> checkHit(query, new KeyPhase(key, phase)));
   }
 

@@ -115,15 +115,13 @@ final class LookupChecker {
           () -> "only " + allowedKeys + " can have matched during the query",
           lookup);
     }
-    if (!response.path("indexing").asBoolean()) {
-      long count = response.path("count").asLong();
-      findings.check(
-          Promise.INDEX_FRESHNESS,
-          isCount
-              ? requiredKeys.size() <= count && count <= allowedKeys.size()
-              : keys.containsAll(requiredKeys),
-          () -> "the answer must include " + requiredKeys + ", and may include " + allowedKeys,
-          lookup);
-    }
+    long count = response.path("count").asLong();
+    findings.check(
+        Promise.INDEX_FRESHNESS,
+        isCount
+            ? requiredKeys.size() <= count && count <= allowedKeys.size()
+            : keys.containsAll(requiredKeys),
+        () -> "the answer must include " + requiredKeys + ", and may include " + allowedKeys,
+        lookup);
   }
 }

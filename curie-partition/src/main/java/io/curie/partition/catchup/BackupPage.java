@@ -6,12 +6,10 @@ import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.records.KeyedRecord;
-import io.curie.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,17 +37,8 @@ public record BackupPage(
 
   /** Reads the records that follow {@code after}, joined with any admitted {@code stagedRows}. */
   public static BackupPage readVisible(
-      StoreReader reader,
-      int partition,
-      StagedRows stagedRows,
-      VersionVector sequences,
-      @Nullable RecordKey after) {
-    var keys = new TreeSet<RecordKey>();
-    try (KeyCursor cursor = KeyCursor.openStored(reader, partition, after)) {
-      keys.addAll(cursor.listNext(MAX_ROW_COUNT));
-    }
-    keys.addAll(stagedRows.listKeys(after == null ? RecordKey.of("", "") : after, MAX_ROW_COUNT));
-    Iterator<RecordKey> remainingKeys = keys.iterator();
+      StagedRows stagedRows, VersionVector sequences, @Nullable RecordKey after) {
+    Iterator<RecordKey> remainingKeys = stagedRows.listKeys(after, MAX_ROW_COUNT).iterator();
     return read(
         sequences,
         VersionVector.EMPTY,

@@ -15,24 +15,14 @@ import io.curie.runtime.work.WorkScheduler;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Drives one round of a catch-up on a partition's leader: requests its rows, then has them applied.
- */
+/** Drives one round of a catch-up on a partition's leader: requests its rows. */
 public final class CatchUpReceiver {
   /** Appends to the partition's log. Each callback runs when its entry is applied. */
   public interface Proposer {
     void proposeStage(RowChunk chunk, Runnable onApplied);
-
-    void proposeApplyRows(int keyCount, Runnable onApplied);
   }
 
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
-
-  /** Entries that wait for an fsync at a time, which hides its latency. */
-  private static final int PIPELINE_DEPTH = 4;
-
-  /** Keys applied per entry. A request that arrives meanwhile waits for all of them. */
-  private static final int STEP_KEY_COUNT = 32;
 
   private static final int CHUNKS_PER_ACKNOWLEDGMENT = 8;
 
@@ -51,7 +41,6 @@ public final class CatchUpReceiver {
   private long remainingRowCount = -1;
   private int pendingChunkCount;
   private int unacknowledgedChunkCount;
-  private int applyEntryCount;
   private boolean isPinLost;
 
   /**
@@ -102,7 +91,8 @@ public final class CatchUpReceiver {
       case TRANSFERRING ->
           remainingRowCount < 0 ? 0 : rowCount / (rowCount + remainingRowCount + 1.0);
       case APPLYING -> rows.getAppliedFraction();
-      case STAGED, IDLE -> 1;
+      case DISCARDING -> 0;
+      case SWEEPING, STAGED, IDLE -> 1;
     };
   }
 
@@ -146,22 +136,6 @@ public final class CatchUpReceiver {
     // Acknowledgments wait for background time too, so a busy receiver slows its source.
     work.submit(
         WorkClass.CATCH_UP_RECEIVE, () -> proposer.proposeStage(chunk, this::recordStagedChunk));
-  }
-
-  /** Keeps the pipeline of entries that apply admitted rows full. */
-  public void applyRows() {
-    while (rows.getPhase() == StagedRows.Phase.APPLYING && applyEntryCount < PIPELINE_DEPTH) {
-      applyEntryCount++;
-      work.submit(
-          WorkClass.WRITE_BACK,
-          () ->
-              proposer.proposeApplyRows(
-                  STEP_KEY_COUNT,
-                  () -> {
-                    applyEntryCount--;
-                    applyRows();
-                  }));
-    }
   }
 
   private void recordStagedChunk() {

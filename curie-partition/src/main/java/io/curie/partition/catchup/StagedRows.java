@@ -1,6 +1,7 @@
 package io.curie.partition.catchup;
 
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -8,119 +9,109 @@ import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.records.PreparedRecords;
+import io.curie.records.RecordJoin;
 import io.curie.records.RecordStore;
 import io.curie.storage.Store;
-import io.curie.storage.StoreCursor;
-import io.curie.storage.StoreKeys;
-import io.curie.storage.StoreTable;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The catch-up that a partition receives. Part of the replicated state.
  *
- * <p>Rows are staged in key order and are invisible until an epoch admits them. They are then
- * applied lazily: in key order in the background, and for a single key before any other change to
- * it. A join must happen once, so a row applied ahead of the background becomes a marker.
- *
- * <p>Row in {@link StoreTable#STAGING}: the partition and the key. Its value is the sequences of
- * its pin and the diff, or empty for a marker.
+ * <p>Staging joins each row into a hidden, {@linkplain PreparedRecords prepared} version of its
+ * record. These versions behave as a second replica whose causal context also covers the pins: a
+ * delta that the partition applies meanwhile reaches them unless a pin has it already. So the
+ * admission only makes them visible.
  */
 public final class StagedRows {
-  /** The phases, in order. Their names are stored. */
+  /** The phases, in order. */
   public enum Phase {
+    /** The prepared versions of an aborted catch-up are being removed. */
+    DISCARDING,
     IDLE,
     TRANSFERRING,
+    /** See {@link FullSyncSweep}. */
+    SWEEPING,
     STAGED,
+    /** The rows are visible, and are being written back. */
     APPLYING
   }
 
-  /** Receives the result of a join. */
-  public interface RecordWriter {
-    void write(RecordKey key, CrdtRecord before, CrdtRecord after);
+  /** Receives the effects of a catch-up on anything but the records and the change index. */
+  public interface Listener {
+    /** The visible record of {@code key} has changed. */
+    void onChanged(RecordKey key);
+
+    /** The admission may change the record of {@code key}. */
+    void onPrepared(RecordKey key);
+
+    /** A row has erased a record, or has brought data of an erased one. */
+    void onErasedRecord();
   }
 
-  /** 64 KiB: 6% false positives at 30 million keys in 1,024 partitions. */
-  private static final int FILTER_BITS_LOG = 19;
+  private static final byte[] EMPTY_DIFF = RecordDiff.EMPTY.toBytes();
 
-  private static final byte[] MARKER = {};
+  /** Stands where format version 1 has the name of the phase. */
+  private static final String VERSION_2_MARKER = "";
 
   private final Store store;
   private final RecordStore records;
   private final int partition;
   private final DeltaLog deltas;
   private final ChangeIndex changes;
-  private final RecordWriter recordWriter;
-  private Phase phase = Phase.IDLE;
+  private final Listener listener;
+  private final FullSyncSweep sweep;
   private long catchUpId;
   private long appliedCatchUpId;
   private Transfer transfer = new Transfer();
-  private VersionVector fullSyncSequences = VersionVector.EMPTY;
-
-  /** The partition's sequences just before the admission. */
-  private VersionVector localSequences = VersionVector.EMPTY;
-
-  private @Nullable RecordKey lastAppliedKey;
+  private boolean isAdmitted;
   private long appliedKeyCount;
-
-  /**
-   * The hashes of the keys with a row; null in a full sync, or if reopened after the first chunk.
-   */
-  private @Nullable BitSet keyFilter;
+  private @Nullable Version1Rows version1Rows;
 
   /** Opens the state from what {@link #save} wrote to {@code saved}, or idle if that is null. */
   public StagedRows(
-      Store store,
       RecordStore records,
       int partition,
+      int chunkBytes,
       DeltaLog deltas,
       ChangeIndex changes,
-      RecordWriter recordWriter,
+      Listener listener,
       @Nullable ByteReader saved) {
-    this.store = store;
     this.records = records;
     this.partition = partition;
     this.deltas = deltas;
     this.changes = changes;
-    this.recordWriter = recordWriter;
-    if (saved != null) {
-      String first = saved.readString();
-      boolean isVersion1 = !first.isEmpty();
-      phase = Phase.valueOf(isVersion1 ? first : saved.readString());
-      catchUpId = saved.readLong();
-      appliedCatchUpId = saved.readLong();
-      transfer = isVersion1 ? Transfer.decodeVersion1(saved, catchUpId) : Transfer.decode(saved);
-      fullSyncSequences = isVersion1 ? transfer.getSequences() : VersionVector.decode(saved);
-      localSequences = VersionVector.decode(saved);
-      lastAppliedKey = saved.readNullable(RecordKey::decode);
-      appliedKeyCount = lastAppliedKey == null ? 0 : saved.readVarLong();
-    }
+    this.listener = listener;
+    store = records.getStore();
+    boolean isVersion2 = saved != null && readFields(saved);
+    sweep = new FullSyncSweep(store, partition, chunkBytes, isVersion2 ? saved : null);
   }
 
   public void save(ByteWriter writer) {
-    writer
-        .writeString("")
-        .writeString(phase.name())
-        .writeLong(catchUpId)
-        .writeLong(appliedCatchUpId);
+    writer.writeString(VERSION_2_MARKER).writeLong(catchUpId).writeLong(appliedCatchUpId);
     transfer.encode(writer);
-    fullSyncSequences.encode(writer);
-    localSequences.encode(writer);
-    writer.writeNullable(lastAppliedKey, RecordKey::encode);
-    if (lastAppliedKey != null) {
-      writer.writeVarLong(appliedKeyCount);
-    }
+    writer.writeBoolean(isAdmitted).writeVarLong(appliedKeyCount);
+    sweep.save(writer.writeNullable(version1Rows, Version1Rows::save));
   }
 
   public Phase getPhase() {
-    return phase;
+    if (isAdmitted) {
+      return Phase.APPLYING;
+    }
+    if (records.getWriteBack().isPending(partition)) {
+      return Phase.DISCARDING;
+    }
+    if (catchUpId == 0) {
+      return Phase.IDLE;
+    }
+    if (sweep.isRunning()) {
+      return Phase.SWEEPING;
+    }
+    return transfer.isComplete() ? Phase.STAGED : Phase.TRANSFERRING;
   }
 
-  /** Returns the id of the current catch-up, or 0 while idle. */
+  /** Returns the id of the current catch-up, or 0 if there is none. */
   public long getCatchUpId() {
     return catchUpId;
   }
@@ -133,51 +124,63 @@ public final class StagedRows {
     return transfer;
   }
 
-  /** Overestimates in a full sync, which also visits the keys that have no row. */
+  /** Returns whether admitted {@link Version1Rows} are missing from stored records and indexes. */
+  public boolean hasUnjoinedRows() {
+    return isAdmitted && version1Rows != null;
+  }
+
+  /** Underestimates if rows have changed nothing. */
   double getAppliedFraction() {
     return Math.min(1, appliedKeyCount / (transfer.getRowCount() + 1.0));
   }
 
-  /** Starts to receive {@code id}, or nothing if it is 0, and aborts any other transfer. */
+  /**
+   * Starts to receive {@code pinId} of the catch-up {@code id}, or nothing if they are 0, and
+   * aborts any other catch-up.
+   */
   public void expect(long id, long pinId) {
     if (id != catchUpId) {
-      if (phase == Phase.APPLYING) {
+      if (isAdmitted) {
         throw new IllegalStateException("catchUpId=" + catchUpId + " ended before it was applied");
       }
       deltas.abandonGap();
-      reset();
-      catchUpId = id;
+      changes.abandonJoins();
+      records.getPrepared().discard(partition);
+      reset(id);
+    } else if (version1Rows != null && pinId != transfer.getPinId()) {
+      reset(id);
     }
-    if (pinId != transfer.getPinId()) {
-      transfer.expectPin(pinId);
-      phase = Phase.TRANSFERRING;
-    }
+    transfer.expectPin(pinId);
   }
 
-  /** Stores {@code chunk} if it continues the transfer, and ignores it otherwise. */
+  /** Prepares the rows of {@code chunk} if it continues the transfer, and ignores it otherwise. */
   public void stage(RowChunk chunk) {
-    boolean isFirst = transfer.getByteCount() == 0;
-    if (!transfer.accept(chunk)) {
+    if (version1Rows != null || !accept(chunk)) {
       return;
     }
-    if (isFirst) {
-      deltas.openGap(transfer.getSequences());
-      keyFilter = new BitSet();
-    }
     if (chunk.startsFullSync()) {
-      fullSyncSequences = transfer.getFullSyncSequences();
-      store.deletePrefix(StoreTable.STAGING, StoreKeys.getPartitionPrefix(partition));
-      keyFilter = null;
+      sweep.reset();
     }
     Row.forEachEncoded(
         chunk.rows(),
         (key, diff) -> {
-          store.put(StoreTable.STAGING, getRowKey(key), encodeRow(transfer.getSequences(), diff));
-          if (keyFilter != null) {
-            keyFilter.set(getFilterIndex(key));
+          prepare(key, diff, transfer.getSequences());
+          recordJoin(key);
+          if (transfer.isFullSyncRound()) {
+            sweep.addReceivedKey(key);
           }
         });
-    phase = transfer.isComplete() ? Phase.STAGED : Phase.TRANSFERRING;
+    if (transfer.isFullSyncRound() && transfer.isComplete()) {
+      sweep.start(transfer.getFullSyncSequences());
+    }
+  }
+
+  /** Like {@link #stage}, for a log entry of format version 1. */
+  public void stageVersion1(RowChunk chunk) {
+    if (accept(chunk)) {
+      version1Rows = new Version1Rows(store, partition, transfer, null);
+      Row.forEachEncoded(chunk.rows(), version1Rows::add);
+    }
   }
 
   /** Returns whether {@code chunk} was staged, now or earlier. */
@@ -191,142 +194,164 @@ public final class StagedRows {
 
   /** Makes the staged rows visible. Every earlier admission must be applied. */
   public void admit(long id) {
-    if (phase != Phase.STAGED || id != catchUpId) {
+    if (getPhase() != Phase.STAGED || id != catchUpId) {
       throw new IllegalStateException(
-          "catchUpId=%d is admitted in phase=%s of catchUpId=%d".formatted(id, phase, catchUpId));
+          "catchUpId=%d is admitted in phase=%s of catchUpId=%d"
+              .formatted(id, getPhase(), catchUpId));
     }
-    phase = Phase.APPLYING;
-    localSequences = deltas.getAppliedSequences();
+    isAdmitted = true;
+    if (version1Rows != null) {
+      version1Rows.admit(deltas.getAppliedSequences());
+    }
+    records.getPrepared().publish(partition);
     changes.recordAdmission(transfer);
   }
 
   /** Returns the visible record of {@code key}, without changing any state. */
   public CrdtRecord read(RecordKey key) {
     CrdtRecord stored = records.get(partition, key);
-    byte[] diff = findPendingRow(key);
-    return diff == null ? stored : joinRow(stored, diff);
+    CrdtRecord joined = isAdmitted && version1Rows != null ? version1Rows.join(key, stored) : null;
+    return joined == null ? stored : joined;
   }
 
-  /** Returns false only if the stored record of {@code key} is the visible one. Reads no disk. */
-  public boolean mayHavePendingRow(RecordKey key) {
-    return phase == Phase.APPLYING
-        && (lastAppliedKey == null || key.compareTo(lastAppliedKey) > 0)
-        && (keyFilter == null || keyFilter.get(getFilterIndex(key)));
+  /** Like {@link #read}, but makes that the stored record. It must precede each change to it. */
+  public CrdtRecord readForUpdate(RecordKey key) {
+    CrdtRecord stored = records.get(partition, key);
+    Version1Rows rows = isAdmitted ? version1Rows : null;
+    CrdtRecord joined = rows == null ? null : rows.join(key, stored);
+    if (rows == null || joined == null) {
+      return stored;
+    }
+    rows.markJoined(key);
+    changes.recordJoin(key, catchUpId, transfer.getSequences());
+    if (joined.isErased()) {
+      listener.onErasedRecord();
+    }
+    if (!joined.equals(stored)) {
+      records.put(partition, key, stored, joined);
+      listener.onChanged(key);
+    }
+    return joined;
   }
 
-  /** Applies the pending row of {@code key}, if any. It must precede each change to the key. */
-  public void applyRow(RecordKey key) {
-    byte[] diff = findPendingRow(key);
-    if (diff != null) {
-      join(key, records.get(partition, key), diff);
-      store.put(StoreTable.STAGING, getRowKey(key), MARKER);
+  /** Applies {@code delta} as {@link RecordStore#apply} does, but once to each version. */
+  public CrdtRecord applyDelta(RecordKey key, CrdtRecord before, Delta delta) {
+    if (isAdmitted || !delta.getDot().isCoveredBy(transfer.getReceivedSequences(key))) {
+      return records.apply(partition, key, before, delta);
+    }
+    // The key may have no row, if the source has deleted the record since.
+    listener.onPrepared(key);
+    recordJoin(key);
+    return records.getPrepared().applyToCurrent(partition, key, before, delta);
+  }
+
+  /** Returns whether {@link #runStep} has work. */
+  public boolean hasSteps() {
+    return isAdmitted || sweep.isRunning() || records.getWriteBack().isPending(partition);
+  }
+
+  /** Loads what the steps over the next {@code keyCount} keys read, then runs {@code onLoaded}. */
+  public void prefetchSteps(int keyCount, Runnable onLoaded) {
+    if (sweep.isRunning()) {
+      sweep.prefetch(keyCount, onLoaded);
+    } else {
+      records.getWriteBack().prefetch(partition, keyCount, onLoaded);
     }
   }
 
-  /** Applies the next {@code keyCount} keys, and becomes idle after the last one. */
-  public void applyNextRows(int keyCount) {
-    if (phase != Phase.APPLYING) {
+  /** Sweeps, writes back or discards the next {@code keyCount} keys. */
+  public void runStep(int keyCount) {
+    if (sweep.isRunning()) {
+      for (RecordKey key : sweep.listNextAbsentKeys(keyCount)) {
+        prepare(key, EMPTY_DIFF, sweep.getSequences());
+      }
       return;
     }
-    NavigableMap<RecordKey, byte[]> pending = readRows(lastAppliedKey, keyCount);
-    if (transfer.isFullSync()) {
-      try (KeyCursor cursor = KeyCursor.openStored(store, partition, lastAppliedKey)) {
-        cursor.listNext(keyCount).forEach(key -> pending.putIfAbsent(key, encodeEmptyRow()));
-      }
-    }
-    // Each list is complete only up to its own last key, and so up to the merged list's n-th.
-    while (pending.size() > keyCount) {
-      pending.pollLastEntry();
-    }
-    pending.forEach(
-        (key, diff) -> {
-          if (diff.length > 0) {
-            // Reading past the cache keeps the records of live requests in it.
-            join(key, RecordStore.read(store, partition, key), diff);
-          }
-        });
-    if (pending.size() == keyCount) {
-      lastAppliedKey = pending.lastKey();
+    records.getWriteBack().writeNext(partition, keyCount);
+    if (isAdmitted) {
       appliedKeyCount += keyCount;
-    } else {
-      appliedCatchUpId = catchUpId;
-      reset();
-    }
-  }
-
-  /** Returns the next {@code limit} keys after {@code after} that have a row or a marker. */
-  public List<RecordKey> listKeys(RecordKey after, int limit) {
-    return List.copyOf(readRows(after, limit).keySet());
-  }
-
-  private void join(RecordKey key, CrdtRecord before, byte[] row) {
-    recordWriter.write(key, before, joinRow(before, row));
-    if (!transfer.isFullSync()) {
-      changes.recordJoin(key, catchUpId, transfer.getSuppliedSequences(localSequences));
-    }
-  }
-
-  private CrdtRecord joinRow(CrdtRecord local, byte[] row) {
-    var reader = new ByteReader(row);
-    VersionVector pinSequences = VersionVector.decode(reader);
-    return local.join(localSequences, RecordDiff.fromBytes(reader.readBytes()), pinSequences);
-  }
-
-  private static byte[] encodeRow(VersionVector pinSequences, byte[] diff) {
-    var writer = new ByteWriter();
-    pinSequences.encode(writer);
-    return writer.writeBytes(diff).toByteArray();
-  }
-
-  private byte[] encodeEmptyRow() {
-    return encodeRow(fullSyncSequences, RecordDiff.EMPTY.toBytes());
-  }
-
-  private byte @Nullable [] findPendingRow(RecordKey key) {
-    if (!mayHavePendingRow(key)) {
-      return null;
-    }
-    byte[] diff = store.get(StoreTable.STAGING, getRowKey(key));
-    if (diff == null) {
-      return transfer.isFullSync() ? encodeEmptyRow() : null;
-    }
-    return diff.length == 0 ? null : diff;
-  }
-
-  /** Returns the encoded diffs and the markers of the next {@code limit} keys. */
-  private NavigableMap<RecordKey, byte[]> readRows(@Nullable RecordKey after, int limit) {
-    NavigableMap<RecordKey, byte[]> rows = new TreeMap<>();
-    byte[] prefix = StoreKeys.getPartitionPrefix(partition);
-    byte[] start = after == null ? prefix : StoreKeys.getSuccessor(getRowKey(after));
-    try (StoreCursor cursor =
-        store.openCursor(StoreTable.STAGING, start, StoreKeys.getPrefixEnd(prefix), false)) {
-      while (rows.size() < limit && cursor.next()) {
-        byte[] rowKey = cursor.getKey();
-        rows.put(
-            RecordKey.fromBytes(Arrays.copyOfRange(rowKey, prefix.length, rowKey.length)),
-            cursor.getValue());
+      if (version1Rows == null
+          ? !records.getWriteBack().isPending(partition)
+          : version1Rows.joinNext(keyCount, this::readForUpdate)) {
+        appliedCatchUpId = catchUpId;
+        reset(0);
       }
     }
-    return rows;
   }
 
-  private byte[] getRowKey(RecordKey key) {
-    return StoreKeys.concatenate(StoreKeys.getPartitionPrefix(partition), key.toBytes());
-  }
-
-  private void reset() {
-    if (phase != Phase.IDLE) {
-      store.deletePrefix(StoreTable.STAGING, StoreKeys.getPartitionPrefix(partition));
+  /**
+   * Returns the next {@code limit} keys after {@code after} for which {@link #read} may have data.
+   */
+  List<RecordKey> listKeys(@Nullable RecordKey after, int limit) {
+    if (version1Rows != null) {
+      return version1Rows.listAllKeys(after, limit);
     }
-    phase = Phase.IDLE;
-    catchUpId = 0;
-    transfer = new Transfer();
-    lastAppliedKey = null;
-    appliedKeyCount = 0;
-    keyFilter = null;
+    try (KeyCursor cursor = KeyCursor.openStored(store, partition, after)) {
+      return cursor.listNext(limit);
+    }
   }
 
-  private static int getFilterIndex(RecordKey key) {
-    return (key.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - FILTER_BITS_LOG);
+  private boolean accept(RowChunk chunk) {
+    boolean isFirst = transfer.getByteCount() == 0;
+    if (getPhase() != Phase.TRANSFERRING || !transfer.accept(chunk)) {
+      return false;
+    }
+    if (isFirst) {
+      deltas.openGap(transfer.getSequences());
+    }
+    return true;
+  }
+
+  private void prepare(RecordKey key, byte[] diff, VersionVector sourceSequences) {
+    VersionVector sequences = deltas.getAppliedSequences().max(transfer.getStagedSequences(key));
+    PreparedRecords.JoinResult result =
+        records
+            .getPrepared()
+            .join(partition, key, new RecordJoin(sequences, diff, sourceSequences));
+    if (result.record().isErased()) {
+      listener.onErasedRecord();
+    }
+    if (result.isChanged()) {
+      listener.onPrepared(key);
+    }
+  }
+
+  private void recordJoin(RecordKey key) {
+    if (!transfer.isFullSync()) {
+      changes.recordJoin(
+          key, catchUpId, transfer.getSuppliedSequences(deltas.getAppliedSequences()));
+    }
+  }
+
+  /** Returns whether {@code saved} has format version 2. */
+  private boolean readFields(ByteReader saved) {
+    String version1Phase = saved.readString();
+    catchUpId = saved.readLong();
+    appliedCatchUpId = saved.readLong();
+    if (version1Phase.equals(VERSION_2_MARKER)) {
+      transfer = Transfer.decode(saved);
+      isAdmitted = saved.readBoolean();
+      appliedKeyCount = saved.readVarLong();
+      version1Rows =
+          saved.readNullable(input -> new Version1Rows(store, partition, transfer, input));
+      return true;
+    }
+    transfer = Transfer.decodeVersion1(saved, catchUpId);
+    isAdmitted = version1Phase.equals("APPLYING");
+    var rows = new Version1Rows(store, partition, transfer, saved);
+    version1Rows = transfer.getByteCount() == 0 ? null : rows;
+    return false;
+  }
+
+  private void reset(long nextCatchUpId) {
+    if (version1Rows != null) {
+      version1Rows.deleteRows();
+      version1Rows = null;
+    }
+    sweep.reset();
+    catchUpId = nextCatchUpId;
+    transfer = new Transfer();
+    isAdmitted = false;
+    appliedKeyCount = 0;
   }
 }

@@ -77,6 +77,15 @@ public final class Transfer {
     return supplied;
   }
 
+  /**
+   * Like {@link #getStagedSequences}, with the current pin once its rows have passed {@code key}.
+   */
+  VersionVector getReceivedSequences(RecordKey key) {
+    RecordKey lastKey = position.lastKey();
+    boolean isPassed = position.isEnd() || (lastKey != null && key.compareTo(lastKey) <= 0);
+    return isPassed ? sequences : coverage.getSequences(key);
+  }
+
   Coverage getCoverage() {
     return coverage;
   }

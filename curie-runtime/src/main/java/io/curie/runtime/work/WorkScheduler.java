@@ -54,7 +54,6 @@ public final class WorkScheduler {
   private final Scheduler scheduler;
   private final BooleanSupplier isStoreBehind;
   private final ShareController controller = new ShareController();
-  private final CheckBudget checkBudget = new CheckBudget();
   private final List<ClassQueue> queues =
       Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
   private long virtualNanos;
@@ -146,11 +145,6 @@ public final class WorkScheduler {
   /** Returns the total time of the work of {@code workClass}. */
   public long getWorkNanos(WorkClass workClass) {
     return getQueue(workClass).totalNanos;
-  }
-
-  /** Returns whether the shard has time to check an index hit against its pending row. */
-  public boolean tryAcquireCheck() {
-    return checkBudget.tryAcquire(clock.getMonotonicNanos(), getShare());
   }
 
   @SuppressWarnings("EnumOrdinal") // The ordinal only indexes a list in memory.

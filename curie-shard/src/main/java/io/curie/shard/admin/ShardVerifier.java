@@ -65,10 +65,7 @@ public final class ShardVerifier {
     StoreSnapshot snapshot = store.openSnapshot();
     for (int partition : partitions.stream().toArray()) {
       Partition replica = replicas.get(partition);
-      if (!replica.isIndexing()) {
-        tasks.add(
-            new DigestTask(snapshot, partition, replica.getChangePosition(), report.digests()));
-      }
+      tasks.add(new DigestTask(snapshot, partition, replica.getChangePosition(), report.digests()));
     }
     for (IndexDefinition index : indexes.getDefinitions()) {
       if (indexes.isReady(index)) {

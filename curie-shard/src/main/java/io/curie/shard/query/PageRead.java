@@ -38,7 +38,7 @@ final class PageRead {
    *
    * @param cursor null if no row follows
    */
-  record Result(List<Row> rows, @Nullable PageCursor cursor, boolean isIndexing) {}
+  record Result(List<Row> rows, @Nullable PageCursor cursor) {}
 
   /** So few partitions, as after a directory lookup, are not worth a second round. */
   private static final int MAX_SINGLE_GROUP_PARTITION_COUNT = 4;
@@ -57,7 +57,6 @@ final class PageRead {
   private @Nullable IndexHit position;
   private long sizeBytes;
   private int visitedShardCount;
-  private boolean isIndexing;
 
   /** {@code heldBytes} is the size of what the response holds besides this page. */
   PageRead(
@@ -165,7 +164,6 @@ final class PageRead {
         end = partEnd;
       }
       candidates.addAll(part.reply().rows());
-      isIndexing |= part.reply().isIndexing();
     }
     if (parts.size() > 1) {
       candidates.sort(Comparator.comparing(Row::hit, order));
@@ -177,8 +175,7 @@ final class PageRead {
       }
       if (rows.size() == parameters.limit()
           || (!rows.isEmpty() && sizeBytes + row.getSizeBytes() > maxBytes)) {
-        onSuccess.accept(
-            new Result(rows, new PageCursor(unvisited, current, position), isIndexing));
+        onSuccess.accept(new Result(rows, new PageCursor(unvisited, current, position)));
         return;
       }
       rows.add(row);
@@ -190,7 +187,7 @@ final class PageRead {
     if (end != null) {
       siteClient.schedule(Duration.ZERO, this::startRound); // Other events run between the slices.
     } else if (unvisited.isEmpty()) {
-      onSuccess.accept(new Result(rows, null, isIndexing));
+      onSuccess.accept(new Result(rows, null));
     } else {
       current = new BitSet();
       startRound();

@@ -103,7 +103,7 @@ public final class QueryService {
               getKeys(page),
               includesRecords ? getRecords(page) : null,
               cursor,
-              page.isIndexing() || route.isIndexing(),
+              /* indexing= */ false,
               nameSites(route.asOfMillis()));
         });
   }
@@ -165,7 +165,8 @@ public final class QueryService {
     for (ReplicaReply.Group group : counts.groups()) {
       groups.add(new Response.Group(IndexTerms.decodeGroup(group.term()), group.count()));
     }
-    return new Response.Counts(counts.total(), groups, counts.isIndexing(), nameSites(asOfMillis));
+    return new Response.Counts(
+        counts.total(), groups, /* indexing= */ false, nameSites(asOfMillis));
   }
 
   private boolean isLargeSite() {
@@ -173,7 +174,7 @@ public final class QueryService {
   }
 
   private Route createFullRoute() {
-    return new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis(), false);
+    return new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis());
   }
 
   private void readPage(

@@ -53,18 +53,15 @@ public final class SiteCounter {
     final Consumer<ReplicaReply> callback;
     GroupCounts groups = new GroupCounts();
     long total;
-    boolean isIndexing;
 
     Sum(Route route, Reservation reservation, Consumer<ReplicaReply> callback) {
       this.route = route;
       this.reservation = reservation;
       this.callback = callback;
-      isIndexing = route.isIndexing();
     }
 
     @Nullable Failure add(Counts part) {
       total += part.total();
-      isIndexing |= part.isIndexing();
       try {
         part.groups().forEach(group -> groups.add(group.term(), group.count()));
       } catch (CurieException e) {
@@ -74,7 +71,7 @@ public final class SiteCounter {
     }
 
     void complete() {
-      respond(new SiteCounts(Counts.of(total, groups.asMap(), isIndexing), route.asOfMillis(), 0));
+      respond(new SiteCounts(Counts.of(total, groups.asMap()), route.asOfMillis(), 0));
     }
 
     void respond(ReplicaReply reply) {
@@ -152,7 +149,7 @@ public final class SiteCounter {
     putEntry(key, entry);
     count(
         query,
-        new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis(), false),
+        new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis()),
         reply -> {
           entries.remove(key, entry);
           ReplicaReply result = reply;

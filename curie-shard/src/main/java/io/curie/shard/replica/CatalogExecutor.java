@@ -68,14 +68,13 @@ public final class CatalogExecutor {
       Value definitions = readDefinitions(replica);
       current = new Snapshot(replica, definitions, Catalog.computeDigest(definitions));
     }
-    // The change feed lacks the rows of a catch-up until they are applied.
-    snapshot = replica.isIndexing() ? null : current;
+    snapshot = current;
     checkedPosition = replica.getChangePosition();
     return current;
   }
 
   private boolean isUnchanged(Snapshot cached, Partition replica) {
-    if (!cached.source().equals(replica) || replica.isIndexing()) {
+    if (!cached.source().equals(replica)) {
       return false;
     }
     List<RecordKey> changes = replica.readChanges(checkedPosition, MAX_CHECKED_CHANGE_COUNT);

@@ -2,7 +2,6 @@ package io.curie.shard.replica;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
-import io.curie.partition.Partition;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
@@ -44,17 +43,6 @@ public final class QueryExecutor {
   private static final int MAX_SLICE_RECORD_COUNT = 256;
 
   private static final int SCAN_STEP_RECORD_COUNT = 128;
-
-  /** So few hits, as of a lookup by a unique field, are checked regardless of the budget. */
-  private static final int MAX_SELECTIVE_HIT_COUNT = 16;
-
-  /**
-   * A slice that omits hits, and has fewer than one row for this many, ends its partitions, instead
-   * of scanning the whole term.
-   */
-  private static final int MAX_HITS_PER_ROW = 8;
-
-  private static final int SCAN_GROWTH_FACTOR = 4;
 
   private static final byte[] NO_TERM = {};
 
@@ -120,13 +108,10 @@ public final class QueryExecutor {
               indexes
                   .createQuery(query.index(), query.where(), request.partitions())
                   .startCount(query.groupFieldIndex());
-          boolean isIndexing = replicas.isIndexing(request.partitions());
           runSteps(
               count,
               callback,
-              _ ->
-                  callback.accept(
-                      ReplicaReply.Counts.of(count.getTotal(), count.getGroups(), isIndexing)));
+              _ -> callback.accept(ReplicaReply.Counts.of(count.getTotal(), count.getGroups())));
         });
   }
 
@@ -224,13 +209,11 @@ public final class QueryExecutor {
   /** The rows of one reply. */
   private class Slice {
     final ReadPage request;
-    final boolean isIndexing;
     final List<Row> rows = new ArrayList<>();
     long remainingBytes;
 
-    Slice(ReadPage request, boolean isIndexing) {
+    Slice(ReadPage request) {
       this.request = request;
-      this.isIndexing = isIndexing;
       remainingBytes = limits.getMaxSliceBytes(request.partitions());
     }
 
@@ -248,7 +231,7 @@ public final class QueryExecutor {
     }
 
     ReplicaReply finish(@Nullable IndexHit end) {
-      return new ReplicaReply.Page(rows, end, isIndexing);
+      return new ReplicaReply.Page(rows, end);
     }
   }
 
@@ -268,7 +251,7 @@ public final class QueryExecutor {
         KeyLister lister,
         Predicate<CrdtRecord> filter,
         Consumer<ReplicaReply> callback) {
-      super(request, replicas.isIndexing(request.partitions()));
+      super(request);
       this.replicas = replicas;
       this.lister = lister;
       this.filter = filter;
@@ -313,104 +296,58 @@ public final class QueryExecutor {
     }
   }
 
-  /**
-   * The rows of an index page. A hit with a pending catch-up row may no longer match, so it is
-   * checked against its record or, if the shard has no time for that, omitted; the reply then
-   * reports {@code indexing}, which allows missing keys.
-   */
+  /** The rows of an index page. */
   private final class MatchSlice extends Slice {
     final PageSource.Matches source;
     final Replicas replicas;
     final Consumer<ReplicaReply> callback;
-    final boolean needsRecords;
-    int hitCount;
 
     MatchSlice(
         ReadPage request,
         PageSource.Matches source,
         Replicas replicas,
         Consumer<ReplicaReply> callback) {
-      super(request, replicas.isIndexing(request.partitions()));
+      super(request);
       this.source = source;
       this.replicas = replicas;
       this.callback = callback;
-      needsRecords = request.includesRecords() || isIndexing;
     }
 
     void start() {
-      int maxLimit = needsRecords ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT;
-      readHits(request.after(), Math.min(request.limit(), maxLimit));
-    }
-
-    private void readHits(@Nullable IndexHit after, int limit) {
+      int maxLimit = request.includesRecords() ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT;
       IndexQuery query = indexes.createQuery(source.index(), source.where(), request.partitions());
-      IndexPage page = query.startPage(source.order(), after, limit);
+      IndexPage page =
+          query.startPage(source.order(), request.after(), Math.min(request.limit(), maxLimit));
       runSteps(
           page,
           callback,
           isDelayed -> {
-            List<IndexHit> hits = page.getHits();
-            hitCount += hits.size();
-            IndexHit end = page.getEnd();
-            Predicate<CrdtRecord> filter = query.getTermQuery()::matches;
-            if (!needsRecords) {
-              hits.forEach(hit -> rows.add(new Row(hit, null)));
-              callback.accept(finish(end));
+            if (!request.includesRecords()) {
+              page.getHits().forEach(hit -> rows.add(new Row(hit, null)));
+              callback.accept(finish(page.getEnd()));
             } else if (isDelayed) {
               // The records may have changed, and the replicas may be gone.
               readBatcher.read(
-                  request.partitions(),
-                  callback,
-                  current -> {
-                    addHits(hits, end == null, current, filter, true);
-                    return finishAfterHits(end);
-                  });
+                  request.partitions(), callback, current -> readRecords(query, page, current));
             } else {
-              boolean hasOmitted = addHits(hits, end == null, replicas, filter, false);
-              if (!hasOmitted || end == null || isFull()) {
-                callback.accept(finishAfterHits(end));
-              } else if (rows.size() * MAX_HITS_PER_ROW < hitCount) {
-                callback.accept(finish(null));
-              } else {
-                readHits(end, Math.min(SCAN_GROWTH_FACTOR * limit, MAX_SLICE_KEY_COUNT));
-              }
+              callback.accept(readRecords(query, page, replicas));
             }
           });
     }
 
-    /** Adds the hits that match until this slice is full; returns whether it omitted any. */
-    private boolean addHits(
-        List<IndexHit> hits,
-        boolean isLast,
-        Replicas current,
-        Predicate<CrdtRecord> filter,
-        boolean isDelayed) {
-      boolean isSelective = isLast && hits.size() <= MAX_SELECTIVE_HIT_COUNT;
-      boolean mayOmit = isIndexing && !isSelective && !request.includesRecords();
-      if (request.includesRecords()) {
-        hits.forEach(hit -> records.prefetch(hit.partition(), hit.key()));
-      }
-      boolean hasOmitted = false;
-      for (int index = 0; index < hits.size() && !isFull(); index++) {
-        IndexHit hit = hits.get(index);
-        Partition replica = current.get(hit.partition());
-        boolean isPending = replica.mayHaveStalePostings(hit.key());
-        if (isPending && mayOmit && !replica.tryAcquireCheck()) {
-          hasOmitted = true;
-        } else if (isPending || isDelayed || request.includesRecords()) {
-          CrdtRecord record = replica.getRecord(hit.key());
-          if (filter.test(record)) {
-            add(hit, record, current);
-          }
-        } else {
-          rows.add(new Row(hit, null));
+    /** Adds the records of the hits that still match, until this slice is full. */
+    private ReplicaReply readRecords(IndexQuery query, IndexPage page, Replicas current) {
+      page.getHits().forEach(hit -> records.prefetch(hit.partition(), hit.key()));
+      for (IndexHit hit : page.getHits()) {
+        CrdtRecord record = current.get(hit.partition()).getRecord(hit.key());
+        if (query.getTermQuery().matches(record)) {
+          add(hit, record, current);
+        }
+        if (isFull()) {
+          return finish(hit);
         }
       }
-      return hasOmitted;
-    }
-
-    private ReplicaReply finishAfterHits(@Nullable IndexHit end) {
-      return finish(isFull() ? rows.getLast().hit() : end);
+      return finish(page.getEnd());
     }
   }
 }

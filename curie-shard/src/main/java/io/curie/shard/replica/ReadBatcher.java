@@ -25,7 +25,6 @@ public final class ReadBatcher {
   /** The local replicas that one barrier round has found readable. */
   public static final class Replicas {
     private final @Nullable Partition[] replicas;
-    private final BitSet indexing = new BitSet();
 
     private Replicas(int partitionCount) {
       replicas = new Partition[partitionCount];
@@ -35,20 +34,13 @@ public final class ReadBatcher {
       return Objects.requireNonNull(replicas[partition]);
     }
 
-    /** Returns whether the postings of any of {@code partitions} lag behind the records. */
-    public boolean isIndexing(BitSet partitions) {
-      return indexing.intersects(partitions);
-    }
-
-    /** Returns those of {@code partitions} that cannot be read, and updates {@link #isIndexing}. */
+    /** Returns those of {@code partitions} that cannot be read. */
     public BitSet findUnreadable(BitSet partitions) {
       var unreadable = new BitSet();
       for (int id = partitions.nextSetBit(0); id >= 0; id = partitions.nextSetBit(id + 1)) {
         Partition replica = replicas[id];
-        if (replica == null || !replica.isIntact()) {
+        if (replica == null || !replica.isScannable()) {
           unreadable.set(id);
-        } else if (replica.isIndexing()) {
-          indexing.set(id);
         }
       }
       return unreadable;

@@ -61,7 +61,6 @@ public final class TermDirectory {
     int failedPollCount;
     long freshUntilNanos = Long.MIN_VALUE;
     List<Long> asOfMillis = List.of();
-    boolean isIndexing;
 
     Subscription(Assignment source, long nowNanos) {
       this.source = source;
@@ -104,11 +103,9 @@ public final class TermDirectory {
       BitSet partitions = filter.findPartitions(hash);
       partitions.or(unsubscribed);
       Subscription oldest = null;
-      boolean isIndexing = false;
       for (Subscription subscription : subscriptions) {
         if (subscription.scannedPrefixIds.get(prefixId)
             && nowNanos < subscription.freshUntilNanos) {
-          isIndexing |= subscription.isIndexing;
           if (oldest == null || subscription.freshUntilNanos < oldest.freshUntilNanos) {
             oldest = subscription;
           }
@@ -117,8 +114,7 @@ public final class TermDirectory {
         }
       }
       var route =
-          new Route(
-              partitions, oldest == null ? epochs.getAsOfMillis() : oldest.asOfMillis, isIndexing);
+          new Route(partitions, oldest == null ? epochs.getAsOfMillis() : oldest.asOfMillis);
       // A local poll may end during the call, and change the list.
       List.copyOf(subscriptions)
           .forEach(subscription -> pollIfDue(subscription, prefix, prefixId, nowNanos));
@@ -175,7 +171,6 @@ public final class TermDirectory {
     void addTerms(Subscription subscription, ReplicaReply.Terms terms) {
       subscription.failedPollCount = 0;
       subscription.logPosition = terms.logPosition();
-      subscription.isIndexing = terms.isIndexing();
       terms.entries().forEach(filter::add);
       Scan scan = subscription.scan;
       byte[] scanPosition = terms.scanPosition();
@@ -220,7 +215,7 @@ public final class TermDirectory {
       BitSet slices =
           selector.hasLayout() ? selector.getPartitions(environment.address()) : new BitSet();
       if (!slices.get(slice)) {
-        return new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis(), false);
+        return new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis());
       }
       generation = new Generation(slices);
     }

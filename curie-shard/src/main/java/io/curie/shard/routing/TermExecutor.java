@@ -30,13 +30,10 @@ public final class TermExecutor {
   }
 
   public void readTerms(ReadTerms request, Consumer<ReplicaReply> callback) {
-    readBatcher.read(
-        request.partitions(),
-        callback,
-        replicas -> readTerms(request, replicas.isIndexing(request.partitions())));
+    readBatcher.read(request.partitions(), callback, _ -> readTerms(request));
   }
 
-  private ReplicaReply readTerms(ReadTerms request, boolean isIndexing) {
+  private ReplicaReply readTerms(ReadTerms request) {
     List<Long> entries = new ArrayList<>();
     LongConsumer collector =
         entry -> {
@@ -59,6 +56,6 @@ public final class TermExecutor {
       }
     }
     return new ReplicaReply.Terms(
-        entries, log.getEndPosition() + positionOffset, hasGap, scanPosition, isIndexing);
+        entries, log.getEndPosition() + positionOffset, hasGap, scanPosition);
   }
 }

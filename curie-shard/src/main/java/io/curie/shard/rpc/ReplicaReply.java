@@ -55,11 +55,7 @@ public interface ReplicaReply {
       case 7 -> new Found(RecordData.decode(reader));
       case 8 -> new Records(reader.readList(StampedRecord::decode));
       case 9 -> new Checked(reader.readBoolean());
-      case 10 ->
-          new Page(
-              reader.readList(Row::decode),
-              reader.readNullable(IndexHit::decode),
-              reader.readBoolean());
+      case 10 -> new Page(reader.readList(Row::decode), reader.readNullable(IndexHit::decode));
       case 11 -> Counts.decodeFields(reader);
       case 12 ->
           new Changes(
@@ -75,17 +71,13 @@ public interface ReplicaReply {
               reader.readList(ByteReader::readLong),
               reader.readSignedVarLong());
       case 17 ->
-          new Route(
-              CallCodecs.readPartitions(reader),
-              reader.readList(ByteReader::readLong),
-              reader.readBoolean());
+          new Route(CallCodecs.readPartitions(reader), reader.readList(ByteReader::readLong));
       case 18 ->
           new Terms(
               reader.readList(ByteReader::readLong),
               reader.readLong(),
               reader.readBoolean(),
-              reader.readNullable(ByteReader::readBytes),
-              reader.readBoolean());
+              reader.readNullable(ByteReader::readBytes));
       case 20 -> new BackedUp(BackupPage.decode(reader));
       case 21 -> new Confirmed();
       case 22 -> new ErasedKeys(reader.readList(RecordKey::decode));
@@ -221,7 +213,7 @@ public interface ReplicaReply {
    *
    * @param end null if no hit follows {@code rows}
    */
-  record Page(List<Row> rows, @Nullable IndexHit end, boolean isIndexing) implements ReplicaReply {
+  record Page(List<Row> rows, @Nullable IndexHit end) implements ReplicaReply {
     @Override
     public long getSizeBytes() {
       long sizeBytes = 0;
@@ -234,7 +226,6 @@ public interface ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(10).writeList(rows, Row::encode).writeNullable(end, IndexHit::encode);
-      writer.writeBoolean(isIndexing);
     }
   }
 
@@ -252,11 +243,11 @@ public interface ReplicaReply {
   }
 
   /** The count of matching records, and the groups if the request asks for them. */
-  record Counts(long total, List<Group> groups, boolean isIndexing) implements ReplicaReply {
-    public static Counts of(long total, Map<byte[], Long> countsByTerm, boolean isIndexing) {
+  record Counts(long total, List<Group> groups) implements ReplicaReply {
+    public static Counts of(long total, Map<byte[], Long> countsByTerm) {
       List<Group> groups = new ArrayList<>(countsByTerm.size());
       countsByTerm.forEach((term, count) -> groups.add(new Group(term, count)));
-      return new Counts(total, groups, isIndexing);
+      return new Counts(total, groups);
     }
 
     @Override
@@ -270,11 +261,11 @@ public interface ReplicaReply {
     }
 
     private ByteWriter encodeFields(ByteWriter writer) {
-      return writer.writeVarLong(total).writeList(groups, Group::encode).writeBoolean(isIndexing);
+      return writer.writeVarLong(total).writeList(groups, Group::encode);
     }
 
     private static Counts decodeFields(ByteReader reader) {
-      return new Counts(reader.readVarLong(), reader.readList(Group::decode), reader.readBoolean());
+      return new Counts(reader.readVarLong(), reader.readList(Group::decode));
     }
   }
 
@@ -305,14 +296,12 @@ public interface ReplicaReply {
    * The partitions that a query must ask.
    *
    * @param asOfMillis per site, the time up to which its writes have no match in other partitions
-   * @param isIndexing whether the postings of other partitions lag behind their records
    */
-  record Route(BitSet partitions, List<Long> asOfMillis, boolean isIndexing)
-      implements ReplicaReply {
+  record Route(BitSet partitions, List<Long> asOfMillis) implements ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
       CallCodecs.writePartitions(partitions, writer.writeByte(17));
-      CallCodecs.writeLongs(asOfMillis, writer).writeBoolean(isIndexing);
+      CallCodecs.writeLongs(asOfMillis, writer);
     }
   }
 
@@ -322,21 +311,14 @@ public interface ReplicaReply {
    * @param hasGap whether entries are missing, so that all scans must start again
    * @param scanPosition where the scan continues, or null at its end
    */
-  record Terms(
-      List<Long> entries,
-      long logPosition,
-      boolean hasGap,
-      byte @Nullable [] scanPosition,
-      boolean isIndexing)
+  record Terms(List<Long> entries, long logPosition, boolean hasGap, byte @Nullable [] scanPosition)
       implements ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
       CallCodecs.writeLongs(entries, writer.writeByte(18))
           .writeLong(logPosition)
           .writeBoolean(hasGap);
-      writer
-          .writeNullable(scanPosition, (position, output) -> output.writeBytes(position))
-          .writeBoolean(isIndexing);
+      writer.writeNullable(scanPosition, (position, output) -> output.writeBytes(position));
     }
   }
 

@@ -81,6 +81,11 @@ public final class MemoryDisk implements Disk {
     return copy;
   }
 
+  /** Adds a durable file, as from a disk image. */
+  public void putFile(String name, byte[] content) {
+    files.put(name, content.clone());
+  }
+
   /** Inverts one byte of a file. */
   public void corrupt(String name, int offset) {
     byte[] content = getContent(name);

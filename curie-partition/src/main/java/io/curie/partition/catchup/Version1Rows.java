@@ -1,0 +1,129 @@
+package io.curie.partition.catchup;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordDiff;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.storage.Store;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a catch-up that format version 1 staged. They are joined after the admission, as that
+ * version did: replicas resume its log from different checkpoints, and must reach the same change
+ * feed.
+ *
+ * <p>Row in {@link StoreTable#STAGING}: the partition and the key. Its value is the diff, or empty
+ * once that is joined.
+ */
+final class Version1Rows {
+  private final Store store;
+  private final int partition;
+  private final byte[] prefix;
+  private final Transfer transfer;
+
+  /** The partition's sequences just before the admission. */
+  private VersionVector localSequences = VersionVector.EMPTY;
+
+  private @Nullable RecordKey lastKey;
+  private long passedKeyCount;
+
+  Version1Rows(Store store, int partition, Transfer transfer, @Nullable ByteReader saved) {
+    this.store = store;
+    this.partition = partition;
+    this.transfer = transfer;
+    prefix = StoreKeys.getPartitionPrefix(partition);
+    if (saved != null) {
+      localSequences = VersionVector.decode(saved);
+      lastKey = saved.readNullable(RecordKey::decode);
+      passedKeyCount = lastKey == null ? 0 : saved.readVarLong();
+    }
+  }
+
+  void save(ByteWriter writer) {
+    localSequences.encode(writer);
+    writer.writeNullable(lastKey, RecordKey::encode);
+    if (lastKey != null) {
+      writer.writeVarLong(passedKeyCount);
+    }
+  }
+
+  void add(RecordKey key, byte[] diff) {
+    store.insert(StoreTable.STAGING, getRowKey(key), diff);
+  }
+
+  void admit(VersionVector appliedSequences) {
+    localSequences = appliedSequences;
+  }
+
+  /**
+   * Returns {@code stored} joined with the admitted row of {@code key}, or null if none is left.
+   */
+  @Nullable CrdtRecord join(RecordKey key, CrdtRecord stored) {
+    if (lastKey != null && key.compareTo(lastKey) <= 0) {
+      return null;
+    }
+    byte[] row = store.get(StoreTable.STAGING, getRowKey(key));
+    if (row == null ? !transfer.isFullSync() : row.length == 0) {
+      return null;
+    }
+    RecordDiff diff = row == null ? RecordDiff.EMPTY : RecordDiff.fromBytes(row);
+    return stored.join(localSequences, diff, transfer.getSequences());
+  }
+
+  void markJoined(RecordKey key) {
+    store.put(StoreTable.STAGING, getRowKey(key), new byte[0]);
+  }
+
+  /** Passes the next {@code keyCount} keys to {@code joiner}; returns true after the last one. */
+  boolean joinNext(int keyCount, Consumer<RecordKey> joiner) {
+    List<RecordKey> keys =
+        transfer.isFullSync() ? listAllKeys(lastKey, keyCount) : listRowKeys(lastKey, keyCount);
+    keys.forEach(joiner);
+    if (keys.size() < keyCount) {
+      return true;
+    }
+    lastKey = keys.getLast();
+    passedKeyCount += keyCount;
+    return false;
+  }
+
+  /** Returns the next {@code limit} keys after {@code after} that have a record or a row. */
+  List<RecordKey> listAllKeys(@Nullable RecordKey after, int limit) {
+    var keys = new TreeSet<>(listRowKeys(after, limit));
+    try (KeyCursor cursor = KeyCursor.openStored(store, partition, after)) {
+      keys.addAll(cursor.listNext(limit));
+    }
+    return keys.stream().limit(limit).toList();
+  }
+
+  void deleteRows() {
+    store.deletePrefix(StoreTable.STAGING, prefix);
+  }
+
+  private List<RecordKey> listRowKeys(@Nullable RecordKey after, int limit) {
+    List<RecordKey> keys = new ArrayList<>();
+    byte[] start = after == null ? prefix : StoreKeys.getSuccessor(getRowKey(after));
+    try (StoreCursor cursor =
+        store.openCursor(StoreTable.STAGING, start, StoreKeys.getPrefixEnd(prefix), false)) {
+      while (keys.size() < limit && cursor.next()) {
+        byte[] rowKey = cursor.getKey();
+        keys.add(RecordKey.fromBytes(Arrays.copyOfRange(rowKey, prefix.length, rowKey.length)));
+      }
+    }
+    return keys;
+  }
+
+  private byte[] getRowKey(RecordKey key) {
+    return StoreKeys.concatenate(prefix, key.toBytes());
+  }
+}

@@ -1,0 +1,75 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Value;
+import io.curie.simulator.SimulatedNode.ShardDisk;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import io.curie.storage.wal.EndMark;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Starts two sites from the disks that the simulator of release 0.1.0 left when all nodes crashed
+ * during a heal. The replicas of a partition have checkpoints in different phases.
+ *
+ * <p>400 records had {@code visits=1}. During the split site 1 deleted every tenth; it opened the
+ * others and added 1 to them, and site 0 added 10.
+ */
+final class UpgradeDuringHealTest {
+  static List<Path> listImages() throws IOException {
+    try (var files = Files.list(Path.of("src/test/fixtures"))) {
+      return files.sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listImages")
+  void healEndsWithEveryEdit(Path image) throws IOException {
+    var cluster =
+        new SimulatedCluster(1, ClusterSettings.of(2, 3, 4, 1, ScriptedCluster.SMALL_BOUNDS));
+    try (var input = new DataInputStream(new GZIPInputStream(Files.newInputStream(image)))) {
+      for (int site = 0; site < 2; site++) {
+        for (SimulatedNode node : cluster.getNodes(site)) {
+          List<ShardDisk> disks = node.copyDisks();
+          readDisk(input, disks.getFirst());
+          node.restoreDisks(disks);
+        }
+      }
+    }
+    assertThat(cluster.startNodes()).isTrue();
+
+    Map<String, RecordBody> records = new ConvergenceChecker(cluster).awaitConvergence(_ -> null);
+
+    assertThat(records.values())
+        .hasSize(360)
+        .extracting(record -> (Value) record.fields())
+        .containsOnly(Value.from(Map.of("status", "open", "visits", 12)));
+  }
+
+  private static void readDisk(DataInputStream input, ShardDisk disk) throws IOException {
+    for (int fileCount = input.readInt(); fileCount > 0; fileCount--) {
+      disk.log().putFile(input.readUTF(), readBytes(input));
+    }
+    disk.log().resetEndMark(EndMark.ZERO);
+    try (Store store = disk.storage().openStore(Runnable::run)) {
+      while (input.readBoolean()) {
+        store.put(StoreTable.valueOf(input.readUTF()), readBytes(input), readBytes(input));
+      }
+      store.checkpoint(() -> {});
+    }
+  }
+
+  private static byte[] readBytes(DataInputStream input) throws IOException {
+    return input.readNBytes(input.readInt());
+  }
+}
