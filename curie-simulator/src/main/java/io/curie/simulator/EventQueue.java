@@ -18,6 +18,16 @@ final class EventQueue {
   private final Queue<Event> events = new PriorityQueue<>();
   private long nowNanos;
   private long eventCount;
+  private long maxEventCount = Long.MAX_VALUE;
+
+  /** Makes the run fail once more than {@code count} events have been scheduled. */
+  void setMaxEventCount(long count) {
+    maxEventCount = count;
+  }
+
+  long getEventCount() {
+    return eventCount;
+  }
 
   long getNowNanos() {
     return nowNanos;
@@ -43,10 +53,22 @@ final class EventQueue {
         nowNanos = deadlineNanos;
         return false;
       }
+      checkTermination();
       Event event = events.remove();
       nowNanos = event.dueNanos();
       event.action().run();
     }
     return true;
+  }
+
+  private void checkTermination() {
+    if (eventCount > maxEventCount) {
+      throw new Violation(
+          "termination",
+          "the run exceeds maxEventCount=" + maxEventCount + " at nowNanos=" + nowNanos);
+    }
+    if (Thread.currentThread().isInterrupted()) {
+      throw new Violation("termination", "the run was interrupted at nowNanos=" + nowNanos);
+    }
   }
 }

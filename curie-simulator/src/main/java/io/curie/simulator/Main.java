@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.ExecutorService;
@@ -12,6 +13,7 @@ public final class Main {
       "usage: curie-simulator SEED | curie-simulator FIRST_SEED SEED_COUNT THREAD_COUNT";
 
   private static final long MAX_FAILURE_COUNT = Long.getLong("maxFailureCount", Long.MAX_VALUE);
+  private static final Duration SEED_TIMEOUT = Duration.ofMinutes(3);
 
   private final AtomicLong nextSeed;
   private final AtomicLong traceHash = new AtomicLong();
@@ -19,6 +21,7 @@ public final class Main {
   private final long endSeed;
   private final AtomicLong failureCount = new AtomicLong();
   private final AtomicLong simulatedMillis = new AtomicLong();
+  private final AtomicLong maxEventCount = new AtomicLong();
 
   private Main(long firstSeed, long seedCount) {
     nextSeed = new AtomicLong(firstSeed);
@@ -60,11 +63,12 @@ public final class Main {
     }
     System.out.printf(
         Locale.ROOT,
-        "%d seeds, %d failed, %.1f simulated hours in %.0f s, trace hash %016x%n",
+        "%d seeds, %d failed, %.1f simulated hours in %.0f s, at most %d events, trace hash %016x%n",
         runCount.get(),
         failureCount.get(),
         simulatedMillis.get() / 3.6e6,
         (System.nanoTime() - startNanos) / 1e9,
+        maxEventCount.get(),
         traceHash.get());
     return failureCount.get() == 0;
   }
@@ -72,19 +76,20 @@ public final class Main {
   private void runRemainingSeeds() {
     for (long seed; (seed = nextSeed.getAndIncrement()) < endSeed; ) {
       var simulation = new Simulation(seed);
-      try {
-        simulation.run();
-      } catch (RuntimeException | Error failure) {
+      Throwable failure = Watchdog.findFailure(simulation::run, SEED_TIMEOUT);
+      if (failure != null) {
         if (failureCount.incrementAndGet() >= MAX_FAILURE_COUNT) {
           nextSeed.set(endSeed);
         }
         System.out.printf(
-            "seed %d failed: %.400s%n",
+            "seed %d failed: %.1500s%n",
             seed, failure instanceof Violation ? failure.getMessage() : failure);
       }
       runCount.incrementAndGet();
       traceHash.addAndGet(simulation.getCluster().getNetwork().getTraceHash());
-      simulatedMillis.addAndGet(simulation.getCluster().getEvents().getNowNanos() / 1_000_000);
+      EventQueue events = simulation.getCluster().getEvents();
+      simulatedMillis.addAndGet(events.getNowNanos() / 1_000_000);
+      maxEventCount.accumulateAndGet(events.getEventCount(), Math::max);
     }
   }
 }

@@ -19,6 +19,9 @@ final class Simulation {
   /** Leaves time for a request to start after the recovery time, and to fail. */
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(16);
 
+  /** Several times the event count of the longest run that has passed. */
+  private static final long MAX_EVENT_COUNT = 100_000_000;
+
   private final RandomSource random;
   private final SimulatedCluster cluster;
   private final History history;
@@ -50,6 +53,7 @@ final class Simulation {
 
   /** Runs the simulation, and throws {@link Violation} at the first broken invariant. */
   void run() {
+    cluster.getEvents().setMaxEventCount(MAX_EVENT_COUNT);
     start();
     do {
       Duration duration = random.nextMillis(5000, 20_000);
