@@ -52,6 +52,11 @@ final class Counters {
     return Dot.decode(entry.readKeySuffix());
   }
 
+  /** Returns whether {@code entry} is the total or the floor of {@code member}'s run. */
+  static boolean isSameRun(Entry entry, Entry member) {
+    return entry.hasCommonPrefix(member, member.keyLength() - 1);
+  }
+
   static int getRunOwner(Entry entry) {
     return entry.readKeySuffix().readInt();
   }

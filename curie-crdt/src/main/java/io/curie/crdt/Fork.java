@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import java.util.Map;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,22 +24,30 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
 
   /**
    * Returns {@code record} with the dots after each fork renamed, to be joined with {@code other}.
+   *
+   * @param prunedFloors by run id, the floors of retired actors that {@code other} has pruned
    */
-  public static RecordDiff rename(List<Fork> forks, CrdtRecord record, CrdtRecord other) {
+  public static RecordDiff rename(List<Fork> forks, CrdtRecord record, CrdtRecord other, Map<Long, PrunedFloor> prunedFloors) {
     List<Entry> entries = record.openReader().listAll();
     VersionVector frontier = record.getFrontier();
     for (Fork fork : forks) {
-      entries = fork.rename(entries, other.openReader().listAll());
+      entries = fork.rename(entries, other.openReader().listAll(), prunedFloors);
       frontier = fork.rename(frontier);
     }
     return RecordDiff.create(entries, frontier, VersionVector.EMPTY);
   }
 
-  private List<Entry> rename(List<Entry> entries, List<Entry> otherEntries) {
+  private List<Entry> rename(List<Entry> entries, List<Entry> otherEntries, Map<Long, PrunedFloor> prunedFloors) {
     List<Entry> renamed = new ArrayList<>();
     for (Entry entry : entries) {
       if (spansFork(entry)) {
-        renamed.addAll(splitRun(entry, selectRun(entries, entry), selectRun(otherEntries, entry)));
+        List<Entry> otherRun = selectRun(otherEntries, entry);
+        PrunedFloor pruned = prunedFloors.get(PrunedFloor.getRunId(entry));
+        if (pruned != null && pruned.lastSequence() <= lastCommonSequence) {
+          renamed.add(moveToNewRun(entry, pruned.amount()));
+        } else {
+          renamed.addAll(splitRun(entry, selectRun(entries, entry), otherRun));
+        }
       } else if (entry.getKind() == EntryKey.COUNTER) {
         renamed.add(
             Counters.moveToRun(
@@ -52,9 +61,8 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
   }
 
   /**
-   * Moves the increments after the fork to a run of the new actor. The other copy tells the sum at
-   * the fork, unless it has pruned the run's floor or has continued the run too; then they are
-   * lost.
+   * Moves the increments after the fork to a run of the new actor. {@code otherRun} tells the sum at
+   * the fork. It has not continued the run too, because a branch after a rollback starts new runs.
    */
   private List<Entry> splitRun(Entry entry, List<Entry> run, List<Entry> otherRun) {
     if (otherRun.isEmpty() || otherRun.stream().anyMatch(this::spansFork)) {
@@ -62,12 +70,15 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
     }
     // A total precedes its floor, and a floor without a total has observed the last one.
     Entry base = otherRun.getFirst();
-    var newRun = new Dot(newActor, Counters.getRun(entry).sequence());
-    Entry moved =
-        Counters.moveToRun(entry, newRun, Counters.getAmount(base), rename(entry.stamp()));
+    Entry moved = moveToNewRun(entry, Counters.getAmount(base));
     boolean isBaseRemoved =
         base.isFloor() || run.stream().anyMatch(each -> each.isFloor() && spansFork(each));
     return isBaseRemoved ? List.of(moved) : List.of(base, moved);
+  }
+
+  private Entry moveToNewRun(Entry entry, BigInteger amountAtFork) {
+    var newRun = new Dot(newActor, Counters.getRun(entry).sequence());
+    return Counters.moveToRun(entry, newRun, amountAtFork, rename(entry.stamp()));
   }
 
   /** Returns whether {@code entry} includes increments from before and from after the fork. */
@@ -92,6 +103,6 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
   }
 
   private static List<Entry> selectRun(List<Entry> entries, Entry member) {
-    return Entries.filter(entries, entry -> entry.hasCommonPrefix(member, member.keyLength() - 1));
+    return Entries.filter(entries, entry -> Counters.isSameRun(entry, member));
   }
 }

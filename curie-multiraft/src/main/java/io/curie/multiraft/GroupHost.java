@@ -185,6 +185,16 @@ public final class GroupHost {
   }
 
   /**
+   * Declares that this shard founds no group. If it has no replica, all later ones start empty, so
+   * a mark that a peer remembers of a former disk is no reason to recover them again.
+   */
+  public void skipFounding() {
+    if (replicas.isEmpty() && !hasLostData()) {
+      startRecovery(0);
+    }
+  }
+
+  /**
    * Creates a recovering replica that waits for a leader's snapshot, unless a replica exists. It
    * serves a new learner as well as a member that lost its disk.
    */
@@ -234,7 +244,7 @@ public final class GroupHost {
     }
   }
 
-  /** Returns whether this shard has ever found its disk wiped, rolled back or corrupt. */
+  /** Returns whether this shard joined its site empty, or has ever found its disk damaged. */
   public boolean hasLostData() {
     return log.state.lineage.hasLostData();
   }

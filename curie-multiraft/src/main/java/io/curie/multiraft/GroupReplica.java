@@ -60,9 +60,6 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   /** The leadership that the state machine was told about. */
   private @Nullable Leader leadership;
 
-  /** The last term in which this process led the group. */
-  private long ledTerm = -1;
-
   /** The class of the last applied entry while the state machine has work left for it. */
   private @Nullable WorkClass unfinishedClass;
 
@@ -191,7 +188,6 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
       abandonProposalsAfter(hasState() ? raft.getCommitIndex() : 0);
     } else if (leadership == null && leader.isReady(getAppliedIndex())) {
       leadership = leader;
-      ledTerm = getTerm();
       getStateMachine().onLeadershipChanged(true);
     }
   }
@@ -214,8 +210,8 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   /**
-   * Stops the replica, and applies every entry that may have been acknowledged. A follower learns
-   * of a commit late, but a leader's own uncommitted entries were never acknowledged.
+   * Stops the replica, and applies its whole log. Any entry may have been acknowledged, because a
+   * follower learns of a commit late, and a leader's successor commits its entries.
    *
    * @return null if the replica has no state
    */
@@ -226,17 +222,19 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     if (!hadState) {
       return null;
     }
-    RaftLog raftLog = raft.getLog();
-    long lastIndex =
-        raftLog.getPrefix(getLastIndex()).term() == ledTerm
-            ? raft.getCommitIndex()
-            : getLastIndex();
     finishEntry();
+    applyThrough(raft.getCommitIndex());
+    long committedSequence = getStateMachine().getSequence();
+    applyThrough(getLastIndex());
+    long term = raft.getLog().getPrefix(getAppliedIndex()).term();
+    return new StoppedReplica(id, term, getAppliedIndex(), committedSequence);
+  }
+
+  private void applyThrough(long lastIndex) {
     while (stored.appliedIndex < lastIndex) {
       applyNextEntry();
       finishEntry();
     }
-    return new StoppedReplica(id, raftLog.getPrefix(getAppliedIndex()).term(), getAppliedIndex());
   }
 
   /** Stops the replica for good. Only its state machine's clearing remains. */

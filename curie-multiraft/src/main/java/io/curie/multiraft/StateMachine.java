@@ -44,6 +44,11 @@ public interface StateMachine<R> {
    */
   void saveState();
 
+  /** Returns the number of writes in the state, by the state machine's own count. */
+  default long getSequence() {
+    return 0;
+  }
+
   /** Opens a stable copy of the current state. */
   SnapshotSource openSnapshot();
 

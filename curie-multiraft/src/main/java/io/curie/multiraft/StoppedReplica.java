@@ -4,17 +4,21 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.Comparator;
 
-/** A replica that {@link GroupHost#stop} left with a state, and the last entry in that state. */
-public record StoppedReplica(int groupId, long term, long index) {
+/**
+ * A replica that {@link GroupHost#stop} left with a state, and the last entry in that state.
+ *
+ * @param committedSequence {@link StateMachine#getSequence} at the last entry known to be committed
+ */
+public record StoppedReplica(int groupId, long term, long index, long committedSequence) {
   /** Orders the replicas of one group as a Raft election does. */
   public static final Comparator<StoppedReplica> BY_LOG_POSITION =
       Comparator.comparingLong(StoppedReplica::term).thenComparingLong(StoppedReplica::index);
 
   public void encode(ByteWriter writer) {
-    writer.writeVarInt(groupId).writeVarLong(term).writeVarLong(index);
+    writer.writeVarInt(groupId).writeVarLong(term).writeVarLong(index).writeVarLong(committedSequence);
   }
 
   public static StoppedReplica decode(ByteReader reader) {
-    return new StoppedReplica(reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
+    return new StoppedReplica(reader.readVarInt(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
   }
 }

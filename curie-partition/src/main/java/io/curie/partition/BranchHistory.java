@@ -24,9 +24,13 @@ import java.util.stream.Stream;
 public record BranchHistory(List<Branch> branches) {
   static final BranchHistory EMPTY = new BranchHistory(List.of());
 
-  private static final String TABLE = "_branches";
+  static final InternalRecords<Branch> RECORDS =
+      new InternalRecords<>(
+          "_branches",
+          FieldPath.parse("branches"),
+          (branch, writer) -> writer.writeVarLong(branch.firstSequence()).writeLong(branch.id()),
+          reader -> new Branch(reader.readVarLong(), reader.readLong()));
 
-  private static final FieldPath FIELD = FieldPath.parse("branches");
   private static final int MAX_BRANCH_COUNT = 128;
 
   /** The deltas of one leader, of which the first records the branch itself. */
@@ -34,37 +38,15 @@ public record BranchHistory(List<Branch> branches) {
 
   /** Returns the key of the history of {@code actor}: the first candidate in {@code partition}. */
   static RecordKey getKey(int actor, int partition, int partitionCount) {
-    for (int suffix = 0; ; suffix++) {
-      String key = actor + "/" + suffix;
-      if (Partitioner.getPartition(TABLE, key, partitionCount) == partition) {
-        return RecordKey.of(TABLE, key);
-      }
-    }
+    return RECORDS.findKey(Integer.toString(actor), partition, partitionCount);
   }
 
-  public static boolean isHistory(RecordKey key) {
-    return key.getTable().equals(TABLE);
-  }
-
-  /** Returns whether no history follows {@code key} in the order of keys. */
-  public static boolean followsHistories(RecordKey key) {
-    return key.getTable().compareTo(TABLE) > 0;
-  }
-
-  public static int getActor(RecordKey key) {
+  static int getActor(RecordKey key) {
     return Integer.parseInt(key.getKey().substring(0, key.getKey().indexOf('/')));
   }
 
-  public static BranchHistory fromRecord(CrdtRecord record) {
-    Value text =
-        record.isPresent()
-            ? RecordBody.fromBytes(record.render(null, List.of())).fields().get(FIELD)
-            : null;
-    return new BranchHistory(
-        text == null
-            ? List.of()
-            : AdminArguments.openEncoded(text.asString())
-                .readList(reader -> new Branch(reader.readVarLong(), reader.readLong())));
+  static BranchHistory fromRecord(CrdtRecord record) {
+    return new BranchHistory(RECORDS.readList(record));
   }
 
   /** Returns the mutation that stores this history with {@code branch} appended. */
@@ -74,14 +56,7 @@ public record BranchHistory(List<Branch> branches) {
     if (kept.size() > MAX_BRANCH_COUNT) {
       kept.removeFirst();
     }
-    String text =
-        AdminArguments.encode(
-            writer ->
-                writer.writeList(
-                    kept,
-                    (each, output) ->
-                        output.writeVarLong(each.firstSequence()).writeLong(each.id())));
-    return Mutation.of(Update.builder().set(FIELD, Value.of(text)).build());
+    return RECORDS.createMutation(kept);
   }
 
   /**

@@ -65,6 +65,9 @@ sealed interface Command {
    */
   record StartBranch(long id, boolean mayFollowRollback) implements Command {}
 
+  /** Is a leader's first command; see {@link FeedLineage}. */
+  record StartFeedBranch(long id) implements Command {}
+
   default byte[] toBytes() {
     var writer =
         new ByteWriter(
@@ -98,6 +101,7 @@ sealed interface Command {
       case Discard(int node) -> writer.writeByte(17).writeVarInt(node);
       case StartBranch(long id, boolean mayFollowRollback) ->
           writer.writeByte(18).writeLong(id).writeBoolean(mayFollowRollback);
+      case StartFeedBranch(long id) -> writer.writeByte(19).writeLong(id);
     }
     return writer.toByteArray();
   }
@@ -148,6 +152,7 @@ sealed interface Command {
           new Scrub(reader.readLong(), reader.readVarInt(), reader.readNullable(RecordKey::decode));
       case 17 -> new Discard(reader.readVarInt());
       case 18 -> new StartBranch(reader.readLong(), reader.readBoolean());
+      case 19 -> new StartFeedBranch(reader.readLong());
       default -> throw new MalformedDataException("partition command has an unknown tag");
     };
   }

@@ -1,5 +1,7 @@
 package io.curie.partition;
 
+import java.util.function.Consumer;
+import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A floor without a total waits for an increment that the run's owner made before it saw the
  * floor. When the owner reports its applied sequences, and its own deltas up to that report are
  * applied here, no such increment is left for the floors that the report covers. A closed owner has
- * no increment left at all.
+ * increments left only in a salvage, for which the {@link FloorArchive} keeps the amounts.
  */
 final class FloorPruner {
   /** Steps are this small while they prune nothing, as during a split, and double otherwise. */
@@ -33,6 +35,7 @@ final class FloorPruner {
   private final RecordStore records;
   private final int partition;
   private final PartitionState state;
+  private final FloorArchive archive;
 
   /** Per owner, the oldest report whose own deltas are not all applied yet. */
   private final Map<Integer, VersionVector> pendingReports = new TreeMap<>();
@@ -42,10 +45,11 @@ final class FloorPruner {
   private int stepKeyCount = MIN_STEP_KEY_COUNT;
   private int stepsToSkip;
 
-  FloorPruner(RecordStore records, int partition, PartitionState state) {
+  FloorPruner(RecordStore records, int partition, PartitionState state, FloorArchive archive) {
     this.records = records;
     this.partition = partition;
     this.state = state;
+    this.archive = archive;
   }
 
   static CrdtRecord prune(CrdtRecord record, int owner, VersionVector seenByOwner) {
@@ -53,20 +57,20 @@ final class FloorPruner {
         (runOwner, floor) -> runOwner == owner && floor.isCoveredBy(seenByOwner));
   }
 
-  /** Examines the next records that have such floors, and returns the commands that prune them. */
-  List<Command> findPrunableFloors(int localActor, StreamExchange streams) {
+  /** Examines the next records that have such floors, and proposes the commands that prune them. */
+  void pruneFloors(int localActor, StreamExchange streams, Consumer<Command> proposer) {
     if (stepsToSkip > 0) {
       stepsToSkip--;
-      return List.of();
+      return;
     }
     List<RecordKey> keys = records.listOrphanFloorKeys(partition, lastKey, stepKeyCount);
     lastKey = keys.size() < stepKeyCount ? null : keys.getLast();
     if (keys.isEmpty()) {
       stepsToSkip = SKIPPED_STEPS_WHEN_EMPTY;
-      return List.of();
+      return;
     }
     updateReports(localActor, streams);
-    List<Command> commands = new ArrayList<>();
+    List<Command.PruneFloors> commands = new ArrayList<>();
     usableReports.forEach(
         (owner, seenByOwner) -> {
           List<RecordKey> prunable =
@@ -77,7 +81,21 @@ final class FloorPruner {
         });
     stepKeyCount =
         commands.isEmpty() ? MIN_STEP_KEY_COUNT : Math.min(2 * stepKeyCount, MAX_STEP_KEY_COUNT);
-    return commands;
+    for (Command.PruneFloors command : commands) {
+      if (state.getClosedActors().contains(command.owner())) {
+        archive.saveFloors(listFloors(command), () -> proposer.accept(command));
+      } else {
+        proposer.accept(command);
+      }
+    }
+  }
+
+  private List<PrunedFloor> listFloors(Command.PruneFloors command) {
+    List<PrunedFloor> floors = new ArrayList<>();
+    for (RecordKey key : command.keys()) {
+      floors.addAll(PrunedFloor.listOrphans(records.get(partition, key), command.owner()));
+    }
+    return floors;
   }
 
   private boolean isPrunable(RecordKey key, int owner, VersionVector seenByOwner) {

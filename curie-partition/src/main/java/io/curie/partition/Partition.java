@@ -66,6 +66,9 @@ public interface Partition {
   /** Returns the position of the last change, which is the same on all replicas. */
   long getChangePosition();
 
+  /** Returns an id that differs if a rollback has put other changes up to {@code position}. */
+  long getFeedBranchId(long position);
+
   /**
    * Returns the key of each change that follows {@code position}, of all tables, or null if some
    * have expired.

@@ -38,7 +38,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
   private final Group<Optional<WriteResult>> group;
   private final PartitionState state;
   private final StreamExchange streams;
-  private final RestartDetector restartDetector;
+  private final BranchStarter branchStarter;
   private final Sealer sealer;
   private final FloorPruner floorPruner;
   private final RequestMeter requestMeter;
@@ -50,7 +50,6 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
   private @Nullable CatchUpReceiver catchUp;
   private @Nullable PartitionProgress reportedProgress;
   private List<VersionVector> lastPruning = List.of();
-  private boolean hasStartedBranch;
   private boolean isClosed;
 
   PartitionLeader(
@@ -59,7 +58,6 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
       PartitionState state,
       RestartDetector restartDetector,
       Epoch latestEpoch) {
-    this.restartDetector = restartDetector;
     this.services = services;
     this.group = group;
     this.state = state;
@@ -68,8 +66,10 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
     update = services.environment().scheduler().createTrigger(this::update);
     sealer = new Sealer(group, update);
     requestMeter = new RequestMeter(services.environment().clock());
-    floorPruner = new FloorPruner(services.records(), group.getId(), state);
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);
+    branchStarter = new BranchStarter(group, restartDetector, services.environment().random());
+    var floorArchive = new FloorArchive(services.environment(), group.getId(), this::write);
+    floorPruner = new FloorPruner(services.records(), group.getId(), state, floorArchive);
     streams =
         new StreamExchange(
             services.environment(),
@@ -176,7 +176,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
       lastPruning = pruning;
       propose(new Command.PruneBacklog(acknowledged, delivered));
     }
-    floorPruner.findPrunableFloors(latestEpoch.actor(), streams).forEach(this::propose);
+    floorPruner.pruneFloors(latestEpoch.actor(), streams, this::propose);
     requestMeter.updateRate();
     reportedProgress = null;
     update.run();
@@ -212,7 +212,10 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
           new Command.Write(command, services.environment().clock().getWallMillis()).toBytes();
       if (group.hasLogCapacity(entry.length)) {
         proposeAdvance();
-        proposeBranch();
+        if (!branchStarter.tryStartBranch()) {
+          branchStarter.deferWrite(() -> proposeWrite(epoch, command, callback));
+          return;
+        }
         propose(
             entry,
             result -> callback.accept(result.orElseThrow()),
@@ -222,15 +225,6 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
             WriteResult.reject(
                 ErrorCode.OVERLOADED, "the shard's log has too many pending writes"));
       }
-    }
-  }
-
-  private void proposeBranch() {
-    if (!hasStartedBranch) {
-      hasStartedBranch = true;
-      propose(
-          new Command.StartBranch(
-              services.environment().random().nextLong(), !restartDetector.hasSeenWrite()));
     }
   }
 

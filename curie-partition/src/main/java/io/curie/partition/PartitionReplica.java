@@ -166,6 +166,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
+  public long getSequence() {
+    return state.getLocalSequence();
+  }
+
+  @Override
   public SnapshotSource openSnapshot() {
     return new PartitionSnapshot(services, partition);
   }
@@ -282,6 +287,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
+  public long getFeedBranchId(long position) {
+    return state.getFeedBranchId(position);
+  }
+
+  @Override
   public @Nullable List<RecordKey> readChanges(long position, int limit) {
     return state.getFeed().read(position, limit);
   }
@@ -308,6 +318,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     if (group.isLeader() && epoch != null && services.directory().hasLayout()) {
       var started = new PartitionLeader(services, group, state, restartDetector, epoch);
       leader = started;
+      started.propose(new Command.StartFeedBranch(services.environment().random().nextLong()));
       started.learnEpoch(epoch);
       started.sendHeartbeats();
     }

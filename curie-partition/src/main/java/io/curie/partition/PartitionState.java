@@ -50,6 +50,7 @@ final class PartitionState {
   private final StagedRows rows;
   private final IdempotencyTable idempotency;
   private final ChangeFeed feed;
+  private final FeedLineage feedLineage;
   private final CatchUpSource catchUpSource;
   private final PurgeQueue purges;
   private final AdmittedDeltas admittedDeltas = new AdmittedDeltas(this::mergeDelta);
@@ -82,6 +83,7 @@ final class PartitionState {
         new StagedRows(
             records, partition, tuning.chunkBytes(), deltas, changes, new RowEffects(), saved);
     idempotency = new IdempotencyTable(store, partition, saved);
+    feedLineage = new FeedLineage(store, partition);
     catchUpSource = new CatchUpSource(environment, services.work(), services.rowWindows());
     if (saved != null) {
       lastWriteEpoch = saved.readVarLong();
@@ -138,6 +140,10 @@ final class PartitionState {
 
   CatchUpSource getCatchUpSource() {
     return catchUpSource;
+  }
+
+  long getFeedBranchId(long position) {
+    return feedLineage.getBranchId(position);
   }
 
   boolean hasIdempotencyRecords() {
@@ -206,6 +212,7 @@ final class PartitionState {
         return applyWrite(write, timestampMillis);
       }
       case Command.Advance(Epoch next) -> advance(next);
+      case Command.StartFeedBranch(long id) -> feedLineage.startBranch(feed.getPosition(), id);
       case Command.StartBranch start -> startBranch(start);
       case Command.StageDeltas(DeltaRun run) -> {
         if (!getClosedActors().contains(run.actor())) {

@@ -61,12 +61,6 @@ public final class RequestRouter {
       new Failure(ErrorCode.OVERLOADED, "the node has too many requests in flight");
   private static final Failure NO_LAYOUT =
       new Failure(ErrorCode.NO_QUORUM, "the node has not joined its site yet");
-  private static final Failure NOT_OPEN =
-      new Failure(
-          ErrorCode.SITE_BEHIND,
-          "this site started with empty disks and awaits its first sync from another site; to serve without that data, run `curie site open`");
-  private static final Failure SITE_BEHIND =
-      new Failure(ErrorCode.SITE_BEHIND, "this site does not have everything that the version saw");
 
   private final Environment environment;
   private final SiteDirectory directory;
@@ -75,6 +69,7 @@ public final class RequestRouter {
   private final Tokens tokens;
   private final VersionWaiter versionWaiter;
   private final SiteClient siteClient;
+  private final FirstSyncGate firstSyncGate;
   private final IndexBuilder indexBuilder;
   private final CatalogCache catalogs;
   private final ReplicaExecutor executor;
@@ -114,6 +109,7 @@ public final class RequestRouter {
             calls,
             new ReplicaSelector(environment, directory, partitions, calls),
             new ReplyBudget(limits, memory.getGatewayReadLimit()));
+    firstSyncGate = new FirstSyncGate(siteClient, directory, controlHandler);
     indexBuilder = new IndexBuilder(scheduler, records.getIndexes());
     catalogs = new CatalogCache(siteClient, directory, epochs, store, indexBuilder);
 
@@ -192,8 +188,6 @@ public final class RequestRouter {
       callback.accept(NO_LAYOUT);
     } else if (operation instanceof Request.GetTopology) {
       callback.accept(siteClient.selector().getTopology());
-    } else if (!directory.getLayout().isOpen() && !isRestoreStep(operation)) {
-      callback.accept(NOT_OPEN);
     } else if (operation instanceof Request.ReadChanges read && read.waitMillis() > 0) {
       admitLongPoll(request, callback);
     } else {
@@ -243,6 +237,10 @@ public final class RequestRouter {
   }
 
   private void dispatch(Request request, Consumer<Response> callback) {
+    if (!directory.getLayout().isOpen() && !isRestoreStep(request.unwrap())) {
+      firstSyncGate.awaitOpening(() -> dispatch(request, callback), callback);
+      return;
+    }
     if (!(request instanceof Request.After(List<byte[]> versions, Request operation))) {
       dispatcher.dispatch(request, /* allowsStaleness= */ true, callback);
       return;
@@ -258,13 +256,7 @@ public final class RequestRouter {
     }
     versionWaiter.awaitVersion(
         required,
-        isCovered -> {
-          if (isCovered) {
-            dispatcher.dispatch(operation, /* allowsStaleness= */ false, callback);
-          } else {
-            callback.accept(SITE_BEHIND);
-          }
-        });
+() -> dispatcher.dispatch(operation, /* allowsStaleness= */ false, callback), callback);
   }
 
   private void execute(ReplicaRequest request, Consumer<ReplicaReply> callback) {

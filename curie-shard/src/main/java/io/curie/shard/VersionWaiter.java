@@ -1,5 +1,10 @@
 package io.curie.shard;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
+import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Response;
+import io.curie.protocol.ErrorCode;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.VersionVector;
@@ -15,7 +20,12 @@ final class VersionWaiter {
   /** Spans an idle origin's epoch, its delivery and its admission. */
   static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  private record Waiter(long id, VersionVector version, Consumer<Boolean> callback) {}
+  private static final Failure SITE_BEHIND =
+      new Failure(ErrorCode.SITE_BEHIND, "this site does not have everything that the version saw");
+  private static final Failure EPOCH_UNREADABLE =
+      new Failure(ErrorCode.NO_QUORUM, "no majority of the control group answered");
+
+  private record Waiter(long id, VersionVector version, Runnable onCovered, Consumer<Response> onFailure) {}
 
   private final Scheduler scheduler;
   private final EpochService epochs;
@@ -28,33 +38,36 @@ final class VersionWaiter {
     epochs.addListener(this::onEpoch);
   }
 
-  /** Calls back with true once a published epoch covers {@code version}, or false on timeout. */
-  void awaitVersion(VersionVector version, Consumer<Boolean> callback) {
+  /** Runs {@code onCovered} once a published epoch covers {@code version}, or fails on timeout. */
+  void awaitVersion(VersionVector version, Runnable onCovered, Consumer<Response> onFailure) {
     Epoch latest = epochs.getLatestEpoch();
     if (latest != null && latest.vector().covers(version)) {
-      callback.accept(true);
+      onCovered.run();
       return;
     }
     long id = ++waiterCount;
-    waiters.put(id, new Waiter(id, version, callback));
-    scheduler.schedule(TIMEOUT, () -> complete(id, false));
+    waiters.put(id, new Waiter(id, version, onCovered, onFailure));
+    var failure = new AtomicReference<>(EPOCH_UNREADABLE);
+    scheduler.schedule(TIMEOUT, () -> complete(id, failure.get()));
     // Listeners learn the result, which makes up for a lost push of the epoch.
-    epochs.readCurrentEpoch(_ -> {});
+    epochs.readCurrentEpoch(epoch -> failure.set(epoch == null ? EPOCH_UNREADABLE : SITE_BEHIND));
   }
 
   private void onEpoch(Epoch epoch) {
     for (Waiter waiter : List.copyOf(waiters.values())) {
       if (epoch.vector().covers(waiter.version())) {
         // Deferred, so that the partitions, which also listen, learn the epoch first.
-        scheduler.defer(() -> complete(waiter.id(), true));
+        scheduler.defer(() -> complete(waiter.id(), null));
       }
     }
   }
 
-  private void complete(long id, boolean isCovered) {
+  private void complete(long id, @Nullable Failure failure) {
     Waiter waiter = waiters.remove(id);
-    if (waiter != null) {
-      waiter.callback().accept(isCovered);
+    if (waiter != null && failure == null) {
+      waiter.onCovered().run();
+    } else if (waiter != null) {
+      waiter.onFailure().accept(failure);
     }
   }
 }

@@ -147,6 +147,11 @@ final class FakeGroup {
     }
 
     @Override
+    public long getFeedBranchId(long position) {
+      return 0;
+    }
+
+    @Override
     public long getChangePosition() {
       return changes.size();
     }

@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import io.curie.crdt.Dot;
 import static io.curie.simulator.AdminCalls.getMember;
 
 import io.curie.control.api.AdminArguments;
@@ -31,19 +32,16 @@ import org.jspecify.annotations.Nullable;
 /** Backs up, restores, salvages and rejoins sites with the operations that the commands use. */
 record Backups(SimulatedCluster cluster, AdminCalls admin) {
   private static final long REQUEST_ID = 1;
+  private static final Value NO_SOURCE_NODE = Value.of(-1);
 
   /** A backup or a salvage. */
   record Image(String vector, List<PartitionImage> partitions) {}
 
   record PartitionImage(VersionVector sequences, NavigableMap<RecordKey, CrdtRecord> records) {
     SalvageMerge.Copy toCopy() {
-      return new SalvageMerge.Copy(
-          sequences,
-          records.keySet().stream()
-              .filter(BranchHistory::isHistory)
-              .collect(
-                  Collectors.toMap(
-                      BranchHistory::getActor, key -> BranchHistory.fromRecord(get(key)))));
+      var copy = new SalvageMerge.Copy(sequences);
+      records.forEach(copy::addRecord);
+      return copy;
     }
 
     CrdtRecord get(RecordKey key) {
@@ -51,7 +49,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
     }
   }
 
-  record Salvage(int actor, Image image) {}
+  record Salvage(int actor, List<Value> committedSequences, Image image) {}
 
   Image createBackup(int site) {
     Map<String, ?> lease = Map.of("request_id", REQUEST_ID);
@@ -91,7 +89,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         });
   }
 
-  /** Stops {@code site}, and reads it. Each partition must have a replica with a state. */
+  /** Stops {@code site}, and reads it. */
   Salvage createSalvage(int site) {
     return admin.repeat(
         "a salvage of site=" + site,
@@ -114,7 +112,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
                       stop,
                       partition -> Map.of("node", nodeIds.get(partition)))
                   : null;
-          return image == null ? null : new Salvage((int) getMember(stop, "actor").asLong(), image);
+          return image == null ? null : new Salvage((int) getMember(stop, "actor").asLong(), getMember(stop, "committed_sequences").asList(), image);
         });
   }
 
@@ -149,7 +147,8 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
         (restoreId, partition) -> {
           PartitionImage salvaged = salvage.image().partitions().get(partition);
           PartitionImage existing = current.partitions().get(partition);
-          var merge = SalvageMerge.create(finalActors, salvaged.toCopy(), existing.toCopy());
+          long committedSequence = salvage.committedSequences().get(partition).asLong();
+          var merge = SalvageMerge.create(finalActors, actor, committedSequence, salvaged.toCopy(), existing.toCopy());
           cluster.log(() -> "partition=" + partition + " " + merge);
           return createChunks(
               new RestoreChunks(partition, restoreId, merge.salvagedSequences(), false),
@@ -205,6 +204,9 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
       Map<String, Object> arguments = new HashMap<>(partitionArguments.apply(partition));
       arguments.put("partition", partition);
       NavigableMap<RecordKey, CrdtRecord> records = new TreeMap<>();
+      if (NO_SOURCE_NODE.equals(arguments.get("node"))) {
+        partitions.add(new PartitionImage(VersionVector.EMPTY, records));
+      }
       while (partitions.size() == partition) {
         Map<String, Value> result = admin.tryCall(site, operation, arguments);
         if (result == null) {

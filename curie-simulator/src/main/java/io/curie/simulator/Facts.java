@@ -37,6 +37,10 @@ final class Facts {
     return applied.get(write.id);
   }
 
+  boolean isDurable(Write write) {
+    return isApplied(write) && !write.mayBeLost;
+  }
+
   boolean isDeleted(Write write) {
     return deleted.get(write.id);
   }

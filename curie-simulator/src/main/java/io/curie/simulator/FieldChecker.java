@@ -1,5 +1,9 @@
 package io.curie.simulator;
 
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.protocol.FieldEdit;
@@ -21,6 +25,9 @@ final class FieldChecker {
   private final RecordBody body;
   private final Set<Write> trace;
   private final boolean hasDeletes;
+  private final Map<FieldPath, List<Removal>> removalsByPath = new HashMap<>();
+
+  private record Removal(Write write, FieldEdit edit) {}
 
   private FieldChecker(RecordBody body, Set<Write> trace, boolean hasDeletes) {
     this.body = body;
@@ -109,25 +116,38 @@ final class FieldChecker {
 
   private boolean isRemoved(
       Write write, FieldPath path, Value value, BiPredicate<Write, Write> observes) {
-    for (Write later : trace) {
-      for (FieldEdit edit : later.edits) {
-        if (removes(edit, path, value) && !later.equals(write) && observes.test(later, write)) {
-          return true;
-        }
+    for (Removal removal : removalsByPath.computeIfAbsent(path, this::listRemovals)) {
+      if (!removal.write().equals(write)
+          && observes.test(removal.write(), write)
+          && removes(removal.edit(), value)) {
+        return true;
       }
     }
     return false;
   }
 
+  /** The newest come first, because one of them has observed almost every other write. */
+  private List<Removal> listRemovals(FieldPath path) {
+    List<Removal> removals = new ArrayList<>();
+    for (Write write : trace) {
+      for (FieldEdit edit : write.edits) {
+        if (path.startsWith(edit.path()) && !(edit instanceof FieldEdit.Increment)) {
+          removals.add(new Removal(write, edit));
+        }
+      }
+    }
+    removals.sort(Comparator.comparingInt(removal -> -removal.write().id));
+    return removals;
+  }
+
   /** Without deletes, a trace that has an update also has all that the update observed. */
   private boolean mayObserve(Write later, Write earlier) {
     return later.mayObserve(earlier)
-        && (hasDeletes || requireNonNull(later.commonTrace).contains(earlier));
+        && (hasDeletes || requireNonNull(later.commonTrace).get(earlier.id));
   }
 
-  private static boolean removes(FieldEdit edit, FieldPath path, Value value) {
-    return path.startsWith(edit.path())
-        && switch (edit) {
+  private static boolean removes(FieldEdit edit, Value value) {
+    return switch (edit) {
           case FieldEdit.SetValue _, FieldEdit.Unset _ -> true;
           case FieldEdit.EditElements elements -> elements.removed().contains(value);
           case FieldEdit.Increment _ -> false;

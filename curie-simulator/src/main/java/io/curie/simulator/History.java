@@ -1,5 +1,10 @@
 package io.curie.simulator;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.protocol.ErrorCode;
@@ -73,6 +78,23 @@ final class History {
   /** Requires all that {@code site} has shown to be in every site once they converge. */
   void recordSalvage(int site) {
     salvagedFacts.addAll(siteFacts.get(site));
+  }
+
+  /** Accepts either outcome of the writes that match {@code filter}, unless another site has them. */
+  void recordLoss(Predicate<Write> filter) {
+    for (Write write : writes) {
+      boolean isReplicated =
+          IntStream.range(0, siteFacts.size())
+              .anyMatch(site -> site != write.site && siteFacts.get(site).isApplied(write));
+      if (!isReplicated && filter.test(write)) {
+        cluster.log(() -> write + " may be lost");
+        write.mayBeLost = true;
+        write.isRejected = false;
+        // A salvage may hold another attempt, which observed other writes.
+        write.commonTrace = null;
+        getKey(write.key).bodies.keySet().removeIf(trace -> trace.contains(write));
+      }
+    }
   }
 
   /** Requires {@code site} to show all that {@code backupStart} had to reflect. */
@@ -222,16 +244,16 @@ final class History {
       if (write.isRejected || !write.key.equals(keyName)) {
         throw new Violation("rejected write", write + " appears" + location.get());
       }
-      if (visible.isDeleted(write)
+      if ((visible.isDeleted(write) && key.deletes.stream().noneMatch(delete -> delete.mayBeLost))
           || isErased(key, visible)
           || key.deletes.stream()
-              .anyMatch(delete -> visible.isApplied(delete) && delete.mustObserve(write))) {
+              .anyMatch(delete -> visible.isDurable(delete) && delete.mustObserve(write))) {
         throw new Violation("resurrection", write + " was deleted but appears" + location.get());
       }
     }
 
     for (Write write : key.updates) {
-      if (visible.isApplied(write) && !visible.isDeleted(write) && !trace.contains(write)) {
+      if (visible.isDurable(write) && !visible.isDeleted(write) && !trace.contains(write)) {
         if (!mayBeDeleted(read.site(), key, write)) {
           throw new Violation("causality", write + " is missing" + location.get());
         }
@@ -243,17 +265,27 @@ final class History {
   private static void checkBody(KeyHistory key, Set<Write> trace, RecordBody body) {
     RecordBody first = key.bodies.putIfAbsent(trace, body);
     if (first == null) {
+      var ids = new BitSet();
+      trace.forEach(write -> ids.set(write.id));
       for (Write write : trace) {
         if (write.commonTrace == null) {
-          write.commonTrace = new HashSet<>(trace);
+          write.commonTrace = (BitSet) ids.clone();
         }
-        write.commonTrace.retainAll(trace);
+        write.commonTrace.and(ids);
       }
       FieldChecker.checkFields(body, trace, !key.deletes.isEmpty());
     } else if (!first.fields().equals(body.fields())
-        || !first.conflicts().equals(body.conflicts())) {
+        || !listConflicts(first).equals(listConflicts(body))) {
       throw new Violation("divergence", "trace=" + trace + " gave " + first + " and " + body);
     }
+  }
+
+  /** Omits the opaque ids of the values, which change when a rejoin renames their dots. */
+  private static Map<FieldPath, List<?>> listConflicts(RecordBody body) {
+    return Maps.transformValues(
+        body.conflicts(),
+        candidates ->
+            Lists.transform(candidates, each -> List.of(each.value(), each.site(), each.timeMillis())));
   }
 
   /** Of a site's updates that require the same unchanged record, at most one succeeds. */
@@ -272,7 +304,7 @@ final class History {
 
   private void recordSettledRead(Read read, KeyHistory key, @Nullable RecordBody body) {
     if (Stream.concat(key.updates.stream(), key.deletes.stream())
-        .allMatch(write -> write.isRejected || read.visible().isApplied(write))) {
+        .allMatch(write -> write.isRejected || read.visible().isDurable(write))) {
 
       key.settledReads.putIfAbsent(
           read.site(), new SettledRead(cluster.getEvents().getNowNanos(), body));
@@ -281,7 +313,7 @@ final class History {
 
   private static boolean isErased(KeyHistory key, Facts facts) {
     return key.deletes.stream()
-        .anyMatch(write -> write.kind == Write.Kind.ERASE && facts.isApplied(write));
+        .anyMatch(write -> write.kind == Write.Kind.ERASE && facts.isDurable(write));
   }
 
   private KeyHistory getKey(String key) {

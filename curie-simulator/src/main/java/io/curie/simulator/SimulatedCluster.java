@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import java.util.Arrays;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -34,6 +35,7 @@ final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final List<List<SimulatedNode>> sites = new ArrayList<>();
   private final int[] wipeCounts;
+  private final Incarnation[] incarnations;
   private ClusterConfig config;
   private int siteCount;
   private int pendingRequestCount;
@@ -46,6 +48,8 @@ final class SimulatedCluster {
     config = settings.createConfig(siteCount);
     network = new SimulatedNetwork(events, random.split(), settings, this::deliver);
     wipeCounts = new int[settings.getMaxSiteCount()];
+    incarnations = new Incarnation[wipeCounts.length];
+    Arrays.setAll(incarnations, site -> new Incarnation(site >= siteCount));
     IntStream.range(0, siteCount).forEach(this::createSite);
   }
 
@@ -109,6 +113,7 @@ final class SimulatedCluster {
   /** Replaces the machines of {@code site} with empty, stopped ones as in the configuration. */
   void wipeSite(int site) {
     wipeCounts[site]++;
+    incarnations[site] = new Incarnation(/* awaitsFirstSync= */ true);
     for (SimulatedNode node : sites.get(site)) {
       node.wipe();
       node.setDecommissioned(node.getId() >= settings.nodeCount());
@@ -127,6 +132,7 @@ final class SimulatedCluster {
    */
   void restoreSite(int site, Map<Integer, List<SimulatedNode.ShardDisk>> image) {
     wipeSite(site);
+    incarnations[site] = new Incarnation(/* awaitsFirstSync= */ false);
     for (SimulatedNode node : sites.get(site)) {
       List<SimulatedNode.ShardDisk> disks = image.get(node.getId());
       node.setDecommissioned(disks == null);
@@ -146,6 +152,10 @@ final class SimulatedCluster {
             node.crash();
           }
         });
+  }
+
+  Incarnation getIncarnation(int site) {
+    return incarnations[site];
   }
 
   int getWipeCount(int site) {

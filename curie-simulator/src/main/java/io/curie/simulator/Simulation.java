@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import java.util.stream.Stream;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -16,11 +17,16 @@ final class Simulation {
   private static final double OPERATION_PROBABILITY =
       Double.parseDouble(System.getProperty("siteOperationProbability", "0.25"));
 
+  private static final List<SiteOperations.Kind> OPERATIONS =
+      Stream.of(SiteOperations.Kind.values())
+          .filter(kind -> kind.name().matches(System.getProperty("siteOperations", ".*")))
+          .toList();
+
   /** Leaves time for a request to start after the recovery time, and to fail. */
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(16);
 
   /** Several times the event count of the longest run that has passed. */
-  private static final long MAX_EVENT_COUNT = 100_000_000;
+  private static final long MAX_EVENT_COUNT = 50_000_000;
 
   private final RandomSource random;
   private final SimulatedCluster cluster;
@@ -58,7 +64,7 @@ final class Simulation {
     do {
       Duration duration = random.nextMillis(5000, 20_000);
       if (random.nextBoolean(OPERATION_PROBABILITY)) {
-        runOperation(random.chooseElement(List.of(SiteOperations.Kind.values())), duration);
+        runOperation(random.chooseElement(OPERATIONS), duration);
       } else {
         faults.start(duration, /* mayWipe= */ true);
         // Writes continue after the faults, so that healing overlaps with them.

@@ -13,13 +13,13 @@ final class SiteClient {
   private final SimulatedCluster cluster;
   private final FaultInjector faults;
   private final int site;
-  private final int wipeCount;
+  private final Incarnation incarnation;
 
   SiteClient(SimulatedCluster cluster, FaultInjector faults, int site) {
     this.cluster = cluster;
     this.faults = faults;
     this.site = site;
-    wipeCount = cluster.getWipeCount(site);
+    incarnation = cluster.getIncarnation(site);
   }
 
   int getSite() {
@@ -28,54 +28,42 @@ final class SiteClient {
 
   /** Calls {@code callback} with the response, unless the site is wiped first. */
   void submit(Request request, Consumer<Response> callback) {
-    if (cluster.getWipeCount(site) != wipeCount) {
+    if (!cluster.getIncarnation(site).equals(incarnation)) {
       return;
     }
     long startNanos = cluster.getEvents().getNowNanos();
+    boolean mayBeBehind = incarnation.hasForeignVersion(request) || incarnation.hasForeignContext(request);
     cluster.submit(
         site,
         request,
         response -> {
           if (response instanceof Response.Failure failure) {
-            checkFailure(request, failure, startNanos);
+            checkFailure(request, failure, startNanos, mayBeBehind);
+          } else {
+            incarnation.recordSuccess(response, cluster.getEvents().getNowNanos());
           }
-          if (cluster.getWipeCount(site) == wipeCount) {
+          if (cluster.getIncarnation(site).equals(incarnation)) {
             callback.accept(response);
           }
         });
   }
 
-  private void checkFailure(Request request, Response.Failure failure, long startNanos) {
+  private void checkFailure(Request request, Response.Failure failure, long startNanos, boolean mayBeBehind) {
     boolean isHealthy =
         faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
     boolean isAllowed =
         switch (failure.code()) {
           case NOT_FOUND, ERASED, PRECONDITION_FAILED, CURSOR_EXPIRED -> true;
-          case SITE_BEHIND -> mayHaveRemoteCauses(request) || mayAwaitFirstSync();
+          case SITE_BEHIND -> mayBeBehind || incarnation.mayAwaitFirstSync(startNanos, isHealthy);
           case UNKNOWN_TABLE -> false;
           case UNKNOWN_INDEX, INDEX_BUILDING ->
               request instanceof Request.DropIndex || cluster.getWipeCount(site) > 0 || !isHealthy;
-          // A graceful restart may cut one attempt of a write, whose context the next one refuses.
-          case OUTCOME_UNKNOWN -> !isHealthy || failure.message().contains("context has changes");
-          case NO_QUORUM, OVERLOADED, DISK_FULL -> !isHealthy;
+          case OUTCOME_UNKNOWN, NO_QUORUM, OVERLOADED, DISK_FULL -> !isHealthy;
           default -> false;
         };
     if (!isAllowed) {
       throw new Violation(
           "availability", "site=" + site + " answered " + failure + " to " + request);
     }
-  }
-
-  private static boolean mayHaveRemoteCauses(Request request) {
-    return switch (request) {
-      case Request.After _ -> true;
-      case Request.UpdateRecord update -> update.update().context() != null;
-      case Request.DeleteRecord delete -> delete.context() != null;
-      default -> false;
-    };
-  }
-
-  private boolean mayAwaitFirstSync() {
-    return wipeCount > 0 || site >= cluster.getSettings().siteCount();
   }
 }

@@ -1,5 +1,8 @@
 package io.curie.simulator;
 
+import io.curie.multiraft.GroupMessage;
+import io.curie.runtime.Address;
+import java.util.function.BiPredicate;
 import static io.curie.simulator.AdminCalls.getMember;
 
 import io.curie.protocol.Value;
@@ -242,30 +245,62 @@ final class SiteOperations {
     runForRandomTime();
   }
 
-  /** The survivor of each partition is given time to receive what the other two acknowledged. */
+  /**
+   * The two nodes are first cut off from the others, so that they may depose a surviving leader, and
+   * commit or replace its last entries. Clients write throughout.
+   */
   private void loseMajority(int site, Runnable startFaults) {
+    List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes(site));
+    Collections.shuffle(nodes, random);
+    List<Integer> lostIds = List.of(nodes.get(0).getId(), nodes.get(1).getId());
+    var survivingLogs = new SurvivingLogs(site, lostIds);
+    Runnable removeObserver = cluster.getNetwork().addObserver(survivingLogs);
     faults.spareSite(site);
     startFaults.run();
     Runnable heal = mayIsolate(site);
     runForRandomTime();
-    workload.setPausedSite(site);
-    events.runFor(Duration.ofSeconds(8));
     Runnable endOutage = faults.startOutage(site);
-    List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes(site));
-    Collections.shuffle(nodes, random);
+    if (random.nextBoolean(0.8)) {
+      runLocalSplit(site, lostIds);
+    }
     nodes.subList(0, 2).forEach(SimulatedNode::wipe);
+    runForRandomTime();
     if (random.nextBoolean()) {
       nodes.getLast().crash();
       nodes.getLast().start();
+      runForRandomTime();
     }
-    workload.setPausedSite(-1);
-    runForRandomTime();
     heal.run();
-    salvageAndRejoin(List.of(site), endOutage);
+    Backups.Salvage salvage = backups.createSalvage(site);
+    removeObserver.run();
+    history.recordLoss(survivingLogs::mayHaveLost);
+    rejoin(List.of(site), List.of(salvage), endOutage);
+  }
+
+  /** Drops the Raft messages from {@code nodeIds} to the rest of the site, and then all of both. */
+  private void runLocalSplit(int site, List<Integer> nodeIds) {
+    BiPredicate<Address, Address> outbound =
+        (from, to) ->
+            from.site() == site
+                && to.site() == site
+                && nodeIds.contains(from.node())
+                && !nodeIds.contains(to.node());
+    SimulatedNetwork network = cluster.getNetwork();
+    Runnable restoreReplies =
+        network.addFault(new SimulatedNetwork.LinkFault(outbound, GroupMessage.class, 1, 0, 0, 0));
+    workload.startBurst(site);
+    events.runFor(random.nextMillis(10, 500));
+    Runnable heal = network.cut(outbound.or((from, to) -> outbound.test(to, from)));
+    events.runFor(Duration.ofMillis(random.nextInt(5000)));
+    restoreReplies.run();
+    heal.run();
   }
 
   private void salvageAndRejoin(List<Integer> sites, Runnable endOutage) {
-    List<Backups.Salvage> salvages = sites.stream().map(backups::createSalvage).toList();
+    rejoin(sites, sites.stream().map(backups::createSalvage).toList(), endOutage);
+  }
+
+  private void rejoin(List<Integer> sites, List<Backups.Salvage> salvages, Runnable endOutage) {
     for (int site : sites) {
       history.recordSalvage(site);
       wipe(site).run();

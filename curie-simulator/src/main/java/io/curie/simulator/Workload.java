@@ -43,9 +43,6 @@ final class Workload {
   /** The sites whose versions and contexts mean something else in the others. */
   private List<Integer> rolledBackSites = List.of();
 
-  /** The site that gets no new requests, or -1. */
-  private int pausedSite = -1;
-
   Workload(SimulatedCluster cluster, History history, FaultInjector faults) {
     this.cluster = cluster;
     this.history = history;
@@ -61,10 +58,6 @@ final class Workload {
 
   List<String> getKeys() {
     return keys;
-  }
-
-  void setPausedSite(int site) {
-    pausedSite = site;
   }
 
   /** Keeps the clients of {@code sites} from exchanging versions and contexts. */
@@ -102,7 +95,7 @@ final class Workload {
   }
 
   private void startRequest(SiteClient client, String key) {
-    if (cluster.getEvents().getNowNanos() >= endNanos || client.getSite() == pausedSite) {
+    if (cluster.getEvents().getNowNanos() >= endNanos) {
       return;
     }
     switch (random.nextInt(20)) {

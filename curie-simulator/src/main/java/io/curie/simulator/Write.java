@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import java.util.BitSet;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.RecordBody;
@@ -46,10 +47,13 @@ final class Write {
   /** Once the write has succeeded, what its site had heard by then; see {@link #mayObserve}. */
   long @Nullable [] heardNanos;
 
-  /** The updates in every trace that has this one, or null until a read has shown it. */
-  @Nullable Set<Write> commonTrace;
+  /** The ids of the updates in every trace that has this one, or null until a read has shown it. */
+  @Nullable BitSet commonTrace;
 
   boolean isRejected;
+
+  /** Whether its outcome was only on disks that are lost. */
+  boolean mayBeLost;
 
   /** What a client chooses about a write. */
   record Content(
@@ -84,11 +88,15 @@ final class Write {
       case ERASE -> new Request.EraseRecord(Schema.TABLE, key, idempotencyKey);
       case UPDATE -> {
         List<FieldEdit> allEdits = new ArrayList<>(requestEdits);
-        allEdits.add(new FieldEdit.EditElements(Schema.TRACE, List.of(Value.of(id)), List.of()));
+        allEdits.add(createTraceEdit());
         var update = new Update(allEdits, false, token, requirement);
         yield new Request.UpdateRecord(Schema.TABLE, key, update, idempotencyKey);
       }
     };
+  }
+
+  FieldEdit createTraceEdit() {
+    return new FieldEdit.EditElements(Schema.TRACE, List.of(Value.of(id)), List.of());
   }
 
   /** Returns whether this write certainly observed {@code earlier}. */

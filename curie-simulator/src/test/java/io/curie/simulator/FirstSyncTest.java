@@ -36,6 +36,21 @@ final class FirstSyncTest {
   }
 
   @Test
+  void nodeWithASlowDiskDoesNotRefuseOnceAnotherHasServed() {
+    var sites = new ScriptedCluster(4, 2, ScriptedCluster.SMALL_BOUNDS);
+    sites.update(0, "case", Update.builder().set("status", "open"));
+    sites.isolate(1);
+    rebuildSite(sites, 1);
+    sites.runSeconds(5);
+    SimulatedNode slowNode = sites.cluster.getNodes(1).getLast();
+    slowNode.setSyncNanos(Duration.ofMillis(500).toNanos());
+    sites.heal();
+
+    assertThat(awaitAnswer(sites, 1)).isInstanceOf(Response.Found.class);
+    assertThat(sites.cluster.call(slowNode, GET)).isInstanceOf(Response.Found.class);
+  }
+
+  @Test
   void wipedSitesDoNotOpenEachOther() {
     var sites = new ScriptedCluster(4, 3, ScriptedCluster.SMALL_BOUNDS);
     sites.update(0, "case", Update.builder().set("status", "open"));

@@ -1,5 +1,8 @@
 package io.curie.simulator;
 
+import io.curie.runtime.Address;
+import io.curie.multiraft.LogMark;
+import io.curie.multiraft.GroupMessage;
 import static io.curie.simulator.ScriptedCluster.INDEX;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,6 +90,25 @@ final class NodeScenarioTest {
     RecordBody record = sites.awaitQuiescence().get("k0");
     assertThat(record.fields().get("version")).isEqualTo(Value.of(11));
     assertThat(record.conflicts()).isEmpty();
+  }
+
+  /** The mark is that of a peer which last shared a group with the node's former disk. */
+  @Test
+  void markFromBeforeAnEmptyStartDoesNotRestartTheRecovery() {
+    SimulatedNode filled = membership.addNode(0, () -> {});
+    awaitMembership();
+    sites.awaitQuiescence();
+    int siteId = Integer.parseInt(new SiteOperator(sites, 0).getStatus("incarnation").asString(), 16);
+    nodes.get(1).crash();
+    var batch = new GroupMessage.Batch(siteId, new LogMark(0, 0), 0, new LogMark(1, 1), List.of());
+
+    cluster.getNetwork().send(new Address(0, 0, 0), new Address(0, filled.getId(), 0), batch);
+    sites.runSeconds(2);
+
+    for (int index = 0; index < 40; index++) {
+      assertThat(sites.call(0, createUpdate(index, Update.builder().set("status", "open"), null)))
+          .isInstanceOf(Response.Written.class);
+    }
   }
 
   /** The wiped node cannot finish its recovery until the lagging one has its snapshot too. */

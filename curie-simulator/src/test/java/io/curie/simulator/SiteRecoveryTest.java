@@ -1,5 +1,11 @@
 package io.curie.simulator;
 
+import io.curie.multiraft.GroupMessage;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.IdempotencyKey;
+import io.curie.protocol.Partitioner;
+import io.curie.protocol.Topology;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.ControlMessage;
@@ -134,11 +140,16 @@ final class SiteRecoveryTest {
   }
 
   @Test
-  void retiredSiteThatReturnsMustRejoinAndRevivesNoIncrement() {
-    List.of("kept", "unset").forEach(key -> increment(2, key, 1));
+  void retiredSiteThatReturnsRejoinsWithExactlyItsUnobservedIncrements() {
+    List<String> keys = List.of("kept", "unset", "deleted", "unset-twice");
+    keys.forEach(key -> increment(2, key, 1));
     sites.awaitQuiescence();
     sites.isolate(2);
-    List.of("kept", "unset").forEach(key -> increment(2, key, 20));
+    keys.forEach(key -> increment(2, key, 20));
+    sites.update(2, "unset-twice", Update.builder().unset("count"));
+    increment(2, "unset-twice", 300);
+    sites.update(1, "unset-twice", Update.builder().unset("count"));
+    sites.delete(1, "deleted");
     sites.update(0, "unset", Update.builder().unset("count"));
     sites.runSeconds(3);
     retire(2);
@@ -150,7 +161,69 @@ final class SiteRecoveryTest {
     Map<String, RecordBody> records = salvageAndRejoin(2);
 
     assertThat(getCount(records, "kept")).isEqualTo(21);
-    assertThat(records.get("unset").fields().members()).isEmpty();
+    assertThat(getCount(records, "unset")).isEqualTo(20);
+    assertThat(getCount(records, "deleted")).isEqualTo(20);
+    assertThat(getCount(records, "unset-twice")).isEqualTo(300);
+  }
+
+  @ParameterizedTest(name = "restartsSurvivor={0}")
+  @ValueSource(booleans = {false, true})
+  void salvageOfADeposedLeaderKeepsWhatItsSuccessorCommitted(boolean restartsSurvivor) {
+    increment(2, "counted", 1);
+    sites.isolate(2);
+    SimulatedNode leader = findLeader(2, "counted");
+    cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (_, to) -> leader.hasAddress(to), GroupMessage.class, 1, 0, 0, 0));
+
+    deposeDuringIncrement(leader);
+    if (restartsSurvivor) {
+      leader.crash();
+      leader.start();
+    }
+
+    assertThat(getCount(salvageAndRejoin(2), "counted")).isEqualTo(21);
+  }
+
+  @ParameterizedTest(name = "isFirstWrite={0}")
+  @ValueSource(booleans = {false, true})
+  void salvageOfADeposedLeaderDropsWhatItsSuccessorReplaced(boolean isFirstWrite) {
+    increment(isFirstWrite ? 0 : 2, "counted", 1);
+    sites.awaitQuiescence();
+    SimulatedNode leader = findLeader(2, "counted");
+    cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (from, _) -> leader.hasAddress(from), GroupMessage.class, 1, 0, 0, 0));
+
+    deposeDuringIncrement(leader);
+
+    Map<String, RecordBody> records = salvageAndRejoin(2);
+    assertThat(getCount(records, "counted")).isEqualTo(21);
+    assertThat(records.get("counted").fields().get("new_count")).isEqualTo(Value.of(20));
+  }
+
+  @ParameterizedTest(name = "writeCount={0}")
+  @ValueSource(ints = {0, 5, 20, 100})
+  void feedCursorFromTheLostBranchOfARollbackExpires(int writeCount) {
+    increment(2, "counted", 1);
+    byte[] commonCursor = drainFeed(null);
+    var image = cluster.copySite(2);
+    IntStream.range(0, 21).forEach(_ -> increment(2, "counted", 1));
+    byte[] lostCursor = drainFeed(commonCursor);
+    cluster.restoreSite(2, image);
+    assertThat(cluster.startNodes()).isTrue();
+    IntStream.range(0, writeCount).forEach(_ -> increment(2, "counted", 1));
+
+    assertThat(readChanges(lostCursor))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED));
+    assertThat(((Response.ChangePage) readChanges(commonCursor)).changes())
+        .hasSize(Math.min(writeCount, 1));
   }
 
   @Test
@@ -220,6 +293,39 @@ final class SiteRecoveryTest {
     assertThat(cluster.startNodes()).isTrue();
     backups.rejoin(site, salvage);
     return sites.awaitQuiescence();
+  }
+
+  private SimulatedNode findLeader(int site, String key) {
+    var topology = (Topology) sites.call(site, new Request.GetTopology());
+    int partition =
+        Partitioner.getPartition(ScriptedCluster.TABLE, key, cluster.getSettings().partitionCount());
+    return cluster.getNodes(site).get(topology.leaderNodeIds()[partition]);
+  }
+
+  /** A successor acknowledges the retry of the increment, and then only {@code leader} survives. */
+  private void deposeDuringIncrement(SimulatedNode leader) {
+    Update update = Update.builder().increment("count", 20).increment("new_count", 20).build();
+    var request =
+        new Request.UpdateRecord(ScriptedCluster.TABLE, "counted", update, IdempotencyKey.of("w"));
+    leader.submit(request, _ -> {});
+    sites.runSeconds(0.05);
+    cluster.getNetwork().cut((from, to) -> leader.hasAddress(from) != leader.hasAddress(to));
+    sites.runSeconds(3);
+    List<SimulatedNode> others = new ArrayList<>(cluster.getNodes(leader.getSite()));
+    others.remove(leader);
+    assertThat(cluster.call(others.getFirst(), request)).isInstanceOf(Response.Written.class);
+    sites.runSeconds(5);
+    others.forEach(SimulatedNode::wipe);
+    sites.heal();
+  }
+
+  private byte[] drainFeed(byte[] cursor) {
+    var page = (Response.ChangePage) readChanges(cursor);
+    return page.changes().isEmpty() ? page.cursor() : drainFeed(page.cursor());
+  }
+
+  private Response readChanges(byte[] cursor) {
+    return sites.call(2, new Request.ReadChanges(ScriptedCluster.TABLE, 1000, cursor, 0));
   }
 
   private void retire(int site) {

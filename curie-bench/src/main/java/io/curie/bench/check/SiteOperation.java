@@ -39,7 +39,7 @@ record SiteOperation(
       case SITE_SALVAGE -> {
         isolate();
         Thread.sleep(LOAD_TIME);
-        runWithoutClients(this::loseMajority);
+        loseMajority();
       }
       case SITE_ROLLBACK -> rollBack();
       default -> throw new IllegalArgumentException("kind=" + kind + " is not a site operation");
@@ -73,14 +73,25 @@ record SiteOperation(
     }
   }
 
-  /** The survivor has had time to receive every write, so none may be lost. */
+  /**
+   * Clients write until the majority is gone. After the first node's death each write needs a
+   * surviving disk, so none may be lost.
+   */
   private void loseMajority() throws IOException, InterruptedException {
-    Thread.sleep(SILENCE);
-    for (int node : cluster.listNodes(site).subList(0, 2)) {
-      cluster.getFaultInjector().injectFault(NodeFault.KILL, site, node);
-      cluster.getFaultInjector().injectFault(NodeFault.WIPE, site, node);
+    List<Integer> lostNodes = cluster.listNodes(site).subList(0, 2);
+    cluster.getFaultInjector().injectFault(NodeFault.KILL, site, lostNodes.getFirst());
+    Thread.sleep(LOAD_TIME);
+    long outageStartMicros = recorder.getMicros();
+    try {
+      cluster.getFaultInjector().injectFault(NodeFault.KILL, site, lostNodes.getLast());
+      for (int node : lostNodes) {
+        cluster.getFaultInjector().injectFault(NodeFault.WIPE, site, node);
+      }
+      Thread.sleep(SILENCE);
+      runWithoutClients(() -> cluster.salvageAndRejoin(site));
+    } finally {
+      recorder.addFault(Fault.Effect.MAJORITY_AT_RISK, List.of(site), outageStartMicros);
     }
-    cluster.salvageAndRejoin(site);
   }
 
   /** The rolled-back site shows old records, so it gets only increments, which are checked here. */

@@ -1,5 +1,6 @@
 package io.curie.cli.backup;
 
+import io.curie.crdt.Dot;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.VersionVector;
 import java.util.List;
@@ -28,8 +29,17 @@ public record Manifest(
 
   static final int FORMAT_VERSION = 1;
 
-  /** The damaged incarnation. */
-  public record Salvage(int actor) {}
+  /**
+   * The damaged incarnation.
+   *
+   * @param committedSequences per partition, the last delta of {@code actor} that the salvaged
+   *     replica knew to be committed; null in a salvage of version 0.1.0
+   */
+  public record Salvage(int actor, @Nullable List<Long> committedSequences) {
+    long getCommittedSequence(int partition) {
+      return committedSequences == null ? Long.MAX_VALUE : committedSequences.get(partition);
+    }
+  }
 
   /**
    * The description of one partition's rows.

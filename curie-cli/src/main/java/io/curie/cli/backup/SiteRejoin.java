@@ -131,7 +131,7 @@ public final class SiteRejoin {
     try {
       merge =
           SalvageMerge.create(
-              finalActors, readCopy(salvage, partition), readCopy(current, partition));
+              finalActors, actor, Objects.requireNonNull(salvage.salvage()).getCommittedSequence(partition), readCopy(salvage, partition), readCopy(current, partition));
     } catch (CurieException e) {
       throw new IOException(
           e.getMessage() + "; `curie backup restore-table` can still copy the salvage", e);
@@ -171,16 +171,12 @@ public final class SiteRejoin {
 
   private SalvageMerge.Copy readCopy(Manifest manifest, int partition) throws IOException {
     try (PartitionReader reader = openPartition(manifest, partition)) {
-      Map<Integer, BranchHistory> histories = new HashMap<>();
-      for (KeyedRecord next = reader.readRecord();
-          next != null && !BranchHistory.followsHistories(next.key());
-          next = reader.readRecord()) {
-        if (BranchHistory.isHistory(next.key())) {
-          histories.put(
-              BranchHistory.getActor(next.key()), BranchHistory.fromRecord(next.record()));
-        }
+      var copy = new SalvageMerge.Copy(reader.getSequences());
+      KeyedRecord next = reader.readRecord();
+      while (next != null && copy.addRecord(next.key(), next.record())) {
+        next = reader.readRecord();
       }
-      return new SalvageMerge.Copy(reader.getSequences(), histories);
+      return copy;
     }
   }
 

@@ -174,6 +174,9 @@ public final class ReplicaReconciler {
   private void reconcileReplicas(SiteLayout layout) {
     durableLayout = layout;
     host.setSiteId(layout.actor());
+    if (!isFounding) {
+      host.skipFounding();
+    }
     SiteLayout founding =
         isFounding ? Placement.createLayout(environment.cluster(), layout.actor()) : null;
     for (int groupId : groupIds) {

@@ -73,6 +73,7 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
     ClusterConfig cluster = siteClient.environment().cluster();
     List<Integer> sourceNodeIds =
         new ArrayList<>(Collections.nCopies(cluster.partitionCount(), -1));
+    List<Long> committedSequences = new ArrayList<>(Collections.nCopies(cluster.partitionCount(), 0L));
     Map<Integer, StoppedReplica> newestReplicas = new HashMap<>();
     Set<Integer> silentNodeIds = new TreeSet<>();
     VersionVector vector = VersionVector.EMPTY;
@@ -83,6 +84,7 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
           StoppedReplica newest = newestReplicas.get(replica.groupId());
           if (newest == null || StoppedReplica.BY_LOG_POSITION.compare(replica, newest) > 0) {
             newestReplicas.put(replica.groupId(), replica);
+            committedSequences.set(replica.groupId(), replica.committedSequence());
             sourceNodeIds.set(replica.groupId(), reply.getKey().node());
           }
         }
@@ -96,6 +98,7 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
         "actor", directory.getLayout().actor(),
         "vector", AdminArguments.encode(vector::encode),
         "source_nodes", sourceNodeIds,
+        "committed_sequences", committedSequences,
         "silent_nodes", silentNodeIds);
   }
 }

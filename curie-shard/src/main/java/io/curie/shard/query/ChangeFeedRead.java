@@ -1,5 +1,6 @@
 package io.curie.shard.query;
 
+import java.util.OptionalLong;
 import io.curie.crdt.Actor;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * positions from expiring during a long scan.
  *
  * <pre>
- * cursor payload = int32(actor) list(varint position) nullable(PageCursor of the scan)
+ * cursor payload = int32(actor) list(varint position) nullable(PageCursor of the scan) int64(digest)
  * </pre>
  */
 public final class ChangeFeedRead {
@@ -52,6 +53,10 @@ public final class ChangeFeedRead {
   private final long deadlineNanos;
   private final Map<String, Change> changesByKey = new LinkedHashMap<>();
   private List<Long> positions = List.of();
+
+  /** Detects a rollback that has reused the positions. Cursors of version 0.1.0 have none. */
+  private OptionalLong digest = OptionalLong.empty();
+
   private @Nullable PageCursor scanCursor;
   private Duration pollInterval = MIN_POLL_INTERVAL;
 
@@ -88,6 +93,9 @@ public final class ChangeFeedRead {
     }
     positions = CallCodecs.readPositions(payload);
     scanCursor = payload.readNullable(PageCursor::decode);
+    if (payload.hasRemaining()) {
+      digest = OptionalLong.of(payload.readLong());
+    }
   }
 
   public void startRound() {
@@ -110,6 +118,11 @@ public final class ChangeFeedRead {
   }
 
   private void mergeParts(List<Part<ReplicaReply.Changes>> parts, int limit) {
+    long newDigest = parts.stream().mapToLong(part -> part.reply().startDigest()).sum();
+    if (newDigest != digest.orElse(newDigest)) {
+      callback.accept(ChangeExecutor.CURSOR_EXPIRED);
+      return;
+    }
     if (positions.isEmpty()) {
       positions = new ArrayList<>(Collections.nCopies(getPartitionCount(), 0L));
     }
@@ -123,6 +136,7 @@ public final class ChangeFeedRead {
         continue; // Its positions stay, so a later page has these changes.
       }
       hasMore |= reply.hasMore();
+      newDigest += reply.endDigest() - reply.startDigest();
       for (Change change : reply.changes()) {
         changesByKey.put(change.key(), change);
       }
@@ -131,6 +145,7 @@ public final class ChangeFeedRead {
       part.partitions().stream().forEach(id -> positions.set(id, newPositions.next()));
     }
 
+    digest = OptionalLong.of(newDigest);
     reservation.shrinkTo(sizeBytes);
     if (scanCursor != null && changesByKey.size() < request.limit()) {
       continueScan(scanCursor, sizeBytes);
@@ -159,8 +174,8 @@ public final class ChangeFeedRead {
   private void respondOrPoll(boolean hasMore) {
     if (!changesByKey.isEmpty() || (!hasMore && siteClient.hasPassed(deadlineNanos))) {
       ByteWriter payload = CallCodecs.writePositions(positions, new ByteWriter().writeInt(actor));
-      byte[] cursor =
-          tokens.sign(getScope(), payload.writeNullable(scanCursor, PageCursor::encode));
+      payload.writeNullable(scanCursor, PageCursor::encode).writeLong(digest.orElseThrow());
+      byte[] cursor = tokens.sign(getScope(), payload);
       callback.accept(new Response.ChangePage(List.copyOf(changesByKey.values()), cursor));
     } else if (hasMore) {
       siteClient.schedule(Duration.ZERO, this::startRound);

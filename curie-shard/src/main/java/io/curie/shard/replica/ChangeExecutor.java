@@ -1,5 +1,6 @@
 package io.curie.shard.replica;
 
+import java.util.stream.IntStream;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.protocol.ErrorCode;
@@ -53,8 +54,9 @@ public final class ChangeExecutor {
         request.partitions().stream().mapToObj(readable::get).toArray(Partition[]::new);
     if (request.positions().isEmpty()) {
       List<Long> positions = Arrays.stream(replicas).map(Partition::getChangePosition).toList();
-      return new ReplicaReply.Changes(List.of(), positions, false);
+      return new ReplicaReply.Changes(List.of(), positions, false, 0, sumBranchIds(replicas, positions));
     }
+    long startDigest = sumBranchIds(replicas, request.positions());
     List<Long> positions = new ArrayList<>(request.positions());
     List<Change> changes = new ArrayList<>();
     Set<RecordKey> seenKeys = new HashSet<>();
@@ -65,14 +67,16 @@ public final class ChangeExecutor {
         idleCount < replicas.length;
         index = (index + 1) % replicas.length) {
       Partition replica = replicas[index];
-      if (positions.get(index) >= replica.getChangePosition()) {
+      if (positions.get(index) > replica.getChangePosition()) {
+        return new ReplicaReply.Failed(CURSOR_EXPIRED);
+      } else if (positions.get(index) == replica.getChangePosition()) {
         idleCount++;
         continue;
       }
       idleCount = 0;
       int limit = Math.min(request.limit() - changes.size(), STEP_CHANGE_COUNT);
       if (limit <= 0 || remainingBytes <= 0 || ++stepCount > MAX_SLICE_STEP_COUNT) {
-        return new ReplicaReply.Changes(changes, positions, true);
+        return new ReplicaReply.Changes(changes, positions, true, startDigest, sumBranchIds(replicas, positions));
       }
       List<RecordKey> step = replica.readChanges(positions.get(index), limit);
       if (step == null) {
@@ -89,6 +93,12 @@ public final class ChangeExecutor {
         }
       }
     }
-    return new ReplicaReply.Changes(changes, positions, false);
+    return new ReplicaReply.Changes(changes, positions, false, startDigest, sumBranchIds(replicas, positions));
+  }
+
+  private static long sumBranchIds(Partition[] replicas, List<Long> positions) {
+    return IntStream.range(0, replicas.length)
+        .mapToLong(index -> replicas[index].getFeedBranchId(positions.get(index)))
+        .sum();
   }
 }

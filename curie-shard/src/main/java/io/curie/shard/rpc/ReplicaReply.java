@@ -61,7 +61,7 @@ public interface ReplicaReply {
           new Changes(
               reader.readList(Changes::decodeChange),
               CallCodecs.readPositions(reader),
-              reader.readBoolean());
+              reader.readBoolean(), reader.readLong(), reader.readLong());
       case 13 -> new Definitions(reader.readNullable(Value::decode));
       case 14 -> new CatalogSynced(reader.readList(IndexDefinition::decode));
       case 15 -> ShardReport.decode(reader);
@@ -322,8 +322,13 @@ public interface ReplicaReply {
     }
   }
 
-  /** The changes up to {@code positions}, and whether any partition has changes beyond its own. */
-  record Changes(List<Change> changes, List<Long> positions, boolean hasMore)
+  /**
+   * The changes up to {@code positions}, and whether any partition has changes beyond its own.
+   *
+   * @param startDigest the sum of the partitions' branch ids at the requested positions
+   * @param endDigest that sum at {@code positions}
+   */
+  record Changes(List<Change> changes, List<Long> positions, boolean hasMore, long startDigest, long endDigest)
       implements ReplicaReply {
     @Override
     public long getSizeBytes() {
@@ -334,6 +339,7 @@ public interface ReplicaReply {
     public void encode(ByteWriter writer) {
       writer.writeByte(12).writeList(changes, Changes::encodeChange);
       CallCodecs.writePositions(positions, writer).writeBoolean(hasMore);
+      writer.writeLong(startDigest).writeLong(endDigest);
     }
 
     private static void encodeChange(Change change, ByteWriter writer) {

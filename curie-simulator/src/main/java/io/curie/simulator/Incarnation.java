@@ -1,0 +1,52 @@
+package io.curie.simulator;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What one incarnation of a site has served, and so can no longer be behind of. */
+final class Incarnation {
+  private final Set<ByteBuffer> issuedTokens = new HashSet<>();
+  private long openNanos;
+
+  Incarnation(boolean awaitsFirstSync) {
+    openNanos = awaitsFirstSync ? Long.MAX_VALUE : 0;
+  }
+
+  void recordSuccess(Response response, long nowNanos) {
+    openNanos = Math.min(openNanos, nowNanos);
+    if (response instanceof Response.Found found) {
+      issuedTokens.add(ByteBuffer.wrap(found.record().context()));
+    } else if (response instanceof Response.Written written) {
+      issuedTokens.add(ByteBuffer.wrap(written.version()));
+    }
+  }
+
+  /**
+   * Returns whether a request from {@code startNanos} may be refused for lack of the first sync.
+   * During a local fault, a node may be unable to learn that the sync has ended.
+   */
+  boolean mayAwaitFirstSync(long startNanos, boolean isSiteHealthy) {
+    return startNanos < openNanos || (openNanos > 0 && !isSiteHealthy);
+  }
+
+  boolean hasForeignVersion(Request request) {
+    return request instanceof Request.After after
+        && after.versions().stream().anyMatch(this::isForeign);
+  }
+
+  boolean hasForeignContext(Request request) {
+    return switch (request.unwrap()) {
+      case Request.UpdateRecord update -> isForeign(update.update().context());
+      case Request.DeleteRecord delete -> isForeign(delete.context());
+      default -> false;
+    };
+  }
+
+  private boolean isForeign(byte @Nullable [] token) {
+    return token != null && !issuedTokens.contains(ByteBuffer.wrap(token));
+  }
+}

@@ -1,0 +1,111 @@
+package io.curie.simulator;
+
+import io.curie.crdt.Mutation;
+import io.curie.multiraft.GroupHost;
+import io.curie.multiraft.GroupMessage;
+import io.curie.partition.WriteCommand;
+import io.curie.protocol.ByteReader;
+import io.curie.raft.Entry;
+import io.curie.raft.RaftMessage;
+import io.curie.runtime.Address;
+import io.curie.runtime.Message;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Derives from one site's Raft messages which writes are on the disks that survive a loss. */
+final class SurvivingLogs implements SimulatedNetwork.Observer {
+  private static final int WRITE_COMMAND_TAG = 0;
+
+  private record Position(int partition, long term, long index) {}
+
+  private record LoggedWrite(Position position, WriteCommand command) {}
+
+  private record Replica(int node, int partition) {}
+
+  private final int site;
+  private final List<Integer> lostNodeIds;
+  private final Set<Position> positions = new HashSet<>();
+  private final List<LoggedWrite> loggedWrites = new ArrayList<>();
+  private final Map<Replica, Position> logEnds = new HashMap<>();
+
+  SurvivingLogs(int site, List<Integer> lostNodeIds) {
+    this.site = site;
+    this.lostNodeIds = lostNodeIds;
+  }
+
+  /** Returns whether an entry that may have decided {@code write} is on no surviving disk. */
+  boolean mayHaveLost(Write write) {
+    // The first attempt decides an update without a context. A delete's entries have no write id.
+    boolean isDecidedByFirst = write.kind == Write.Kind.UPDATE && write.context == null;
+    return write.site == site
+        && loggedWrites.stream()
+            .filter(logged -> mayBeAttempt(logged.command(), write))
+            .limit(isDecidedByFirst ? 1 : Long.MAX_VALUE)
+            .anyMatch(logged -> !survives(logged.position()));
+  }
+
+  @Override
+  public void observeMessage(Address source, Address destination, Message message) {
+    if (source.site() != site) {
+      return;
+    }
+    if (message instanceof GroupMessage.SnapshotReply reply) {
+      logEnds.remove(new Replica(source.node(), reply.id().groupId()));
+    } else if (message instanceof GroupMessage.Batch batch) {
+      for (GroupMessage.Envelope envelope : batch.envelopes()) {
+        if (envelope.groupId() != GroupHost.CONTROL_GROUP) {
+          recordMessage(new Replica(source.node(), envelope.groupId()), envelope.message());
+        }
+      }
+    }
+  }
+
+  private void recordMessage(Replica sender, RaftMessage message) {
+    if (message instanceof RaftMessage.AppendReply reply
+        && reply.status() == RaftMessage.AppendStatus.ACCEPTED) {
+      logEnds.put(sender, new Position(sender.partition(), reply.term(), reply.index()));
+    } else if (message instanceof RaftMessage.Append append) {
+      long index = append.previousIndex();
+      for (Entry entry : append.entries()) {
+        var position = new Position(sender.partition(), entry.term(), ++index);
+        if (positions.add(position)) {
+          logEnds.put(sender, position);
+          var reader = new ByteReader(entry.data());
+          if (entry.type() == Entry.Type.COMMAND && reader.readByte() == WRITE_COMMAND_TAG) {
+            loggedWrites.add(new LoggedWrite(position, WriteCommand.decode(reader)));
+          }
+        }
+      }
+    }
+  }
+
+  private boolean survives(Position position) {
+    return positions.stream().noneMatch(other -> replaces(other, position))
+        && logEnds.entrySet().stream()
+            .filter(end -> !lostNodeIds.contains(end.getKey().node()))
+            .anyMatch(end -> covers(end.getValue(), position));
+  }
+
+  private static boolean replaces(Position later, Position position) {
+    return later.partition() == position.partition()
+        && later.term() > position.term()
+        && later.index() <= position.index();
+  }
+
+  private static boolean covers(Position end, Position position) {
+    return end.partition() == position.partition()
+        && end.term() >= position.term()
+        && end.index() >= position.index();
+  }
+
+  private static boolean mayBeAttempt(WriteCommand command, Write write) {
+    return command.key().getKey().equals(write.key)
+        && (command.mutation() instanceof Mutation.Edit edit
+            ? edit.edits().contains(write.createTraceEdit())
+            : write.kind != Write.Kind.UPDATE);
+  }
+}
