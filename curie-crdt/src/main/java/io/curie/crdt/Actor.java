@@ -24,6 +24,10 @@ public final class Actor {
     return actor | 1;
   }
 
+  public static boolean isSalvageActor(int actor) {
+    return actor == getSalvageActor(actor);
+  }
+
   public static int getSite(int actor) {
     return actor >>> INCARNATION_BITS;
   }

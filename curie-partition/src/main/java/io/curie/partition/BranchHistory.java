@@ -1,5 +1,6 @@
 package io.curie.partition;
 
+import io.curie.partition.stream.BranchTip;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Mutation;
@@ -84,6 +85,15 @@ public record BranchHistory(List<Branch> branches) {
         .mapToLong(branch -> branch.firstSequence() - 1)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  long findBranchId(long sequence) {
+    for (Branch branch : branches.reversed()) {
+      if (branch.firstSequence() <= sequence) {
+        return branch.id();
+      }
+    }
+    return BranchTip.UNKNOWN_BRANCH;
   }
 
   private boolean isTruncated() {

@@ -39,6 +39,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
   private final PartitionState state;
   private final StreamExchange streams;
   private final BranchStarter branchStarter;
+  private final BranchMatcher branchMatcher;
   private final Sealer sealer;
   private final FloorPruner floorPruner;
   private final RequestMeter requestMeter;
@@ -57,6 +58,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
       Group<Optional<WriteResult>> group,
       PartitionState state,
       RestartDetector restartDetector,
+      BranchIndex branches,
       Epoch latestEpoch) {
     this.services = services;
     this.group = group;
@@ -70,6 +72,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
     branchStarter = new BranchStarter(group, restartDetector, services.environment().random());
     var floorArchive = new FloorArchive(services.environment(), group.getId(), this::write);
     floorPruner = new FloorPruner(services.records(), group.getId(), state, floorArchive);
+    branchMatcher = new BranchMatcher(services.environment().clock(), group, latestEpoch.actor(), state, branches);
     streams =
         new StreamExchange(
             services.environment(),
@@ -78,7 +81,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
             latestEpoch.actor(),
             state.getDeltas(),
             state::getRestartSequence,
-            this::proposeDeltas);
+            this::proposeDeltas, branchMatcher);
   }
 
   void close() {
@@ -344,6 +347,6 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
         new FullSyncStatus(
             rows.getTransfer().isFullSync() ? 1 : 0,
             (int) (100 * state.getChanges().getFillRatio()),
-            state.getChanges().isDropped() ? 1 : 0));
+            state.getChanges().isDropped() ? 1 : 0), branchMatcher.listDivergedActors());
   }
 }

@@ -316,7 +316,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   private void startLeading() {
     Epoch epoch = services.epochs().getLatestEpoch();
     if (group.isLeader() && epoch != null && services.directory().hasLayout()) {
-      var started = new PartitionLeader(services, group, state, restartDetector, epoch);
+      int partitionCount = services.environment().cluster().partitionCount();
+      var branches = new BranchIndex(partition, partitionCount, state.getDeltas(), this::getRecord);
+      var started = new PartitionLeader(services, group, state, restartDetector, branches, epoch);
       leader = started;
       started.propose(new Command.StartFeedBranch(services.environment().random().nextLong()));
       started.learnEpoch(epoch);

@@ -1,5 +1,7 @@
 package io.curie.simulator;
 
+import io.curie.control.coordinator.PeerUpdate;
+import io.curie.runtime.Message;
 import io.curie.multiraft.GroupMessage;
 import io.curie.runtime.Address;
 import java.util.function.BiPredicate;
@@ -48,6 +50,7 @@ final class SiteOperations {
   private final IntConsumer incarnationListener;
   private final AdminCalls admin;
   private final Backups backups;
+  private boolean hasRolledBack;
 
   /** {@code incarnationListener} receives each site whose clients must start afresh. */
   SiteOperations(
@@ -65,6 +68,7 @@ final class SiteOperations {
     random = cluster.splitRandom();
     admin = new AdminCalls(cluster);
     backups = new Backups(cluster, admin);
+    cluster.getNetwork().addObserver(this::checkDivergenceReport);
   }
 
   /**
@@ -74,6 +78,7 @@ final class SiteOperations {
   void run(Kind kind, Runnable startFaults) {
     int site = random.nextInt(1, cluster.getSiteCount());
     cluster.log(() -> kind + " of site" + site);
+    hasRolledBack |= kind == Kind.ROLLBACK || kind == Kind.DIVERGENCE;
     Runnable start =
         () -> {
           startFaults.run();
@@ -119,6 +124,14 @@ final class SiteOperations {
               Map.of("actors", actors.stream().filter(actor -> !running.contains(actor)).toList()));
         }
       }
+    }
+  }
+
+  private void checkDivergenceReport(Address source, Address destination, Message message) {
+    if (message instanceof PeerUpdate update && update.seesDivergence() && !hasRolledBack) {
+      throw new Violation(
+          "divergence",
+          "site=" + source.site() + " reports site=" + destination.site() + " without a rollback");
     }
   }
 

@@ -119,6 +119,44 @@ final class SiteRecoveryTest {
         .doesNotContainKey("second-branch0");
   }
 
+  /** The other sites have only staged the lost write, or admitted it in the epoch of the image. */
+  @ParameterizedTest(name = "isAdmitted={0}")
+  @ValueSource(booleans = {false, true})
+  void rollbackWithinOneEpochIsDetected(boolean isAdmitted) {
+    increment(2, "counted", 1);
+    sites.awaitQuiescence();
+    rollBackIncrementWithinOneEpoch(isAdmitted);
+    assertThat(getCount(sites.scan(0), "counted")).isEqualTo(isAdmitted ? 21 : 1);
+    assertThat(cluster.startNodes()).isTrue();
+    increment(2, "counted", 300);
+
+    waitUntilRolledBack(2);
+
+    assertThat(getCount(salvageAndRejoin(2), "counted")).isEqualTo(isAdmitted ? 321 : 301);
+  }
+
+  @Test
+  void relayDoesNotExtendAStagedBranchWithAnother() {
+    increment(2, "counted", 1);
+    sites.awaitQuiescence();
+    sites.isolate(1);
+    sites.runSeconds(2);
+    rollBackIncrementWithinOneEpoch(/* isAdmitted= */ false);
+    sites.isolate(0);
+    assertThat(cluster.startNodes()).isTrue();
+    IntStream.range(0, 3).forEach(_ -> increment(2, "counted", 100));
+    sites.runSeconds(10);
+
+    sites.heal();
+    sites.isolate(2);
+    sites.runSeconds(10);
+
+    assertThat(new SiteOperator(sites, 0).getStatus("peers", 0, "link"))
+        .isEqualTo(Value.of("diverged"));
+    assertThat(getCount(sites.scan(0), "counted")).isEqualTo(1);
+    assertThat(getCount(sites.scan(1), "counted")).isEqualTo(301);
+  }
+
   @Test
   void counterRunsOfALostMajorityAreSplitAtTheLastAdmittedIncrement() {
     List.of("kept", "unset-here", "unset-elsewhere").forEach(key -> increment(2, key, 1));
@@ -230,16 +268,7 @@ final class SiteRecoveryTest {
   void retirementDropsStagedDeltasAndFloors() {
     increment(2, "counted", 1);
     sites.awaitQuiescence();
-    cluster
-        .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (from, to) -> from.site() == 2 && to.site() != 2,
-                ControlMessage.class,
-                1,
-                0,
-                0,
-                0));
+    dropControlMessages(2);
     sites.runSeconds(2);
     setStatus(2, "erased", "open");
     sites.runSeconds(3);
@@ -293,6 +322,30 @@ final class SiteRecoveryTest {
     assertThat(cluster.startNodes()).isTrue();
     backups.rejoin(site, salvage);
     return sites.awaitQuiescence();
+  }
+
+  /** No other site learns of an epoch that began after the image of site 2. */
+  private void rollBackIncrementWithinOneEpoch(boolean isAdmitted) {
+    var operator = new SiteOperator(sites, 2);
+    Value epoch = operator.getStatus("epoch");
+    if (!isAdmitted) {
+      dropControlMessages(2);
+    }
+    operator.waitUntil(site -> !site.getStatus("epoch").equals(epoch));
+    dropControlMessages(2);
+    var image = cluster.copySite(2);
+    increment(2, "counted", 20);
+    sites.runSeconds(5);
+    cluster.restoreSite(2, image);
+    sites.heal();
+  }
+
+  private void dropControlMessages(int site) {
+    cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (from, to) -> from.site() == site && to.site() != site, ControlMessage.class, 1, 0, 0, 0));
   }
 
   private SimulatedNode findLeader(int site, String key) {

@@ -73,6 +73,10 @@ final class ProgressTable {
     return current;
   }
 
+  boolean hasDiverged(int actor) {
+    return listCurrent().stream().anyMatch(report -> report.divergedActors().contains(actor));
+  }
+
   boolean hasWork() {
     return listCurrent().stream().anyMatch(PartitionProgress::hasWork);
   }

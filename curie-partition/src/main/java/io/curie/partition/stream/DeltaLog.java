@@ -1,5 +1,6 @@
 package io.curie.partition.stream;
 
+import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -78,6 +79,9 @@ public final class DeltaLog {
   public void stage(DeltaRun run) {
     long skippedCount = getReceivedSequence(run.actor()) + 1 - run.firstSequence();
     SequenceLog log = getLog(run.actor());
+    if (hasOtherLastEntry(log, run)) {
+      return;
+    }
     for (long index = skippedCount; index >= 0 && index < run.entries().size(); index++) {
       byte[] entry = run.entries().get((int) index);
       log.append(run.firstSequence() + index, entry);
@@ -234,7 +238,7 @@ public final class DeltaLog {
     return logs.values().stream().mapToLong(SequenceLog::getByteCount).sum();
   }
 
-  Set<Integer> getActors() {
+  public Set<Integer> getActors() {
     return logs.keySet();
   }
 
@@ -242,7 +246,7 @@ public final class DeltaLog {
     return getLog(actor).getByteCount();
   }
 
-  long getStagedSequence(int actor) {
+  public long getStagedSequence(int actor) {
     return getLog(actor).getContiguousEnd(appliedSequences.get(actor));
   }
 
@@ -251,7 +255,15 @@ public final class DeltaLog {
     return getLog(actor).getContiguousEnd(Math.max(appliedSequences.get(actor), gapEnd.get(actor)));
   }
 
-  long getEpoch(int actor, long sequence) {
+  /** Returns the held delta at {@code sequence}, or null unless it changes {@code key}. */
+  public @Nullable Delta findDelta(int actor, long sequence, RecordKey key) {
+    SequenceLog log = getLog(actor);
+    return StreamEntry.readKey(log.read(sequence)).equals(key)
+        ? StreamEntry.decode(log.read(sequence)).delta()
+        : null;
+  }
+
+  public long getEpoch(int actor, long sequence) {
     return StreamEntry.readEpoch(getLog(actor).read(sequence));
   }
 
@@ -283,6 +295,15 @@ public final class DeltaLog {
       logs.put(actor, log);
     }
     return log;
+  }
+
+  /** Two relays may each extend a common prefix with another branch of a rolled-back actor. */
+  private static boolean hasOtherLastEntry(SequenceLog log, DeltaRun run) {
+    long index = log.getLastSequence() - run.firstSequence();
+    return !log.isEmpty()
+        && index >= 0
+        && index < run.entries().size()
+        && !Arrays.equals(log.get(log.getLastSequence()), run.entries().get((int) index));
   }
 
   private void resetCounts() {

@@ -29,6 +29,7 @@ public final class StreamExchange {
   private final DeltaLog deltas;
   private final LongSupplier restartSequence;
   private final Consumer<DeltaRun> stager;
+  private final StatusVerifier verifier;
   private final List<PeerLink> links = new ArrayList<>();
   private final List<StreamSender> senders = new ArrayList<>();
   private final TreeMap<Integer, StreamReceiver> receivers = new TreeMap<>();
@@ -44,7 +45,7 @@ public final class StreamExchange {
       int localActor,
       DeltaLog deltas,
       LongSupplier restartSequence,
-      Consumer<DeltaRun> stager) {
+      Consumer<DeltaRun> stager, StatusVerifier verifier) {
     this.restartSequence = restartSequence;
     this.environment = environment;
     this.directory = directory;
@@ -52,6 +53,7 @@ public final class StreamExchange {
     this.localActor = localActor;
     this.deltas = deltas;
     this.stager = stager;
+this.verifier = verifier;
     for (int site = 0; site < environment.cluster().sites().size(); site++) {
       if (site != environment.address().site()) {
         links.add(new PeerLink(environment, directory, site));
@@ -72,7 +74,7 @@ public final class StreamExchange {
   public void receive(Address sender, StreamMessage message) {
     switch (message) {
       case Status status -> {
-        if (directory.mayStreamWith(
+        if (verifier.verifyStatus(status) && directory.mayStreamWith(
             status.actor(), getLink(status.sender().site()).isFlowing(status.actor()))) {
           receiveStatus(status);
         }
@@ -235,7 +237,7 @@ public final class StreamExchange {
             deltas.getAppliedSequences(),
             receivedSequences,
             getSealedEpochs(),
-            collect(receiver -> receiver.getGeneration(link))));
+            collect(receiver -> receiver.getGeneration(link)), verifier.getAdmittedEpochs(), verifier.listTips()));
   }
 
   private VersionVector getSealedEpochs() {

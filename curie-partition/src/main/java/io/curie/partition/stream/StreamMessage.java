@@ -1,5 +1,6 @@
 package io.curie.partition.stream;
 
+import java.util.List;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -22,7 +23,7 @@ public sealed interface StreamMessage extends PartitionMessage {
               VersionVector.decode(reader),
               VersionVector.decode(reader),
               VersionVector.decode(reader),
-              VersionVector.decode(reader));
+              VersionVector.decode(reader), VersionVector.decode(reader), reader.readList(BranchTip::decode));
       case Batch.TAG ->
           new Batch(
               reader.readVarInt(),
@@ -56,7 +57,7 @@ public sealed interface StreamMessage extends PartitionMessage {
       VersionVector appliedSequences,
       VersionVector receivedSequences,
       VersionVector sealedEpochs,
-      VersionVector subscriptions)
+      VersionVector subscriptions, VersionVector admittedEpochs, List<BranchTip> tips)
       implements StreamMessage {
     private static final int TAG = 0;
 
@@ -72,7 +73,7 @@ public sealed interface StreamMessage extends PartitionMessage {
           appliedSequences,
           receivedSequences,
           sealedEpochs,
-          subscriptions);
+subscriptions, admittedEpochs, tips);
     }
 
     @Override
@@ -87,6 +88,8 @@ public sealed interface StreamMessage extends PartitionMessage {
       receivedSequences.encode(writer);
       sealedEpochs.encode(writer);
       subscriptions.encode(writer);
+admittedEpochs.encode(writer);
+writer.writeList(tips, BranchTip::encode);
     }
   }
 

@@ -1,0 +1,16 @@
+package io.curie.partition.stream;
+
+import io.curie.crdt.VersionVector;
+import java.util.List;
+
+/** Keeps a partition from streaming with a site that holds other deltas under the same dots. */
+public interface StatusVerifier {
+  /** Returns the tips for the next outgoing status. */
+  List<BranchTip> listTips();
+
+  /** Returns the epochs that the partition has applied. */
+  VersionVector getAdmittedEpochs();
+
+  /** Returns whether the sender of {@code status} may exchange deltas and seals with this site. */
+  boolean verifyStatus(StreamMessage.Status status);
+}
