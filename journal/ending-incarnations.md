@@ -47,8 +47,20 @@ from working through the cases:
 ## Reading a site without a quorum
 
 A backup's pin needs the control group and each partition's majority. Forcing a quorum would have changed Raft and the epoch
-register. The salvage instead stops all replicas in memory, and reads the one with the latest log. A follower also applies its
-uncommitted entries, since it learns of commits late. A leader does not: it never acknowledged them, and a successor may have replaced them.
+register. The salvage instead stops all replicas in memory, and reads the one with the latest log. It applies its whole log.
+
+At first a leader skipped its uncommitted entries, "because it never acknowledged them". That lost an acknowledged write: a successor commits
+those entries. Both checkers had hidden it by pausing the clients before the loss. Simply applying them is wrong too: if the successor *replaced*
+them, applied the retries and replicated those, each write merges twice, and a counter run continues on both sides of the fork.
+
+| Option | Result |
+| --- | --- |
+| Undo the suffix from saved records | Not built. Remote admissions are interleaved with it, and the join would delete what the undo reverts. |
+| Save each counter's total before every uncommitted increment | Not built. Counters become exact, but the writes still merge twice. |
+| **Record the last committed sequence, and skip the partition if the cluster forks from it later** | Chosen. The cluster then holds all that the replica had committed. |
+
+A rollback must never look like that, so a branch that may follow one is committed before its first write: one more round trip, once per restart.
+A partition is not skipped if it also holds writes of a second dead site that the cluster lacks. A duplicate is then preferred to a loss.
 
 The partitions are then not at one epoch. That is harmless for the site's own writes, which are all there, and `rejoin` waits until the
 rebuilt site has the remote epochs that they depend on.
@@ -60,6 +72,13 @@ over all sites stops rising once all have fenced it. The fence is separate from 
 first and the floors until it has read them.
 
 A retired site used to be merged again when it returned. With pruned floors that would revive increments, so it must now rejoin.
+The rejoin then lost the increments of a counter that was removed meanwhile: the salvage holds `T + a`, and the pruned floor was the only record of `T`.
+
+| Option | Result |
+| --- | --- |
+| The origin logs each replaced total until it is acknowledged | Not built. It costs every increment, and a long split exceeds any bound. |
+| Never prune a retired actor's floors | Not built. Deleted keys stay, and the pruner visits them for ever. |
+| **Before pruning, write the amounts to an ordinary record, under a hash of the run** | Chosen. Bounded by the counters that the actor had incremented. |
 
 ## Detection
 
@@ -72,8 +91,18 @@ If the first site that a rolled-back site reaches has seen nothing since the for
 prevent that, but then one dead site and one power failure would stop replication. So all sites compare the terms of all actors, and stop
 merging when they differ. A rejoin renames the dots of every fenced actor, not only the site's own, so both salvages merge exactly.
 
-Not detected: a site whose last admitted epoch of the actor is the very one in the image, and one that takes a part of each branch
-while it is connected to both sides. In the second case the two sides still report each other.
+Two cases still diverged in silence: a site whose last admitted epoch is the one in the image, and one that had staged a part of one
+branch and continued it with the other. Term ids name epochs, and these forks lie inside one.
+
+| Option | Counterexample |
+| --- | --- |
+| Name each epoch by the term that *ends* it | A write stamped with an ended epoch can be logged after the image. Staged deltas have no term at all. |
+| Drop staged deltas whenever the origin's term changes | The admitted case remains |
+| **Log matching per partition** | None found. Each status names, per actor, the last held sequence and its leadership id. |
+
+The side with more deltas compares the id, and also rejects a seal that ends an epoch before one of its deltas. An origin that lacks its own delta
+confirms that with a read barrier, since a deposed leader lacks them too. The first version reported a false divergence after every rejoin of two sites:
+a salvage brings deltas of the second site without their epochs. Seals are now compared only with a site that has every salvage.
 
 ## What the simulator found
 
