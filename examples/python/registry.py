@@ -67,7 +67,8 @@ class Table:
                     if not (error.is_unavailable() or error.is_outcome_unknown()):
                         raise
                     may_have_applied |= method == "PATCH" and error.is_outcome_unknown()
-                    if error.code == "site_behind" and headers.pop("Curie-After", None):
+                    if error.code == "site_behind" and "Curie-After" in headers:
+                        del headers["Curie-After"]
                         print("this site lacks recent changes", file=sys.stderr)
                         self._last_version = None
                     last_error = error

@@ -165,9 +165,13 @@ final class Dispatcher implements EventLoop.Handler {
             RetryPolicy.combine(outcome, new Response.Failure(ErrorCode.NO_QUORUM, CLOSED_REASON)));
         return;
       }
-      if (siteIndex != currentSiteIndex
-          && !isBoundToFirstSite
-          && !RetryPolicy.mayBeApplied(request.unwrap(), outcome)) {
+      if (siteIndex != currentSiteIndex && !isBoundToFirstSite) {
+        if (outcome != null && RetryPolicy.mayBeApplied(request.unwrap(), outcome)) {
+          // Another site could apply it again, and more retries would keep the caller from going
+          // on.
+          complete(outcome);
+          return;
+        }
         siteIndex = currentSiteIndex;
         node = null;
         failureCount = 0;

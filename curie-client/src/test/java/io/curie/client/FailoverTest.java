@@ -2,6 +2,7 @@ package io.curie.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -91,14 +92,18 @@ final class FailoverTest {
   }
 
   @Test
-  void keepsWriteOfUnknownOutcomeInItsSite() throws InterruptedException {
+  void endsWriteOfUnknownOutcomeAtFailoverAndNeverResendsIt() throws InterruptedException {
     firstSite.handler = exchange -> firstSite.nodes.forEach(MockNode::kill);
     CompletableFuture<byte[]> unknownWrite = table.updateAsync("unknown", UPDATE);
     MockSite.waitUntil(() -> client.getCurrentSiteIndex() == 1);
     table.update("later", UPDATE);
-    firstSite.handler = exchange -> exchange.respond(MockSite.createWritten(9));
-    firstSite.nodes.forEach(MockNode::resume);
-    assertThat(unknownWrite.join()).containsExactly(9);
+    assertThat(unknownWrite)
+        .failsWithin(Duration.ofSeconds(10))
+        .withThrowableThat()
+        .havingCause()
+        .isInstanceOfSatisfying(
+            CurieException.class,
+            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
     assertThat(secondSite.getRequests())
         .map(request -> ((Request.RecordRequest) request.unwrap()).key())
         .containsOnly("later");
