@@ -1,9 +1,9 @@
 package io.curie.crdt;
 
-import java.util.Map;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The point after which two copies of a partition hold different deltas under the same dots of one
@@ -27,7 +27,8 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
    *
    * @param prunedFloors by run id, the floors of retired actors that {@code other} has pruned
    */
-  public static RecordDiff rename(List<Fork> forks, CrdtRecord record, CrdtRecord other, Map<Long, PrunedFloor> prunedFloors) {
+  public static RecordDiff rename(
+      List<Fork> forks, CrdtRecord record, CrdtRecord other, Map<Long, PrunedFloor> prunedFloors) {
     List<Entry> entries = record.openReader().listAll();
     VersionVector frontier = record.getFrontier();
     for (Fork fork : forks) {
@@ -37,7 +38,8 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
     return RecordDiff.create(entries, frontier, VersionVector.EMPTY);
   }
 
-  private List<Entry> rename(List<Entry> entries, List<Entry> otherEntries, Map<Long, PrunedFloor> prunedFloors) {
+  private List<Entry> rename(
+      List<Entry> entries, List<Entry> otherEntries, Map<Long, PrunedFloor> prunedFloors) {
     List<Entry> renamed = new ArrayList<>();
     for (Entry entry : entries) {
       if (spansFork(entry)) {
@@ -61,8 +63,9 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
   }
 
   /**
-   * Moves the increments after the fork to a run of the new actor. {@code otherRun} tells the sum at
-   * the fork. It has not continued the run too, because a branch after a rollback starts new runs.
+   * Moves the increments after the fork to a run of the new actor. {@code otherRun} tells the sum
+   * at the fork. It has not continued the run too, because a branch after a rollback starts new
+   * runs.
    */
   private List<Entry> splitRun(Entry entry, List<Entry> run, List<Entry> otherRun) {
     if (otherRun.isEmpty() || otherRun.stream().anyMatch(this::spansFork)) {

@@ -15,10 +15,15 @@ public record StoppedReplica(int groupId, long term, long index, long committedS
       Comparator.comparingLong(StoppedReplica::term).thenComparingLong(StoppedReplica::index);
 
   public void encode(ByteWriter writer) {
-    writer.writeVarInt(groupId).writeVarLong(term).writeVarLong(index).writeVarLong(committedSequence);
+    writer
+        .writeVarInt(groupId)
+        .writeVarLong(term)
+        .writeVarLong(index)
+        .writeVarLong(committedSequence);
   }
 
   public static StoppedReplica decode(ByteReader reader) {
-    return new StoppedReplica(reader.readVarInt(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+    return new StoppedReplica(
+        reader.readVarInt(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
   }
 }

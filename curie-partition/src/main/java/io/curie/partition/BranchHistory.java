@@ -1,17 +1,12 @@
 package io.curie.partition;
 
-import io.curie.partition.stream.BranchTip;
-import io.curie.control.api.AdminArguments;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
+import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
-import io.curie.protocol.Partitioner;
-import io.curie.protocol.RecordBody;
-import io.curie.protocol.Update;
-import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

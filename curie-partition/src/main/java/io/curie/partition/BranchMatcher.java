@@ -1,8 +1,7 @@
 package io.curie.partition;
 
-import java.util.stream.IntStream;
-import io.curie.crdt.VersionVector;
 import io.curie.crdt.Actor;
+import io.curie.crdt.VersionVector;
 import io.curie.multiraft.BarrierListener;
 import io.curie.multiraft.Group;
 import io.curie.partition.stream.BranchTip;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Raft's log matching between the copies of a partition in two sites. It finds the rollbacks that
@@ -76,8 +76,7 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
       if (isLocal && tip.sequence() > state.getLocalSequence()) {
         confirmMissing(tip.sequence());
         isValid = false;
-      } else if (isComparable(tip.actor())
-          && (isOtherBranch(tip) || hasDeltaAfter(tip, status))) {
+      } else if (isComparable(tip.actor()) && (isOtherBranch(tip) || hasDeltaAfter(tip, status))) {
         mismatchNanos.put(isLocal ? localActor : status.actor(), clock.getMonotonicNanos());
         isValid = false;
       }
@@ -118,7 +117,9 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
         && tip.branchId() != BranchTip.UNKNOWN_BRANCH;
   }
 
-  /** Returns whether a delta after {@code tip} belongs to an epoch that {@code status} has sealed. */
+  /**
+   * Returns whether a delta after {@code tip} belongs to an epoch that {@code status} has sealed.
+   */
   private boolean hasDeltaAfter(BranchTip tip, Status status) {
     DeltaLog deltas = state.getDeltas();
     int actor = tip.actor();

@@ -1,8 +1,7 @@
 package io.curie.partition;
 
-import java.util.function.Consumer;
-import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.PeerLink;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

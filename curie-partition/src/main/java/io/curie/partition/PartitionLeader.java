@@ -72,7 +72,9 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
     branchStarter = new BranchStarter(group, restartDetector, services.environment().random());
     var floorArchive = new FloorArchive(services.environment(), group.getId(), this::write);
     floorPruner = new FloorPruner(services.records(), group.getId(), state, floorArchive);
-    branchMatcher = new BranchMatcher(services.environment().clock(), group, latestEpoch.actor(), state, branches);
+    branchMatcher =
+        new BranchMatcher(
+            services.environment().clock(), group, latestEpoch.actor(), state, branches);
     streams =
         new StreamExchange(
             services.environment(),
@@ -81,7 +83,8 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
             latestEpoch.actor(),
             state.getDeltas(),
             state::getRestartSequence,
-            this::proposeDeltas, branchMatcher);
+            this::proposeDeltas,
+            branchMatcher);
   }
 
   void close() {
@@ -347,6 +350,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
         new FullSyncStatus(
             rows.getTransfer().isFullSync() ? 1 : 0,
             (int) (100 * state.getChanges().getFillRatio()),
-            state.getChanges().isDropped() ? 1 : 0), branchMatcher.listDivergedActors());
+            state.getChanges().isDropped() ? 1 : 0),
+        branchMatcher.listDivergedActors());
   }
 }

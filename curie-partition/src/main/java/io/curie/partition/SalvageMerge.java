@@ -1,14 +1,9 @@
 package io.curie.partition;
 
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.TreeMap;
-import io.curie.crdt.PrunedFloor;
-import io.curie.crdt.Dot;
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Fork;
+import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -16,9 +11,12 @@ import io.curie.partition.catchup.Row;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,19 +64,25 @@ public record SalvageMerge(List<Fork> forks, VersionVector salvagedSequences, Co
    *
    * @param finalActors those of which {@code current} holds every delta that any site will admit
    * @param siteActor the salvaged incarnation
-   * @param committedSequence the last delta of {@code siteActor} that the replica knew to be committed
+   * @param committedSequence the last delta of {@code siteActor} that the replica knew to be
+   *     committed
    * @throws CurieException if the copies cannot be merged
    */
   public static SalvageMerge create(
-      List<Integer> finalActors, int siteActor, long committedSequence, Copy salvaged, Copy current) {
+      List<Integer> finalActors,
+      int siteActor,
+      long committedSequence,
+      Copy salvaged,
+      Copy current) {
     boolean hasReplacedSuffix = false;
     List<Fork> forks = new ArrayList<>();
     VersionVector renamed = salvaged.sequences;
     for (int actor : salvaged.histories.keySet()) {
-      long sharedSequence =
-          Math.min(salvaged.sequences.get(actor), current.sequences.get(actor));
+      long sharedSequence = Math.min(salvaged.sequences.get(actor), current.sequences.get(actor));
       long commonSequence =
-          Math.min(sharedSequence, salvaged.getHistory(actor).findLastCommonSequence(current.getHistory(actor)));
+          Math.min(
+              sharedSequence,
+              salvaged.getHistory(actor).findLastCommonSequence(current.getHistory(actor)));
       if (finalActors.contains(actor)) {
         forks.add(new Fork(actor, commonSequence, Actor.getSalvageActor(actor)));
         renamed = forks.getLast().rename(renamed);

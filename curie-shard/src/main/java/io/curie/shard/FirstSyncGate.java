@@ -27,9 +27,14 @@ final class FirstSyncGate {
           ErrorCode.SITE_BEHIND,
           "this site started with empty disks and awaits its first sync from another site; to serve without that data, run `curie site open`");
   private static final Failure STALE_LAYOUT =
-      new Failure(ErrorCode.NO_QUORUM, "the node cannot confirm that its site has had its first sync");
+      new Failure(
+          ErrorCode.NO_QUORUM, "the node cannot confirm that its site has had its first sync");
 
-  private enum SiteState { UNKNOWN, AWAITING_SYNC, OPEN }
+  private enum SiteState {
+    UNKNOWN,
+    AWAITING_SYNC,
+    OPEN
+  }
 
   private record Waiter(Runnable onOpen, Consumer<Response> onFailure, long deadlineNanos) {}
 

@@ -256,7 +256,8 @@ public final class RequestRouter {
     }
     versionWaiter.awaitVersion(
         required,
-() -> dispatcher.dispatch(operation, /* allowsStaleness= */ false, callback), callback);
+        () -> dispatcher.dispatch(operation, /* allowsStaleness= */ false, callback),
+        callback);
   }
 
   private void execute(ReplicaRequest request, Consumer<ReplicaReply> callback) {

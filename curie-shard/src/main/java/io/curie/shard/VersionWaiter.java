@@ -1,19 +1,19 @@
 package io.curie.shard;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import io.curie.protocol.Response.Failure;
-import io.curie.protocol.Response;
-import io.curie.protocol.ErrorCode;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.VersionVector;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Scheduler;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Holds requests until the site has everything that a version from any site saw. */
 final class VersionWaiter {
@@ -25,7 +25,8 @@ final class VersionWaiter {
   private static final Failure EPOCH_UNREADABLE =
       new Failure(ErrorCode.NO_QUORUM, "no majority of the control group answered");
 
-  private record Waiter(long id, VersionVector version, Runnable onCovered, Consumer<Response> onFailure) {}
+  private record Waiter(
+      long id, VersionVector version, Runnable onCovered, Consumer<Response> onFailure) {}
 
   private final Scheduler scheduler;
   private final EpochService epochs;

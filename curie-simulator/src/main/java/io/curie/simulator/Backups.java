@@ -1,6 +1,5 @@
 package io.curie.simulator;
 
-import io.curie.crdt.Dot;
 import static io.curie.simulator.AdminCalls.getMember;
 
 import io.curie.control.api.AdminArguments;
@@ -8,7 +7,6 @@ import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.BranchHistory;
 import io.curie.partition.SalvageMerge;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
@@ -25,7 +23,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,7 +109,12 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
                       stop,
                       partition -> Map.of("node", nodeIds.get(partition)))
                   : null;
-          return image == null ? null : new Salvage((int) getMember(stop, "actor").asLong(), getMember(stop, "committed_sequences").asList(), image);
+          return image == null
+              ? null
+              : new Salvage(
+                  (int) getMember(stop, "actor").asLong(),
+                  getMember(stop, "committed_sequences").asList(),
+                  image);
         });
   }
 
@@ -148,7 +150,9 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
           PartitionImage salvaged = salvage.image().partitions().get(partition);
           PartitionImage existing = current.partitions().get(partition);
           long committedSequence = salvage.committedSequences().get(partition).asLong();
-          var merge = SalvageMerge.create(finalActors, actor, committedSequence, salvaged.toCopy(), existing.toCopy());
+          var merge =
+              SalvageMerge.create(
+                  finalActors, actor, committedSequence, salvaged.toCopy(), existing.toCopy());
           cluster.log(() -> "partition=" + partition + " " + merge);
           return createChunks(
               new RestoreChunks(partition, restoreId, merge.salvagedSequences(), false),

@@ -1,17 +1,17 @@
 package io.curie.simulator;
 
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
@@ -148,12 +148,12 @@ final class FieldChecker {
 
   private static boolean removes(FieldEdit edit, Value value) {
     return switch (edit) {
-          case FieldEdit.SetValue _, FieldEdit.Unset _ -> true;
-          case FieldEdit.EditElements elements -> elements.removed().contains(value);
-          case FieldEdit.Increment _ -> false;
-          case FieldEdit.Put put -> !put.isConcurrent();
-          case FieldEdit.FormInput _, FieldEdit.Discard _ -> false;
-        };
+      case FieldEdit.SetValue _, FieldEdit.Unset _ -> true;
+      case FieldEdit.EditElements elements -> elements.removed().contains(value);
+      case FieldEdit.Increment _ -> false;
+      case FieldEdit.Put put -> !put.isConcurrent();
+      case FieldEdit.FormInput _, FieldEdit.Discard _ -> false;
+    };
   }
 
   private static @Nullable Value findWrittenValue(Write write, FieldPath path) {

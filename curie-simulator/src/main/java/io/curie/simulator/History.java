@@ -1,12 +1,9 @@
 package io.curie.simulator;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
-import java.util.BitSet;
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
@@ -14,13 +11,16 @@ import io.curie.protocol.RecordData;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +80,9 @@ final class History {
     salvagedFacts.addAll(siteFacts.get(site));
   }
 
-  /** Accepts either outcome of the writes that match {@code filter}, unless another site has them. */
+  /**
+   * Accepts either outcome of the writes that match {@code filter}, unless another site has them.
+   */
   void recordLoss(Predicate<Write> filter) {
     for (Write write : writes) {
       boolean isReplicated =
@@ -285,7 +287,8 @@ final class History {
     return Maps.transformValues(
         body.conflicts(),
         candidates ->
-            Lists.transform(candidates, each -> List.of(each.value(), each.site(), each.timeMillis())));
+            Lists.transform(
+                candidates, each -> List.of(each.value(), each.site(), each.timeMillis())));
   }
 
   /** Of a site's updates that require the same unchanged record, at most one succeeds. */

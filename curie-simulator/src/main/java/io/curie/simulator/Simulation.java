@@ -1,6 +1,5 @@
 package io.curie.simulator;
 
-import java.util.stream.Stream;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One random run: rounds of requests under faults, each followed by convergence. */

@@ -32,7 +32,8 @@ final class SiteClient {
       return;
     }
     long startNanos = cluster.getEvents().getNowNanos();
-    boolean mayBeBehind = incarnation.hasForeignVersion(request) || incarnation.hasForeignContext(request);
+    boolean mayBeBehind =
+        incarnation.hasForeignVersion(request) || incarnation.hasForeignContext(request);
     cluster.submit(
         site,
         request,
@@ -48,7 +49,8 @@ final class SiteClient {
         });
   }
 
-  private void checkFailure(Request request, Response.Failure failure, long startNanos, boolean mayBeBehind) {
+  private void checkFailure(
+      Request request, Response.Failure failure, long startNanos, boolean mayBeBehind) {
     boolean isHealthy =
         faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
     boolean isAllowed =

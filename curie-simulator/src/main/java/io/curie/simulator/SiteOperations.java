@@ -1,19 +1,19 @@
 package io.curie.simulator;
 
-import io.curie.control.coordinator.PeerUpdate;
-import io.curie.runtime.Message;
-import io.curie.multiraft.GroupMessage;
-import io.curie.runtime.Address;
-import java.util.function.BiPredicate;
 import static io.curie.simulator.AdminCalls.getMember;
 
+import io.curie.control.coordinator.PeerUpdate;
+import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.Value;
+import io.curie.runtime.Address;
+import io.curie.runtime.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -259,8 +259,8 @@ final class SiteOperations {
   }
 
   /**
-   * The two nodes are first cut off from the others, so that they may depose a surviving leader, and
-   * commit or replace its last entries. Clients write throughout.
+   * The two nodes are first cut off from the others, so that they may depose a surviving leader,
+   * and commit or replace its last entries. Clients write throughout.
    */
   private void loseMajority(int site, Runnable startFaults) {
     List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes(site));

@@ -1,6 +1,5 @@
 package io.curie.simulator;
 
-import java.util.BitSet;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.RecordBody;
@@ -9,6 +8,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,11 @@
 package io.curie.simulator;
 
-import io.curie.runtime.Address;
-import io.curie.multiraft.LogMark;
-import io.curie.multiraft.GroupMessage;
 import static io.curie.simulator.ScriptedCluster.INDEX;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.multiraft.GroupMessage;
+import io.curie.multiraft.LogMark;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Order;
@@ -16,6 +15,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import io.curie.runtime.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +98,8 @@ final class NodeScenarioTest {
     SimulatedNode filled = membership.addNode(0, () -> {});
     awaitMembership();
     sites.awaitQuiescence();
-    int siteId = Integer.parseInt(new SiteOperator(sites, 0).getStatus("incarnation").asString(), 16);
+    int siteId =
+        Integer.parseInt(new SiteOperator(sites, 0).getStatus("incarnation").asString(), 16);
     nodes.get(1).crash();
     var batch = new GroupMessage.Batch(siteId, new LogMark(0, 0), 0, new LogMark(1, 1), List.of());
 

@@ -1,21 +1,21 @@
 package io.curie.simulator;
 
-import io.curie.multiraft.GroupMessage;
-import io.curie.protocol.ErrorCode;
-import io.curie.protocol.IdempotencyKey;
-import io.curie.protocol.Partitioner;
-import io.curie.protocol.Topology;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.ControlMessage;
+import io.curie.multiraft.GroupMessage;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.IdempotencyKey;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Topology;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -345,13 +345,19 @@ final class SiteRecoveryTest {
         .getNetwork()
         .addFault(
             new SimulatedNetwork.LinkFault(
-                (from, to) -> from.site() == site && to.site() != site, ControlMessage.class, 1, 0, 0, 0));
+                (from, to) -> from.site() == site && to.site() != site,
+                ControlMessage.class,
+                1,
+                0,
+                0,
+                0));
   }
 
   private SimulatedNode findLeader(int site, String key) {
     var topology = (Topology) sites.call(site, new Request.GetTopology());
     int partition =
-        Partitioner.getPartition(ScriptedCluster.TABLE, key, cluster.getSettings().partitionCount());
+        Partitioner.getPartition(
+            ScriptedCluster.TABLE, key, cluster.getSettings().partitionCount());
     return cluster.getNodes(site).get(topology.leaderNodeIds()[partition]);
   }
 

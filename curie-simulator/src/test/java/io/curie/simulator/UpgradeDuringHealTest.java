@@ -35,8 +35,9 @@ final class UpgradeDuringHealTest {
   @ParameterizedTest
   @MethodSource("listImages")
   void healEndsWithEveryEdit(Path image) throws IOException {
+    // Seed 1 made the images, and would draw their random segment ids again.
     var cluster =
-        new SimulatedCluster(1, ClusterSettings.of(2, 3, 4, 1, ScriptedCluster.SMALL_BOUNDS));
+        new SimulatedCluster(2, ClusterSettings.of(2, 3, 4, 1, ScriptedCluster.SMALL_BOUNDS));
     try (var input = new DataInputStream(new GZIPInputStream(Files.newInputStream(image)))) {
       for (int site = 0; site < 2; site++) {
         for (SimulatedNode node : cluster.getNodes(site)) {

@@ -133,7 +133,10 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
                   : ApiRequest.administer(
                       "salvage.read", Map.of("node", node, "partition", partition));
             });
-    var salvage = new Manifest.Salvage(stop.path("actor").asInt(), stop.path("committed_sequences").valueStream().map(JsonNode::asLong).toList());
+    var salvage =
+        new Manifest.Salvage(
+            stop.path("actor").asInt(),
+            stop.path("committed_sequences").valueStream().map(JsonNode::asLong).toList());
     return createManifest(id, null, stop, salvage, sourceNodes.size(), files);
   }
 

@@ -1,6 +1,5 @@
 package io.curie.cli.backup;
 
-import io.curie.crdt.Dot;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.VersionVector;
 import java.util.List;

@@ -8,7 +8,6 @@ import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.BranchHistory;
 import io.curie.partition.SalvageMerge;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
@@ -20,7 +19,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -131,7 +129,11 @@ public final class SiteRejoin {
     try {
       merge =
           SalvageMerge.create(
-              finalActors, actor, Objects.requireNonNull(salvage.salvage()).getCommittedSequence(partition), readCopy(salvage, partition), readCopy(current, partition));
+              finalActors,
+              actor,
+              Objects.requireNonNull(salvage.salvage()).getCommittedSequence(partition),
+              readCopy(salvage, partition),
+              readCopy(current, partition));
     } catch (CurieException e) {
       throw new IOException(
           e.getMessage() + "; `curie backup restore-table` can still copy the salvage", e);

@@ -1,9 +1,9 @@
 package io.curie.control.api;
 
-import java.util.List;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import java.util.List;
 
 /**
  * What a partition's leader tells the coordinator.
@@ -22,8 +22,8 @@ import io.curie.protocol.ByteWriter;
  *     admitted, applied; in [0, 1]
  * @param requestRate writes and reads of single keys per second that the leader served lately
  * @param fullSync whether a full sync runs or approaches
- * @param divergedActors the actors of the sites that hold another branch of some actor's deltas; the
- *     local one if this site was rolled back
+ * @param divergedActors the actors of the sites that hold another branch of some actor's deltas;
+ *     the local one if this site was rolled back
  */
 public record PartitionProgress(
     int partition,
@@ -38,7 +38,8 @@ public record PartitionProgress(
     TransferSize transferSize,
     double catchUpFraction,
     int requestRate,
-    FullSyncStatus fullSync, List<Integer> divergedActors) {
+    FullSyncStatus fullSync,
+    List<Integer> divergedActors) {
   /**
    * {@code stagedEpochs} exceeds the last applied epoch by more than this only if the epochs in
    * between hold few deltas.
@@ -55,7 +56,7 @@ public record PartitionProgress(
     transferSize.encode(writer.writeVarLong(lostPinId).writeVarLong(backlogBytes));
     writer.writeVarInt((int) (catchUpFraction * FRACTION_SCALE)).writeVarInt(requestRate);
     fullSync.encode(writer);
-ControlCodecs.writeIds(divergedActors, writer);
+    ControlCodecs.writeIds(divergedActors, writer);
   }
 
   public static PartitionProgress decode(ByteReader reader) {
@@ -72,6 +73,7 @@ ControlCodecs.writeIds(divergedActors, writer);
         TransferSize.decode(reader),
         reader.readVarInt() / FRACTION_SCALE,
         reader.readVarInt(),
-        FullSyncStatus.decode(reader), ControlCodecs.readIds(reader));
+        FullSyncStatus.decode(reader),
+        ControlCodecs.readIds(reader));
   }
 }

@@ -343,7 +343,8 @@ public final class Coordinator {
     if (layoutManager.getProposedLayout().endedActors().isFenced(update.actor())) {
       return;
     }
-    if (!state.isRolledBack() && (exchange.provesRollback(update) || progress.hasDiverged(state.getEpoch().actor()))) {
+    if (!state.isRolledBack()
+        && (exchange.provesRollback(update) || progress.hasDiverged(state.getEpoch().actor()))) {
       // A deposed coordinator also lacks epochs that others have seen, but it cannot commit.
       group.propose(
           new MarkRolledBack().toBytes(),
@@ -358,7 +359,8 @@ public final class Coordinator {
     PeerUpdate previous = link.findLiveUpdate();
     boolean wasHeard = link.isHeard();
     boolean hadDiverged = link.hasDiverged();
-    boolean hasOtherBranch = !exchange.listDivergedActors(update).isEmpty() || progress.hasDiverged(update.actor());
+    boolean hasOtherBranch =
+        !exchange.listDivergedActors(update).isEmpty() || progress.hasDiverged(update.actor());
     if (!link.recordUpdate(update, hasOtherBranch)) {
       return;
     }

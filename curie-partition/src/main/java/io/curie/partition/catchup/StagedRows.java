@@ -155,7 +155,11 @@ public final class StagedRows {
 
   /** Prepares the rows of {@code chunk} if it continues the transfer, and ignores it otherwise. */
   public void stage(RowChunk chunk) {
-    if (version1Rows != null || !accept(chunk)) {
+    if (version1Rows != null) {
+      stageVersion1(chunk); // The source has taken the same pin again, by replaying its log.
+      return;
+    }
+    if (!accept(chunk)) {
       return;
     }
     if (chunk.startsFullSync()) {

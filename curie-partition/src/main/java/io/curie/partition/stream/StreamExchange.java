@@ -45,7 +45,8 @@ public final class StreamExchange {
       int localActor,
       DeltaLog deltas,
       LongSupplier restartSequence,
-      Consumer<DeltaRun> stager, StatusVerifier verifier) {
+      Consumer<DeltaRun> stager,
+      StatusVerifier verifier) {
     this.restartSequence = restartSequence;
     this.environment = environment;
     this.directory = directory;
@@ -53,7 +54,7 @@ public final class StreamExchange {
     this.localActor = localActor;
     this.deltas = deltas;
     this.stager = stager;
-this.verifier = verifier;
+    this.verifier = verifier;
     for (int site = 0; site < environment.cluster().sites().size(); site++) {
       if (site != environment.address().site()) {
         links.add(new PeerLink(environment, directory, site));
@@ -74,8 +75,9 @@ this.verifier = verifier;
   public void receive(Address sender, StreamMessage message) {
     switch (message) {
       case Status status -> {
-        if (verifier.verifyStatus(status) && directory.mayStreamWith(
-            status.actor(), getLink(status.sender().site()).isFlowing(status.actor()))) {
+        if (verifier.verifyStatus(status)
+            && directory.mayStreamWith(
+                status.actor(), getLink(status.sender().site()).isFlowing(status.actor()))) {
           receiveStatus(status);
         }
       }
@@ -237,7 +239,9 @@ this.verifier = verifier;
             deltas.getAppliedSequences(),
             receivedSequences,
             getSealedEpochs(),
-            collect(receiver -> receiver.getGeneration(link)), verifier.getAdmittedEpochs(), verifier.listTips()));
+            collect(receiver -> receiver.getGeneration(link)),
+            verifier.getAdmittedEpochs(),
+            verifier.listTips()));
   }
 
   private VersionVector getSealedEpochs() {

@@ -1,12 +1,12 @@
 package io.curie.partition.stream;
 
-import java.util.List;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
+import java.util.List;
 
 /** The messages of the stream. */
 public sealed interface StreamMessage extends PartitionMessage {
@@ -23,7 +23,9 @@ public sealed interface StreamMessage extends PartitionMessage {
               VersionVector.decode(reader),
               VersionVector.decode(reader),
               VersionVector.decode(reader),
-              VersionVector.decode(reader), VersionVector.decode(reader), reader.readList(BranchTip::decode));
+              VersionVector.decode(reader),
+              VersionVector.decode(reader),
+              reader.readList(BranchTip::decode));
       case Batch.TAG ->
           new Batch(
               reader.readVarInt(),
@@ -57,7 +59,9 @@ public sealed interface StreamMessage extends PartitionMessage {
       VersionVector appliedSequences,
       VersionVector receivedSequences,
       VersionVector sealedEpochs,
-      VersionVector subscriptions, VersionVector admittedEpochs, List<BranchTip> tips)
+      VersionVector subscriptions,
+      VersionVector admittedEpochs,
+      List<BranchTip> tips)
       implements StreamMessage {
     private static final int TAG = 0;
 
@@ -73,7 +77,9 @@ public sealed interface StreamMessage extends PartitionMessage {
           appliedSequences,
           receivedSequences,
           sealedEpochs,
-subscriptions, admittedEpochs, tips);
+          subscriptions,
+          admittedEpochs,
+          tips);
     }
 
     @Override
@@ -88,8 +94,8 @@ subscriptions, admittedEpochs, tips);
       receivedSequences.encode(writer);
       sealedEpochs.encode(writer);
       subscriptions.encode(writer);
-admittedEpochs.encode(writer);
-writer.writeList(tips, BranchTip::encode);
+      admittedEpochs.encode(writer);
+      writer.writeList(tips, BranchTip::encode);
     }
   }
 

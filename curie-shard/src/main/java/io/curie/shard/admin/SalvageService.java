@@ -73,7 +73,8 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
     ClusterConfig cluster = siteClient.environment().cluster();
     List<Integer> sourceNodeIds =
         new ArrayList<>(Collections.nCopies(cluster.partitionCount(), -1));
-    List<Long> committedSequences = new ArrayList<>(Collections.nCopies(cluster.partitionCount(), 0L));
+    List<Long> committedSequences =
+        new ArrayList<>(Collections.nCopies(cluster.partitionCount(), 0L));
     Map<Integer, StoppedReplica> newestReplicas = new HashMap<>();
     Set<Integer> silentNodeIds = new TreeSet<>();
     VersionVector vector = VersionVector.EMPTY;

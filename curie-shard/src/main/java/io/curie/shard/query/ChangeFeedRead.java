@@ -1,6 +1,5 @@
 package io.curie.shard.query;
 
-import java.util.OptionalLong;
 import io.curie.crdt.Actor;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -26,6 +25,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

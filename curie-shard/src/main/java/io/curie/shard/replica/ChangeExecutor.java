@@ -1,6 +1,5 @@
 package io.curie.shard.replica;
 
-import java.util.stream.IntStream;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.protocol.ErrorCode;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** Executes this shard's part of the change feed. */
 public final class ChangeExecutor {
@@ -54,7 +54,8 @@ public final class ChangeExecutor {
         request.partitions().stream().mapToObj(readable::get).toArray(Partition[]::new);
     if (request.positions().isEmpty()) {
       List<Long> positions = Arrays.stream(replicas).map(Partition::getChangePosition).toList();
-      return new ReplicaReply.Changes(List.of(), positions, false, 0, sumBranchIds(replicas, positions));
+      return new ReplicaReply.Changes(
+          List.of(), positions, false, 0, sumBranchIds(replicas, positions));
     }
     long startDigest = sumBranchIds(replicas, request.positions());
     List<Long> positions = new ArrayList<>(request.positions());
@@ -76,7 +77,8 @@ public final class ChangeExecutor {
       idleCount = 0;
       int limit = Math.min(request.limit() - changes.size(), STEP_CHANGE_COUNT);
       if (limit <= 0 || remainingBytes <= 0 || ++stepCount > MAX_SLICE_STEP_COUNT) {
-        return new ReplicaReply.Changes(changes, positions, true, startDigest, sumBranchIds(replicas, positions));
+        return new ReplicaReply.Changes(
+            changes, positions, true, startDigest, sumBranchIds(replicas, positions));
       }
       List<RecordKey> step = replica.readChanges(positions.get(index), limit);
       if (step == null) {
@@ -93,7 +95,8 @@ public final class ChangeExecutor {
         }
       }
     }
-    return new ReplicaReply.Changes(changes, positions, false, startDigest, sumBranchIds(replicas, positions));
+    return new ReplicaReply.Changes(
+        changes, positions, false, startDigest, sumBranchIds(replicas, positions));
   }
 
   private static long sumBranchIds(Partition[] replicas, List<Long> positions) {

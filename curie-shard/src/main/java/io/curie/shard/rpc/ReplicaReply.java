@@ -61,7 +61,9 @@ public interface ReplicaReply {
           new Changes(
               reader.readList(Changes::decodeChange),
               CallCodecs.readPositions(reader),
-              reader.readBoolean(), reader.readLong(), reader.readLong());
+              reader.readBoolean(),
+              reader.readLong(),
+              reader.readLong());
       case 13 -> new Definitions(reader.readNullable(Value::decode));
       case 14 -> new CatalogSynced(reader.readList(IndexDefinition::decode));
       case 15 -> ShardReport.decode(reader);
@@ -328,7 +330,8 @@ public interface ReplicaReply {
    * @param startDigest the sum of the partitions' branch ids at the requested positions
    * @param endDigest that sum at {@code positions}
    */
-  record Changes(List<Change> changes, List<Long> positions, boolean hasMore, long startDigest, long endDigest)
+  record Changes(
+      List<Change> changes, List<Long> positions, boolean hasMore, long startDigest, long endDigest)
       implements ReplicaReply {
     @Override
     public long getSizeBytes() {
