@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
@@ -64,7 +65,7 @@ final class CatchUpRoundsTest {
 
   /** Site 1 loses acknowledgments, so its rounds end long after those of site 0. */
   @ParameterizedTest(name = "lossProbability={0}")
-  @CsvSource({"0.3, 35", "0.8, 75"})
+  @CsvSource({"0.45, 35", "0.8, 75"})
   void connectedSitesSeeEachOtherThroughoutUnequalRounds(double lossProbability, int minSeconds) {
     RowObserver rows = splitAndWrite(3, 600);
     ConcurrentClients clients = startClients(1);
@@ -89,6 +90,33 @@ final class CatchUpRoundsTest {
 
     verifyVisibilityUntilAdmitted(rows);
     clients.stopClients();
+    sites.awaitQuiescence();
+  }
+
+  /** The backlog holds the whole split, and site 1 receives it far more slowly than site 0. */
+  @Test
+  void connectedSitesSeeEachOtherDuringAnUnequalReplay() {
+    RowObserver rows =
+        splitAndWrite(
+            3,
+            0,
+            new Tuning(32 << 20, 32 << 20, 1 << 20, 1 << 20, 64 << 10, 32, 100_000, 128 << 20, Duration.ofDays(1)));
+    ConcurrentClients clients = startClients(2);
+    sites.runSeconds(40);
+    clients.stopClients();
+    sites.heal();
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new LinkFault(
+                (from, to) -> from.site() == 2 && to.site() == 1, StreamMessage.Batch.class, 0.6, 0, 0, 0));
+
+    for (int second = 0; second < 45; second++) {
+      verifyVisibilityWithinASecond(second);
+    }
+    assertThat(rows.catchUpIds).isEmpty();
+    sites.heal();
     sites.awaitQuiescence();
   }
 
@@ -139,7 +167,11 @@ final class CatchUpRoundsTest {
   }
 
   private RowObserver splitAndWrite(int siteCount, int keyCount) {
-    sites = new ScriptedCluster(1, siteCount, TUNING);
+    return splitAndWrite(siteCount, keyCount, TUNING);
+  }
+
+  private RowObserver splitAndWrite(int siteCount, int keyCount, Tuning tuning) {
+    sites = new ScriptedCluster(1, siteCount, tuning);
     sourceSite = siteCount - 1;
     sites.isolate(sourceSite);
     for (int index = 0; index < keyCount; index++) {

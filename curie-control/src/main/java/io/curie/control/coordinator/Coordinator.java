@@ -406,7 +406,7 @@ public final class Coordinator {
 
   private void sendPeerUpdates() {
     if (!term.hasEnded()) {
-      peerUpdateSender.sendUpdates();
+      peerUpdateSender.sendUpdates(progress.getStagedVector());
     }
   }
 

@@ -6,7 +6,9 @@ import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Clock;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +19,16 @@ import org.jspecify.annotations.Nullable;
  * admitted less. Hence a site that heals must not run ahead of its neighbors.
  */
 final class Neighbors {
-  /** A site becomes a neighbor below this lag. A neighbor above it pauses the local replay. */
+  /** A site becomes a neighbor below this lag. */
   private static final long PROMPT_LAG_NANOS = Duration.ofMillis(2500).toNanos();
 
   /** Beyond this lag a site ceases to be a neighbor, so a stalled one delays nobody for longer. */
   private static final long MAX_LAG_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /** An actor with more epochs than this left to admit is being replayed; 5 to 25 s of writes. */
-  private static final int REPLAY_EPOCH_COUNT = 250;
+  /** An actor with more epochs than this left to admit starts to be replayed; 5 to 25 s of writes. */
+  private static final int REPLAY_START_EPOCH_COUNT = 250;
+
+  private static final int REPLAY_END_EPOCH_COUNT = 16;
 
   /** Time for all sites to find out, after a link has returned, whether they need a catch-up. */
   private static final Duration SETTLING_TIME = Duration.ofSeconds(4);
@@ -67,6 +71,7 @@ final class Neighbors {
 
   private final Clock clock;
   private final List<LagMeter> meters;
+  private final Set<Integer> replayedActors = new HashSet<>();
 
   Neighbors(Clock clock, List<SiteLink> links) {
     this.clock = clock;
@@ -96,10 +101,10 @@ final class Neighbors {
   }
 
   /**
-   * Lowers {@code staged}, for the actors that are being replayed, to what a neighbor has admitted
-   * if that neighbor lags. The streams of all other actors are not delayed.
+   * Lowers {@code staged}, for the actors that are being replayed, to what each neighbor can admit
+   * at once. The streams of all other actors are not delayed.
    *
-   * <p>The same holds before a catch-up, for any site that is not being replayed itself. Messages
+   * <p>Before a catch-up, any site that is not being replayed itself counts as a neighbor. Messages
    * that were queued at the cut may bring this site a few more epochs than that site can get, whose
    * streams now continue only beyond the gap.
    */
@@ -112,13 +117,12 @@ final class Neighbors {
     for (LagMeter meter : meters) {
       PeerUpdate peer = meter.link.findLiveUpdate();
       if (peer != null
-          && (precedesCatchUp
-              ? meter.isNeighbor || !isReplayed(peer.actor(), admitted)
-              : meter.isNeighbor && meter.getLagNanos() >= PROMPT_LAG_NANOS)) {
+          && (meter.isNeighbor || (precedesCatchUp && !checkReplay(peer.actor(), admitted)))) {
+        VersionVector admissible = peer.vector().max(peer.catchUp().stagedEpochs());
         for (int index = 0; index < staged.size(); index++) {
           int actor = staged.getActor(index);
-          if (isReplayed(actor, admitted)) {
-            limit = limit.with(actor, Math.min(limit.get(actor), peer.vector().get(actor)));
+          if (checkReplay(actor, admitted)) {
+            limit = limit.with(actor, Math.min(limit.get(actor), admissible.get(actor)));
           }
         }
       }
@@ -134,7 +138,8 @@ final class Neighbors {
     return link.hasReturnedWithin(SETTLING_TIME);
   }
 
-  private boolean isReplayed(int actor, VersionVector admitted) {
+  /** Updates and returns whether {@code actor} is being replayed. */
+  private boolean checkReplay(int actor, VersionVector admitted) {
     long newestEpoch = 0;
     for (LagMeter meter : meters) {
       if (meter.link.getSite() == Actor.getSite(actor) && isSettling(meter.link)) {
@@ -146,6 +151,12 @@ final class Neighbors {
         newestEpoch = Math.max(newestEpoch, update.vector().get(actor));
       }
     }
-    return newestEpoch - admitted.get(actor) > REPLAY_EPOCH_COUNT;
+    long remainingCount = newestEpoch - admitted.get(actor);
+    if (remainingCount > REPLAY_START_EPOCH_COUNT) {
+      replayedActors.add(actor);
+    } else if (remainingCount <= REPLAY_END_EPOCH_COUNT) {
+      replayedActors.remove(actor);
+    }
+    return replayedActors.contains(actor);
   }
 }

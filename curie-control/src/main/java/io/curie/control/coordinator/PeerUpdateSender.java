@@ -52,7 +52,7 @@ final class PeerUpdateSender {
   }
 
   /** Sends one update to each site. Requires a committed epoch. */
-  void sendUpdates() {
+  void sendUpdates(VersionVector stagedEpochs) {
     sentNanos = environment.clock().getMonotonicNanos();
     Epoch epoch = state.getEpoch();
     SiteLayout layout = state.getLayout();
@@ -85,6 +85,7 @@ final class PeerUpdateSender {
                   catchUpPlanner.getPinRequestId(site),
                   catchUpPlanner.getHeldPinId(site),
                   rounds,
+                  stagedEpochs,
                   pin,
                   pin == null ? TermHistory.EMPTY : state.getTerms()),
               retirements.getAnnounced(),

@@ -23,6 +23,7 @@ final class NeighborsTest implements Clock {
   private long nowNanos;
   private long epochNumber;
   private boolean isTransferring;
+  private VersionVector stagedByPeer = VersionVector.EMPTY;
   private final Environment environment =
       new Environment(null, null, null, this, null, new SplittableRandom(1), null);
   private final SiteLink peer = new SiteLink(environment, 1);
@@ -30,7 +31,16 @@ final class NeighborsTest implements Clock {
   private final Neighbors neighbors = new Neighbors(this, List.of(peer, origin));
 
   @Test
+  void neighborLimitsTheReplayToWhatItHasStaged() {
+    stagedByPeer = createVector(0, 202, 500);
+    runSeconds(10, true);
+
+    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 202, 504));
+  }
+
+  @Test
   void promptNeighborDoesNotLimitTheReplay() {
+    stagedByPeer = STAGED;
     runSeconds(10, true);
 
     assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(STAGED);
@@ -114,7 +124,7 @@ final class NeighborsTest implements Clock {
 
   private PeerUpdate createUpdate(VersionVector vector) {
     RoundStatus rounds = isTransferring ? new RoundStatus(0, 1, 0) : RoundStatus.IDLE;
-    var catchUp = new PeerUpdate.CatchUpState(0, 0, rounds, null, TermHistory.EMPTY);
+    var catchUp = new PeerUpdate.CatchUpState(0, 0, rounds, stagedByPeer, null, TermHistory.EMPTY);
     return new PeerUpdate(
         CURRENT,
         0,
