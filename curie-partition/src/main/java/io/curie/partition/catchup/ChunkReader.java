@@ -1,6 +1,7 @@
 package io.curie.partition.catchup;
 
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
@@ -78,7 +79,8 @@ final class ChunkReader {
     List<Row> rows = new ArrayList<>();
     long byteCount = 0;
     while (nextKey != null && rows.size() < MAX_CHUNK_ROW_COUNT && byteCount < chunkBytes) {
-      rows.add(state.readRow(nextKey, request.sequences()));
+      VersionVector known = request.sequences().max(request.coverage().getSequences(nextKey));
+      rows.add(state.readRow(nextKey, known));
       byteCount += rows.getLast().diff().estimateSize();
       nextKey = sentKeys.next();
     }

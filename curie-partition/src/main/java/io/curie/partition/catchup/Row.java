@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** One key of a catch-up, with the source's record relative to what the receiver has applied. */
+/** One key of a catch-up, with the source's record relative to what the receiver already holds. */
 public record Row(RecordKey key, RecordDiff diff) {
   /** Writes all keys before all diffs, because each column compresses better alone. */
   public static byte[] encodeAll(List<Row> rows) {
