@@ -100,7 +100,16 @@ final class CatchUpRoundsTest {
         splitAndWrite(
             3,
             0,
-            new Tuning(32 << 20, 32 << 20, 1 << 20, 1 << 20, 64 << 10, 32, 100_000, 128 << 20, Duration.ofDays(1)));
+            new Tuning(
+                32 << 20,
+                32 << 20,
+                1 << 20,
+                1 << 20,
+                64 << 10,
+                32,
+                100_000,
+                128 << 20,
+                Duration.ofDays(1)));
     ConcurrentClients clients = startClients(2);
     sites.runSeconds(40);
     clients.stopClients();
@@ -110,7 +119,12 @@ final class CatchUpRoundsTest {
         .getNetwork()
         .addFault(
             new LinkFault(
-                (from, to) -> from.site() == 2 && to.site() == 1, StreamMessage.Batch.class, 0.6, 0, 0, 0));
+                (from, to) -> from.site() == 2 && to.site() == 1,
+                StreamMessage.Batch.class,
+                0.6,
+                0,
+                0,
+                0));
 
     for (int second = 0; second < 45; second++) {
       verifyVisibilityWithinASecond(second);

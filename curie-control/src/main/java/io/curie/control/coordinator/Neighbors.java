@@ -8,8 +8,8 @@ import io.curie.runtime.Clock;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,9 @@ final class Neighbors {
   /** Beyond this lag a site ceases to be a neighbor, so a stalled one delays nobody for longer. */
   private static final long MAX_LAG_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /** An actor with more epochs than this left to admit starts to be replayed; 5 to 25 s of writes. */
+  /**
+   * An actor with more epochs than this left to admit starts to be replayed; 5 to 25 s of writes.
+   */
   private static final int REPLAY_START_EPOCH_COUNT = 250;
 
   private static final int REPLAY_END_EPOCH_COUNT = 16;

@@ -85,7 +85,9 @@ public final class CatchUpSource {
           if (state == null) {
             callback.accept(null);
           } else {
-            state.readInBackground(work.chargeTo(WorkClass.BACKUP, () -> state.readPage(knownSequences, after)), callback);
+            state.readInBackground(
+                work.chargeTo(WorkClass.BACKUP, () -> state.readPage(knownSequences, after)),
+                callback);
           }
         });
   }

@@ -89,7 +89,8 @@ final class RowSender {
     if (!isClosed) {
       isReading = true;
       long maxBytes = Math.min(flow.getAvailableBytes(), environment.tuning().chunkBytes());
-      state.readInBackground(work.chargeTo(WorkClass.CATCH_UP_SEND, () -> readChunks(maxBytes)), this::sendChunks);
+      state.readInBackground(
+          work.chargeTo(WorkClass.CATCH_UP_SEND, () -> readChunks(maxBytes)), this::sendChunks);
     }
   }
 
