@@ -20,6 +20,21 @@ final class Entries {
     return kept;
   }
 
+  /** Returns the {@code entries} whose keys {@code others} lacks. */
+  static List<Entry> subtractKeys(List<Entry> entries, List<Entry> others) {
+    List<Entry> difference = new ArrayList<>();
+    int index = 0;
+    for (Entry entry : entries) {
+      while (index < others.size() && others.get(index).compareKey(entry) < 0) {
+        index++;
+      }
+      if (index == others.size() || others.get(index).compareKey(entry) > 0) {
+        difference.add(entry);
+      }
+    }
+    return difference;
+  }
+
   /** Returns the last entry of each key. */
   static List<Entry> listDistinctKeys(List<Entry> entries) {
     List<Entry> distinct = new ArrayList<>(entries.size());

@@ -7,15 +7,18 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
 import java.math.BigInteger;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Assigns JSON values to fields without changing their types. JSON shows a set as an array and a
  * counter as a number, so such a value becomes the edits that lead to it from the {@link Baseline}.
  */
 final class ValueAssigner {
+  /** The 17 significant digits of a double, with a sign and a point. */
+  private static final int MAX_DOUBLE_LENGTH = 19;
+
   private final Baseline baseline;
   private final EntryReader reader;
   private final DeltaBuilder delta;
@@ -43,7 +46,7 @@ final class ValueAssigner {
   /** Writes the leaves in which {@code input} differs from the value that the read displayed. */
   void saveInput(byte[] path, TypedValue input) {
     Value value = input.value();
-    if (isUnchangedRegister(path, value)) {
+    if (isUnchangedRegister(path, value) || isShortenedNumber(path, value)) {
       return;
     }
     List<Integer> kinds = baseline.listKinds(path).stream().limit(1).toList();
@@ -150,15 +153,11 @@ final class ValueAssigner {
       return;
     }
     List<Entry> remaining = baseline.listEntries(EntryKey.appendKind(path, EntryKey.ELEMENT));
-    for (Entry element : Entries.listDistinctKeys(remaining)) {
-      if (!containsKey(elements, element)) {
-        delta.replace(element.copyPrefix(element.keyLength()));
-      }
+    for (Entry removed : Entries.listDistinctKeys(Entries.subtractKeys(remaining, elements))) {
+      delta.replace(removed.copyPrefix(removed.keyLength()));
     }
-    List<Entry> added =
-        Entries.filter(
-            elements,
-            element -> !containsKey(remaining, element) && !values.containsElement(element));
+    List<Entry> added = Entries.subtractKeys(elements, remaining);
+    added.removeIf(values::containsElement);
     if (!added.isEmpty()) {
       baseline.checkElementsAreKnown(path, remaining);
       added.forEach(delta::add);
@@ -204,6 +203,18 @@ final class ValueAssigner {
   private boolean isUnchangedRegister(byte[] path, Value value) {
     return canHold(EntryKey.REGISTER, value)
         && baseline.getValues().containsRegister(delta.createRegister(path, value));
+  }
+
+  /** JSON libraries drop trailing zeros, so a form returns a read of 38.50 as 38.5. */
+  private boolean isShortenedNumber(byte[] path, Value value) {
+    if (!(value instanceof Value.NumberValue(String text))
+        || text.chars().anyMatch(Character::isLetter)) {
+      return false;
+    }
+    String padded = text.contains(".") ? text : text + ".";
+    return IntStream.rangeClosed(1, MAX_DOUBLE_LENGTH - text.length())
+        .anyMatch(
+            count -> isUnchangedRegister(path, new Value.NumberValue(padded + "0".repeat(count))));
   }
 
   /**
@@ -293,9 +304,5 @@ final class ValueAssigner {
       case Value.ObjectValue object -> object.members().isEmpty();
       default -> false;
     };
-  }
-
-  private static boolean containsKey(List<Entry> sorted, Entry entry) {
-    return Collections.binarySearch(sorted, entry, Entry::compareKey) >= 0;
   }
 }

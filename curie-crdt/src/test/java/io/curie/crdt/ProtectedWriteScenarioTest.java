@@ -9,6 +9,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +77,18 @@ final class ProtectedWriteScenarioTest {
             "contacts",
             14));
     assertThat(siteA.record.hasConflicts()).isFalse();
+  }
+
+  @Test
+  void formIgnoresTrailingZerosThatAJsonLibraryDropped() {
+    siteA.update(
+        builder()
+            .set("weight", new BigDecimal("61.50"))
+            .set("dose", new BigDecimal("1.00"))
+            .set("age", 10));
+    siteA.save(builder().form(Map.of("weight", 61.5, "dose", 1, "age", 1)), siteA.getContext());
+    assertFields(
+        siteA, Map.of("weight", new BigDecimal("61.50"), "dose", new BigDecimal("1.00"), "age", 1));
   }
 
   @Test
