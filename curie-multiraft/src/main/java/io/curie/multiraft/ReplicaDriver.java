@@ -18,7 +18,7 @@ final class ReplicaDriver {
   /**
    * A slice grows up to this length, so that applying keeps half of a shard with long iterations.
    */
-  private static final long MAX_SLICE_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MAX_SLICE_NANOS = Duration.ofMillis(50).toNanos();
 
   private static final int MAX_SLICE_STEP_COUNT = 1024;
 

@@ -4,15 +4,19 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.multiraft.Group;
+import io.curie.multiraft.ProposalListener;
 import io.curie.partition.stream.PeerLink;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.records.RecordStore;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,16 +27,16 @@ import org.jspecify.annotations.Nullable;
  * applied here, no such increment is left for the floors that the report covers. A closed owner has
  * increments left only in a salvage, for which the {@link FloorArchive} keeps the amounts.
  */
-final class FloorPruner {
-  /** Steps are this small while they prune nothing, as during a split, and double otherwise. */
-  private static final int MIN_STEP_KEY_COUNT = 8;
-
-  private static final int MAX_STEP_KEY_COUNT = 512;
+final class FloorPruner implements ProposalListener<Optional<WriteResult>> {
+  /** Examining or pruning this many records takes about one slice. */
+  private static final int STEP_KEY_COUNT = 16;
 
   /** Even a scan that finds nothing opens a RocksDB iterator, which an idle node would notice. */
   private static final int SKIPPED_STEPS_WHEN_EMPTY = 9;
 
+  private final WorkScheduler work;
   private final RecordStore records;
+  private final Group<Optional<WriteResult>> group;
   private final int partition;
   private final PartitionState state;
   private final FloorArchive archive;
@@ -42,12 +46,21 @@ final class FloorPruner {
 
   private final Map<Integer, VersionVector> usableReports = new TreeMap<>();
   private @Nullable RecordKey lastKey;
-  private int stepKeyCount = MIN_STEP_KEY_COUNT;
+
+  /** The steps and proposals in progress. */
+  private int pendingCount;
+
   private int stepsToSkip;
 
-  FloorPruner(RecordStore records, int partition, PartitionState state, FloorArchive archive) {
-    this.records = records;
-    this.partition = partition;
+  FloorPruner(
+      ShardServices services,
+      Group<Optional<WriteResult>> group,
+      PartitionState state,
+      FloorArchive archive) {
+    work = services.work();
+    records = services.records();
+    this.group = group;
+    partition = group.getId();
     this.state = state;
     this.archive = archive;
   }
@@ -57,19 +70,58 @@ final class FloorPruner {
         (runOwner, floor) -> runOwner == owner && floor.isCoveredBy(seenByOwner));
   }
 
-  /** Examines the next records that have such floors, and proposes the commands that prune them. */
-  void pruneFloors(int localActor, StreamExchange streams, Consumer<Command> proposer) {
+  /** Examines the next records that have such floors, and continues for as long as it can prune. */
+  void poll(int localActor, StreamExchange streams) {
     if (stepsToSkip > 0) {
       stepsToSkip--;
       return;
     }
-    List<RecordKey> keys = records.listOrphanFloorKeys(partition, lastKey, stepKeyCount);
-    lastKey = keys.size() < stepKeyCount ? null : keys.getLast();
+    updateReports(localActor, streams);
+    startStep();
+  }
+
+  private void startStep() {
+    if (pendingCount == 0) {
+      pendingCount++;
+      work.submit(WorkClass.CLEANUP, this::loadNextRecords);
+    }
+  }
+
+  private void loadNextRecords() {
+    List<RecordKey> keys = records.listOrphanFloorKeys(partition, lastKey, STEP_KEY_COUNT);
+    lastKey = keys.size() < STEP_KEY_COUNT ? null : keys.getLast();
     if (keys.isEmpty()) {
       stepsToSkip = SKIPPED_STEPS_WHEN_EMPTY;
+      pendingCount--;
+    } else {
+      records.prefetch(
+          partition, keys, () -> work.submit(WorkClass.CLEANUP, () -> proposePruning(keys)));
+    }
+  }
+
+  @Override
+  public void onApplied(Optional<WriteResult> result) {
+    pendingCount--;
+    if (lastKey != null) {
+      startStep();
+    }
+  }
+
+  @Override
+  public void onUnknown() {
+    pendingCount--;
+  }
+
+  private void propose(Command command) {
+    pendingCount++;
+    group.propose(command.toBytes(), this);
+  }
+
+  private void proposePruning(List<RecordKey> keys) {
+    pendingCount--;
+    if (!group.isLeader()) {
       return;
     }
-    updateReports(localActor, streams);
     List<Command.PruneFloors> commands = new ArrayList<>();
     usableReports.forEach(
         (owner, seenByOwner) -> {
@@ -79,13 +131,12 @@ final class FloorPruner {
             commands.add(new Command.PruneFloors(owner, seenByOwner, prunable));
           }
         });
-    stepKeyCount =
-        commands.isEmpty() ? MIN_STEP_KEY_COUNT : Math.min(2 * stepKeyCount, MAX_STEP_KEY_COUNT);
+
     for (Command.PruneFloors command : commands) {
       if (state.getClosedActors().contains(command.owner())) {
-        archive.saveFloors(listFloors(command), () -> proposer.accept(command));
+        archive.saveFloors(listFloors(command), () -> propose(command));
       } else {
-        proposer.accept(command);
+        propose(command);
       }
     }
   }

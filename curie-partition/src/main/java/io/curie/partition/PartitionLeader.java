@@ -71,7 +71,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);
     branchStarter = new BranchStarter(group, restartDetector, services.environment().random());
     var floorArchive = new FloorArchive(services.environment(), group.getId(), this::write);
-    floorPruner = new FloorPruner(services.records(), group.getId(), state, floorArchive);
+    floorPruner = new FloorPruner(services, group, state, floorArchive);
     branchMatcher =
         new BranchMatcher(
             services.environment().clock(), group, latestEpoch.actor(), state, branches);
@@ -182,7 +182,7 @@ final class PartitionLeader implements CatchUpReceiver.Proposer {
       lastPruning = pruning;
       propose(new Command.PruneBacklog(acknowledged, delivered));
     }
-    floorPruner.pruneFloors(latestEpoch.actor(), streams, this::propose);
+    floorPruner.poll(latestEpoch.actor(), streams);
     requestMeter.updateRate();
     reportedProgress = null;
     update.run();

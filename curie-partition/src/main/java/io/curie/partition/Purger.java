@@ -100,7 +100,8 @@ public final class Purger {
         },
         () -> {
           indexes.startFlush();
-          flushIndexes(partitions);
+          work.submitUntilDone(
+              WorkClass.CLEANUP, indexes::flushStep, () -> awaitLogWrite(partitions));
         });
   }
 
@@ -139,18 +140,6 @@ public final class Purger {
     }
     return !target.state().getDeltas().hasBacklogWithin(target.sequences())
         && !groups.holdsEntry(target.partition(), target.logIndex());
-  }
-
-  private void flushIndexes(List<Integer> partitions) {
-    work.submit(
-        WorkClass.CLEANUP,
-        () -> {
-          if (indexes.flushStep()) {
-            awaitLogWrite(partitions);
-          } else {
-            flushIndexes(partitions);
-          }
-        });
   }
 
   /** A follower may apply an entry that it has yet to write, which must not reach a new segment. */

@@ -3,6 +3,8 @@ package io.curie.partition;
 import io.curie.crdt.RecordKey;
 import io.curie.multiraft.Group;
 import io.curie.runtime.Environment;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -80,6 +82,8 @@ final class ReplicaScrub {
     position = range.lastKey();
     if (position == null) {
       schedule.finishPass();
+    } else {
+      prefetchStep(position);
     }
     environment
         .network()
@@ -106,6 +110,15 @@ final class ReplicaScrub {
       step = null;
       compareDigests(voters, voters.stream().map(digestsByNode::get).toList());
     }
+  }
+
+  private void prefetchStep(RecordKey after) {
+    byte[] prefix = StoreKeys.getPartitionPrefix(group.getId());
+    byte[] start = StoreKeys.concatenate(prefix, after.toBytes());
+    services
+        .store()
+        .prefetchRange(
+            StoreTable.RECORDS, start, StoreKeys.getPrefixEnd(prefix), STEP_BYTES, () -> {});
   }
 
   private void compareDigests(List<Integer> voters, List<Long> digests) {

@@ -7,6 +7,8 @@ import io.curie.records.IndexCheck;
 import io.curie.records.IndexDefinition;
 import io.curie.records.IndexStore;
 import io.curie.runtime.Environment;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -29,6 +31,7 @@ public final class Scrubber {
   private static final Duration MISMATCH_RETENTION = Duration.ofHours(24);
 
   private final Environment environment;
+  private final WorkScheduler work;
   private final PartitionReplicas replicas;
   private final GroupHost groups;
   private final IndexStore indexes;
@@ -41,11 +44,13 @@ public final class Scrubber {
 
   public Scrubber(
       Environment environment,
+      WorkScheduler work,
       PartitionReplicas replicas,
       GroupHost groups,
       IndexStore indexes,
       Consumer<IndexDefinition> indexRebuilder) {
     this.environment = environment;
+    this.work = work;
     this.replicas = replicas;
     this.groups = groups;
     this.indexes = indexes;
@@ -58,13 +63,9 @@ public final class Scrubber {
     Duration tick = environment.tuning().scrubPeriod().dividedBy(MIN_TICKS_PER_PERIOD);
     environment
         .scheduler()
-        .repeat(
+        .scheduleAligned(
             tick.compareTo(MAX_TICK) < 0 ? tick : MAX_TICK,
-            () -> {
-              int pendingCount = runReplicaStep() + runIndexStep();
-              statusListener.accept(
-                  new ScrubStatus(pendingCount, replicaMismatchCount, indexMismatchCount));
-            });
+            () -> work.submit(WorkClass.SCRUB, () -> runSteps(statusListener)));
   }
 
   /** Counts and logs a mismatch between the replicas of {@code partition}. */
@@ -86,6 +87,12 @@ public final class Scrubber {
       groups.destroyReplica(partition);
       groups.createEmptyReplica(partition);
     }
+  }
+
+  private void runSteps(Consumer<ScrubStatus> statusListener) {
+    int pendingCount = runReplicaStep() + runIndexStep();
+    statusListener.accept(new ScrubStatus(pendingCount, replicaMismatchCount, indexMismatchCount));
+    start(statusListener);
   }
 
   /** Returns the number of replicas whose check is due. */

@@ -97,7 +97,7 @@ public final class IndexStore {
   }
 
   /**
-   * Does about a millisecond of building. Records may change in any way between steps.
+   * Does about one slice of building. Records may change in any way between steps.
    *
    * @return true if all indexes are ready
    */
@@ -119,7 +119,7 @@ public final class IndexStore {
     writers.forEach(writer -> writer.getTree().startFlush());
   }
 
-  /** Does about a millisecond of flushing; returns true if the flush is complete. */
+  /** Does about one slice of flushing; returns true if the flush is complete. */
   public boolean flushStep() {
     return writers.stream().allMatch(writer -> writer.getTree().flushStep());
   }

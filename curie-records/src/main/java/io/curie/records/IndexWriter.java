@@ -4,6 +4,7 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermRange;
 import io.curie.records.WriteBackEntry.Tagged;
+import io.curie.storage.ReadAhead;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexWriter {
   private final IndexLayout layout;
   private final Store store;
+  private final ReadAhead readAhead;
   private final PostingTree tree;
   private final TermLog termLog;
   private final List<IndexPrefix> loggedPrefixes = new ArrayList<>();
@@ -37,6 +39,7 @@ final class IndexWriter {
     this.termLog = termLog;
     this.layout = layout;
     this.store = store;
+    readAhead = new ReadAhead(store, StoreTable.RECORDS);
     this.tree = tree;
     this.buildPosition = buildPosition;
   }
@@ -88,7 +91,8 @@ final class IndexWriter {
     if (buildPosition == null) {
       return;
     }
-    var budget = new StepBudget();
+    readAhead.advanceTo(buildPosition);
+    StepBudget budget = StepBudget.createSmall();
     try (StoreCursor cursor = store.openCursor(StoreTable.RECORDS, buildPosition, null, false)) {
       while (!budget.isExhausted()) {
         if (!cursor.next()) {

@@ -31,7 +31,7 @@ final class PostingTree {
   /** A change adds at most one leaf to {@link #changedLeaves}, so two rewrites catch up. */
   private static final int MAX_EXPIRED_LEAVES_PER_CHANGE = 2;
 
-  private static final int FLUSHED_LEAVES_PER_STEP = 16;
+  private static final int FLUSHED_LEAVES_PER_STEP = 4;
 
   /** Obsolete once the leaf at {@code lowerBound} has been rewritten. */
   private record ChangedLeaf(byte[] lowerBound, long firstChangePosition) {}

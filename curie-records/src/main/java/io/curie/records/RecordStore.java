@@ -3,6 +3,7 @@ package io.curie.records;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
+import io.curie.storage.ReadAhead;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
@@ -21,6 +22,7 @@ public final class RecordStore {
   private static final int CLEAR_STEP_KEY_COUNT = 32;
 
   private final Store store;
+  private final ReadAhead clearingReadAhead;
   private final RecordCache cache;
   private final Generations generations;
   private final RecordRows rows;
@@ -32,6 +34,7 @@ public final class RecordStore {
   public RecordStore(Store store, long cacheBytes) {
     long indexBytes = cacheBytes / 4;
     this.store = store;
+    clearingReadAhead = new ReadAhead(store, StoreTable.RECORDS);
     cache = new RecordCache(cacheBytes - indexBytes);
     generations = new Generations(store);
     rows = new RecordRows(store, cache, generations);
@@ -214,7 +217,7 @@ public final class RecordStore {
     }
     byte[] prefix = StoreKeys.getPartitionPrefix(partition);
     byte[] clearedEnd = prefix;
-    var budget = new StepBudget();
+    StepBudget budget = StepBudget.createSmall();
     try (StoreCursor cursor = store.openPrefixCursor(StoreTable.RECORDS, prefix)) {
       while (!budget.isExhausted() && cursor.next()) {
         byte[] storeKey = cursor.getKey();
@@ -225,6 +228,7 @@ public final class RecordStore {
         budget.chargeRow(record.getSizeBytes());
       }
     }
+    clearingReadAhead.advanceTo(clearedEnd);
     // The next step skips a deleted range in one seek; it would rescan single deletions.
     store.deleteRange(StoreTable.RECORDS, prefix, clearedEnd);
     if (!budget.isExhausted()) {

@@ -8,6 +8,7 @@ import io.curie.server.api.RequestMetrics;
 import io.curie.server.audit.AuditLog;
 import io.curie.server.http.PublicPages;
 import io.curie.server.monitoring.MetricsScraper;
+import io.curie.server.monitoring.ShardMetrics;
 import io.curie.server.net.Endpoint;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.Sockets;
@@ -188,6 +189,7 @@ public final class Server implements AutoCloseable {
     }
     resources.push(this::stopLoops);
     var metrics = new RequestMetrics(registry);
+    var shardMetrics = new ShardMetrics(registry);
     List<Future<ShardHost>> hosts = new ArrayList<>();
     for (int index = 0; index < loops.size(); index++) {
       int shard = index;
@@ -201,6 +203,7 @@ public final class Server implements AutoCloseable {
                       storages.get(shard),
                       transport.getNetwork(shard),
                       auditLog,
+                      shardMetrics,
                       metrics)));
     }
     return hosts.stream().map(host -> host.syncUninterruptibly().getNow()).toList();

@@ -13,6 +13,7 @@ import io.curie.server.api.Gateway;
 import io.curie.server.api.RequestMetrics;
 import io.curie.server.audit.AuditBuffer;
 import io.curie.server.audit.AuditLog;
+import io.curie.server.monitoring.ShardMetrics;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.peer.ShardNetwork;
 import io.curie.shard.Shard;
@@ -39,6 +40,7 @@ final class ShardHost implements Backend {
       ShardStorage storage,
       ShardNetwork network,
       @Nullable AuditLog auditLog,
+      ShardMetrics shardMetrics,
       RequestMetrics metrics) {
     var random = new SplittableRandom(new SecureRandom().nextLong());
     var memory = MemoryBudget.forShard(config.cluster().shardCount());
@@ -56,6 +58,8 @@ final class ShardHost implements Backend {
     network.setUnreachableListener(shard::onUnreachable);
     network.start(shard::receive);
     shard.start();
+    shardMetrics.addShard(
+        network.getAddress().shard(), loop, storage.logDisk(), shard::getStatistics);
     var limits = new ConnectionLimits(loop, memory, CLIENT_TRANSFER_TIMEOUT);
     AuditBuffer audit = auditLog == null ? null : auditLog.createBuffer(loop.getScheduler());
     gateway = new Gateway(loop, this, config.adminTokenSha256(), audit, metrics, limits);

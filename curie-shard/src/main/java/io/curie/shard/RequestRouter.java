@@ -18,6 +18,7 @@ import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.memory.MemoryBudget;
+import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
 import io.curie.shard.catalog.Catalog;
@@ -30,6 +31,7 @@ import io.curie.shard.replica.QueryExecutor;
 import io.curie.shard.replica.ReadBatcher;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.replica.RecordRenderer;
+import io.curie.shard.replica.RefusalClassifier;
 import io.curie.shard.replica.ReplicaMonitor;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.routing.TermDirectory;
@@ -73,6 +75,7 @@ public final class RequestRouter {
   private final IndexBuilder indexBuilder;
   private final CatalogCache catalogs;
   private final ReplicaExecutor executor;
+  private final RefusalClassifier refusalClassifier;
   private final CallServer callServer;
   private final RequestDispatcher dispatcher;
   private int longPollCount;
@@ -84,6 +87,7 @@ public final class RequestRouter {
    */
   public RequestRouter(
       Environment environment,
+      WorkScheduler work,
       Store store,
       RecordStore records,
       Partitions partitions,
@@ -110,7 +114,7 @@ public final class RequestRouter {
             new ReplicaSelector(environment, directory, partitions, calls),
             new ReplyBudget(limits, memory.getGatewayReadLimit()));
     firstSyncGate = new FirstSyncGate(siteClient, directory, controlHandler);
-    indexBuilder = new IndexBuilder(scheduler, records.getIndexes());
+    indexBuilder = new IndexBuilder(scheduler, work, records.getIndexes());
     catalogs = new CatalogCache(siteClient, directory, epochs, store, indexBuilder);
 
     List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
@@ -121,14 +125,15 @@ public final class RequestRouter {
     executor =
         new ReplicaExecutor(
             new RecordExecutor(partitions, monitor, readBatcher, renderer, limits),
-            new QueryExecutor(scheduler, readBatcher, renderer, records, catalogs, limits),
+            new QueryExecutor(work, readBatcher, renderer, records, catalogs, limits),
             new SiteCounter(siteClient, epochs),
             new TermDirectory(siteClient, epochs),
             new TermExecutor(environment, readBatcher, records.getIndexes()),
             new ChangeExecutor(readBatcher, renderer, limits, environment.random()),
             new CatalogExecutor(readBatcher, siteNames, catalogs, indexBuilder),
-            new ShardVerifier(scheduler, readBatcher, store, records.getIndexes()),
+            new ShardVerifier(work, readBatcher, store, records.getIndexes()),
             new MaintenanceExecutor(maintenance, readBatcher));
+    refusalClassifier = new RefusalClassifier(environment, partitions, epochs);
     callServer = new CallServer(environment, this::execute);
     dispatcher = new RequestDispatcher(siteClient, epochs, directory, renderer, catalogs, executor);
   }
@@ -261,6 +266,6 @@ public final class RequestRouter {
   }
 
   private void execute(ReplicaRequest request, Consumer<ReplicaReply> callback) {
-    executor.execute(request, callback);
+    executor.execute(request, reply -> callback.accept(refusalClassifier.classify(reply)));
   }
 }

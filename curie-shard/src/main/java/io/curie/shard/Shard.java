@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import com.google.common.collect.Maps;
 import io.curie.control.ControlPlane;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.EpochService;
@@ -25,6 +26,7 @@ import io.curie.runtime.Environment;
 import io.curie.runtime.Message;
 import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.Scheduler;
+import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.rpc.RequestMessage;
@@ -40,6 +42,7 @@ import java.util.function.Consumer;
  */
 public final class Shard {
   private final Address address;
+  private final WorkScheduler work;
   private final ControlPlane control;
   private final PartitionReplicas replicas;
   private final RequestRouter router;
@@ -54,6 +57,7 @@ public final class Shard {
     control = new ControlPlane(environment, store);
     EpochService epochs = control.getEpochService();
     SiteDirectory directory = control.getDirectory();
+    work = new WorkScheduler(environment.clock(), environment.scheduler(), this::isStoreBehind);
     var services =
         new ShardServices(
             environment,
@@ -61,7 +65,7 @@ public final class Shard {
             records,
             epochs,
             directory,
-            new WorkScheduler(environment.clock(), environment.scheduler(), this::isStoreBehind),
+            work,
             new ScrubForwarder(),
             new PurgeQueue(store),
             new RowWindows(environment));
@@ -69,6 +73,7 @@ public final class Shard {
     router =
         new RequestRouter(
             environment,
+            work,
             store,
             records,
             replicas,
@@ -77,9 +82,10 @@ public final class Shard {
             directory,
             (request, callback) ->
                 control.handleAdmin(request.operation(), request.arguments(), callback));
-    groups = new GroupHost(environment, log, store, services.work(), this::createStateMachine);
+    groups = new GroupHost(environment, log, store, work, this::createStateMachine);
     scrubber =
-        new Scrubber(environment, replicas, groups, records.getIndexes(), router::rebuildIndex);
+        new Scrubber(
+            environment, work, replicas, groups, records.getIndexes(), router::rebuildIndex);
     purger = new Purger(services, replicas, groups, log);
   }
 
@@ -142,6 +148,14 @@ public final class Shard {
   /** Gives up this shard's leaderships before a stop, and runs {@code onDone} within about 2 s. */
   public void handOffLeaderships(Runnable onDone) {
     control.handOffLeaderships(onDone);
+  }
+
+  public ShardStatistics getStatistics() {
+    return new ShardStatistics(
+        Maps.toMap(List.of(WorkClass.values()), work::getWorkNanos),
+        work.getShare(),
+        groups.countApplicableEntries(),
+        groups.getLostLeadershipCount());
   }
 
   private boolean isStoreBehind() {

@@ -27,6 +27,7 @@ import io.curie.runtime.Message;
 import io.curie.runtime.Network;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.Tuning;
+import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.storage.MemoryStorage;
@@ -133,6 +134,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
       var router =
           new RequestRouter(
               environment,
+              new WorkScheduler(this, scheduler, () -> false),
               store,
               records,
               partition -> replicas[partition],

@@ -7,6 +7,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.server.api.Backend;
 import io.curie.server.net.TlsContexts;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -16,9 +17,12 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
@@ -58,7 +62,22 @@ public final class MetricsScraper {
           "End of the node certificate's validity",
           () -> (double) tls.getCertificateExpiry().getEpochSecond());
     }
+    CounterWithCallback.builder()
+        .name("curie_disk_written_bytes_total")
+        .help("Bytes that the process has written to disks")
+        .callback(MetricsScraper::reportWrittenBytes)
+        .register(registry);
     registry.register(new StatusCollector(this::fetchStatus));
+  }
+
+  private static void reportWrittenBytes(CounterWithCallback.Callback counter) {
+    var counters = new Properties();
+    try (InputStream input = Files.newInputStream(Path.of("/proc/self/io"))) {
+      counters.load(input);
+      counter.call(Double.parseDouble(counters.getProperty("write_bytes")));
+    } catch (IOException e) {
+      // Only Linux has this file.
+    }
   }
 
   private void addGauge(String name, String help, DoubleSupplier value) {

@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,11 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   private final Consumer<Throwable> fatalErrorHandler;
   private @Nullable Future<?> wakeUp;
   private long wakeUpNanos;
+  private LongConsumer iterationObserver = _ -> {};
+  private LongConsumer queueDelayObserver = _ -> {};
+
+  /** The start of this iteration's first guarded task, or -1 before it. */
+  private long iterationStartNanos = -1;
 
   /** {@code fatalErrorHandler} receives exceptions that leave the shard in an unknown state. */
   public ShardLoop(int shardIndex, Consumer<Throwable> fatalErrorHandler) {
@@ -53,6 +59,15 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     super(null, new DefaultThreadFactory("shard" + shardIndex), Sockets.createIoHandlerFactory());
     this.fatalErrorHandler = fatalErrorHandler;
     this.pacer = pacer;
+  }
+
+  /**
+   * Reports the nanoseconds that each iteration works, and that each task of {@link
+   * #getGuardedExecutor} waits.
+   */
+  public void setObservers(LongConsumer onIteration, LongConsumer onQueueDelay) {
+    iterationObserver = onIteration;
+    queueDelayObserver = onQueueDelay;
   }
 
   public Scheduler getScheduler() {
@@ -71,6 +86,9 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
 
   /** Runs {@code task} now. Netty would only log its exceptions; here they are fatal. */
   public void runGuarded(Runnable task) {
+    if (iterationStartNanos < 0) {
+      iterationStartNanos = getMonotonicNanos();
+    }
     try {
       task.run();
     } catch (Throwable e) {
@@ -89,7 +107,12 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   public Executor getGuardedExecutor() {
     return task -> {
       try {
-        execute(() -> runGuarded(task));
+        long queuedNanos = getMonotonicNanos();
+        execute(
+            () -> {
+              queueDelayObserver.accept(getMonotonicNanos() - queuedNanos);
+              runGuarded(task);
+            });
       } catch (RejectedExecutionException e) {
         // The shard has stopped, so nothing waits for the task.
       }
@@ -135,6 +158,8 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     } else {
       runGuarded(this::runFlushes);
     }
+    iterationObserver.accept(getMonotonicNanos() - iterationStartNanos);
+    iterationStartNanos = -1;
     return super.runIo();
   }
 

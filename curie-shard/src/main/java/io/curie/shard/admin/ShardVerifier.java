@@ -7,7 +7,8 @@ import io.curie.protocol.ErrorCode;
 import io.curie.records.IndexCheck;
 import io.curie.records.IndexDefinition;
 import io.curie.records.IndexStore;
-import io.curie.runtime.Scheduler;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.replica.ReadBatcher;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -16,7 +17,6 @@ import io.curie.shard.rpc.ShardReport.IndexMismatch;
 import io.curie.shard.rpc.ShardReport.ReplicaDigest;
 import io.curie.storage.Store;
 import io.curie.storage.StoreSnapshot;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Hashes this shard's replicas and compares its indexes with a full scan, on a snapshot. */
 public final class ShardVerifier {
-  private static final int STEP_BYTES = 512 << 10;
+  private static final int STEP_BYTES = 128 << 10;
 
-  private final Scheduler scheduler;
+  private final WorkScheduler work;
   private final ReadBatcher readBatcher;
   private final Store store;
   private final IndexStore indexes;
@@ -39,8 +39,8 @@ public final class ShardVerifier {
   private final Queue<BooleanSupplier> tasks = new ArrayDeque<>();
 
   public ShardVerifier(
-      Scheduler scheduler, ReadBatcher readBatcher, Store store, IndexStore indexes) {
-    this.scheduler = scheduler;
+      WorkScheduler work, ReadBatcher readBatcher, Store store, IndexStore indexes) {
+    this.work = work;
     this.readBatcher = readBatcher;
     this.store = store;
     this.indexes = indexes;
@@ -79,16 +79,14 @@ public final class ShardVerifier {
           callback.accept(report);
           return true;
         });
-    runStep();
+    work.submitUntilDone(WorkClass.LONG_REQUEST, this::runStep, () -> {});
   }
 
-  private void runStep() {
+  private boolean runStep() {
     if (tasks.element().getAsBoolean()) {
       tasks.remove();
     }
-    if (!tasks.isEmpty()) {
-      scheduler.schedule(Duration.ZERO, this::runStep);
-    }
+    return tasks.isEmpty();
   }
 
   private static boolean continueCheck(

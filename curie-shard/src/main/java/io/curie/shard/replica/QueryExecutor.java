@@ -17,7 +17,8 @@ import io.curie.records.IndexTask;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
-import io.curie.runtime.Scheduler;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.replica.ReadBatcher.Replicas;
 import io.curie.shard.rpc.CountQuery;
@@ -29,7 +30,6 @@ import io.curie.shard.rpc.ReplicaRequest.ReadPage;
 import io.curie.shard.rpc.ReplyBudget;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.ReplyLimits;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -51,7 +51,7 @@ public final class QueryExecutor {
     RecordBatch list(int partition, @Nullable RecordKey after, int limit);
   }
 
-  private final Scheduler scheduler;
+  private final WorkScheduler work;
   private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
   private final ReplyLimits limits;
@@ -61,13 +61,13 @@ public final class QueryExecutor {
   private final CatalogCache catalogs;
 
   public QueryExecutor(
-      Scheduler scheduler,
+      WorkScheduler work,
       ReadBatcher readBatcher,
       RecordRenderer renderer,
       RecordStore records,
       CatalogCache catalogs,
       ReplyLimits limits) {
-    this.scheduler = scheduler;
+    this.work = work;
     this.readBatcher = readBatcher;
     this.renderer = renderer;
     this.limits = limits;
@@ -116,7 +116,7 @@ public final class QueryExecutor {
   }
 
   /**
-   * Runs each step of {@code task} as its own scheduler task, then closes it.
+   * Runs the first step of {@code task} now and the others as background work, then closes it.
    *
    * @param onComplete receives whether other tasks have run since this call
    */
@@ -136,8 +136,8 @@ public final class QueryExecutor {
       boolean isComplete = task.step();
       failure = reservation.tryResize(task.getHeldBytes());
       if (failure == null && !isComplete) {
-        scheduler.schedule(
-            Duration.ZERO, () -> runSteps(task, reservation, true, onFailure, onComplete));
+        work.submit(
+            WorkClass.LONG_REQUEST, () -> runSteps(task, reservation, true, onFailure, onComplete));
         return;
       }
     } catch (CurieException e) {
@@ -291,7 +291,7 @@ public final class QueryExecutor {
       if (partition < 0) {
         callback.accept(finish(null));
       } else {
-        scheduler.schedule(Duration.ZERO, this::readStep);
+        work.submit(WorkClass.LONG_REQUEST, this::readStep);
       }
     }
   }

@@ -14,7 +14,8 @@ public final class LeaderWrite {
   private final SiteClient siteClient;
   private final ReplicaRequest.WriteRecord request;
   private final Consumer<? super Response.WriteResult> callback;
-  private final long deadlineNanos;
+  private final RetryDeadline deadline;
+  private final long callDeadlineNanos;
   private int attemptCount;
   private boolean mayBeApplied;
 
@@ -25,7 +26,11 @@ public final class LeaderWrite {
     this.siteClient = siteClient;
     this.request = request;
     this.callback = callback;
-    deadlineNanos = siteClient.getDeadlineNanos(SiteClient.RETRY_TIMEOUT);
+    deadline = new RetryDeadline(siteClient);
+    // A late attempt still gets the time to finish, or its outcome would be needlessly unknown.
+    callDeadlineNanos =
+        siteClient.getDeadlineNanos(SiteClient.RETRY_TIMEOUT)
+            + SiteClient.RETRY_TIMEOUT.toNanos() / 2;
   }
 
   /** Returns whether a write that failed with {@code code} may succeed if it is sent again. */
@@ -36,8 +41,7 @@ public final class LeaderWrite {
   public void startAttempt() {
     attemptCount++;
     Address leader = siteClient.selector().selectLeader(request.partition());
-    // A late attempt still gets the time to finish, or its outcome would be needlessly unknown.
-    long callDeadlineNanos = deadlineNanos + SiteClient.RETRY_TIMEOUT.toNanos() / 2;
+
     siteClient.calls().call(leader, request, callDeadlineNanos, reply -> onReply(leader, reply));
   }
 
@@ -48,8 +52,9 @@ public final class LeaderWrite {
       default -> {
         mayBeApplied |= reply instanceof ReplicaReply.Unknown;
         siteClient.selector().reportLeaderMiss(request.partition(), leader, reply);
-        if (siteClient.hasPassed(deadlineNanos)) {
-          fail(Scatter.createNoQuorumFailure(request.partition()));
+        deadline.recordReply(reply);
+        if (deadline.hasPassed()) {
+          fail(deadline.createFailure(request.partition()));
         } else if (attemptCount == 1) {
           startAttempt();
         } else {

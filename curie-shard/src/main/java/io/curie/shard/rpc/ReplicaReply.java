@@ -51,6 +51,7 @@ public interface ReplicaReply {
       case 3 -> new NotLeader(reader.readVarInt() - 1);
       case 4 -> new Unreadable(CallCodecs.readPartitions(reader));
       case 5 -> new IndexBuilding();
+      case 40 -> new TimedOut(CallCodecs.readPartitions(reader));
       case 6 -> new Written(reader.readBytes());
       case 7 -> new Found(RecordData.decode(reader));
       case 8 -> new Records(reader.readList(StampedRecord::decode));
@@ -130,6 +131,17 @@ public interface ReplicaReply {
     @Override
     public void encode(ByteWriter writer) {
       CallCodecs.writePartitions(partitions, writer.writeByte(4));
+    }
+  }
+
+  /**
+   * Nothing was done in time, although the majorities are live. A read lists the late {@code
+   * partitions}.
+   */
+  record TimedOut(BitSet partitions) implements ReplicaReply {
+    @Override
+    public void encode(ByteWriter writer) {
+      CallCodecs.writePartitions(partitions, writer.writeByte(40));
     }
   }
 

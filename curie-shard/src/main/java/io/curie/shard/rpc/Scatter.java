@@ -38,7 +38,7 @@ public final class Scatter<R extends ReplicaReply> {
   private final PartConsumer<R> onPart;
   private final Runnable onSuccess;
   private final Consumer<? super Failure> onFailure;
-  private final long deadlineNanos;
+  private final RetryDeadline deadline;
   private final BitSet unanswered;
   private final Map<Address, BitSet> excluded;
   private final BitSet building = new BitSet();
@@ -59,7 +59,7 @@ public final class Scatter<R extends ReplicaReply> {
     this.onPart = onPart;
     this.onSuccess = onSuccess;
     this.onFailure = onFailure;
-    deadlineNanos = siteClient.getDeadlineNanos(SiteClient.RETRY_TIMEOUT);
+    deadline = new RetryDeadline(siteClient);
     // A retry lifts the exclusions, so these replicas are the last resort.
     excluded = siteClient.selector().listLeavingPartitions();
     unanswered = (BitSet) partitions.clone();
@@ -173,9 +173,11 @@ public final class Scatter<R extends ReplicaReply> {
     if (hasFailed) {
       return;
     }
+    deadline.recordReply(reply);
     switch (reply) {
       case ReplicaReply.Failed(Failure failure) -> fail(failure);
       case ReplicaReply.Unreadable(BitSet refused) -> reassign(assignment, refused);
+      case ReplicaReply.TimedOut(BitSet refused) -> reassign(assignment, refused);
       case ReplicaReply.Unknown _, ReplicaReply.NotSent _ ->
           reassign(assignment, assignment.partitions());
       case ReplicaReply.IndexBuilding _ -> {
@@ -200,8 +202,8 @@ public final class Scatter<R extends ReplicaReply> {
 
   private void reassign(Assignment assignment, BitSet refused) {
     excluded.computeIfAbsent(assignment.shard(), _ -> new BitSet()).or(refused);
-    if (siteClient.hasPassed(deadlineNanos)) {
-      fail(createNoQuorumFailure(refused.nextSetBit(0)));
+    if (deadline.hasPassed()) {
+      fail(deadline.createFailure(refused.nextSetBit(0)));
     } else {
       dispatch(assignment.partitions());
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Executor shardExecutor;
   private final ExecutorService writer = createExecutor("curie-wal-writer");
   private final ExecutorService allocator = createExecutor("curie-wal-allocator");
+  private volatile LongConsumer syncObserver = _ -> {};
 
   // Confined to the writer thread, after the start.
   private final EndMarkFiles endMarkFiles;
@@ -73,6 +75,13 @@ public final class FileDisk implements Disk, AutoCloseable {
         files.write(EndMark.ZERO);
       }
     }
+  }
+
+  /**
+   * Reports the nanoseconds of each write and its sync to {@code observer}, on the writing thread.
+   */
+  public void setSyncObserver(LongConsumer observer) {
+    syncObserver = observer;
   }
 
   @Override
@@ -138,9 +147,11 @@ public final class FileDisk implements Disk, AutoCloseable {
             frameWriter.open(directory.resolve(name));
             openName = name;
           }
+          long startNanos = System.nanoTime();
           frameWriter.write(offset, data, length);
           frameWriter.sync();
           endMarkFiles.write(mark);
+          syncObserver.accept(System.nanoTime() - startNanos);
           shardExecutor.execute(onDurable);
         });
   }

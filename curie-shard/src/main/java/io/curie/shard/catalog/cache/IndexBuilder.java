@@ -3,29 +3,29 @@ package io.curie.shard.catalog.cache;
 import io.curie.records.IndexDefinition;
 import io.curie.records.IndexStore;
 import io.curie.runtime.Scheduler;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Builds and flushes this shard's indexes in steps, between which other events run. */
+/** Builds and flushes this shard's indexes as background work. */
 public final class IndexBuilder {
-  private static final Duration STEP_INTERVAL = Duration.ofNanos(200_000);
 
   /** Bounds how long the postings of deleted records stay stored when few writes follow. */
   private static final Duration FLUSH_INTERVAL = Duration.ofMinutes(5);
 
-  /** A flush reads and rewrites nearly every block of a large index that is being written. */
-  private static final Duration FLUSH_STEP_INTERVAL = Duration.ofMillis(200);
-
   private final Scheduler scheduler;
+  private final WorkScheduler work;
   private final IndexStore indexes;
   private final Set<Runnable> waiters = new LinkedHashSet<>();
   private List<IndexDefinition> definitions = List.of();
   private boolean isRunning;
 
-  public IndexBuilder(Scheduler scheduler, IndexStore indexes) {
+  public IndexBuilder(Scheduler scheduler, WorkScheduler work, IndexStore indexes) {
     this.scheduler = scheduler;
+    this.work = work;
     this.indexes = indexes;
     scheduler.schedule(FLUSH_INTERVAL, this::startFlush);
   }
@@ -44,7 +44,7 @@ public final class IndexBuilder {
   private void startBuilding() {
     if (!isRunning) {
       isRunning = true;
-      scheduler.schedule(Duration.ZERO, this::runStep);
+      work.submitUntilDone(WorkClass.INDEX_BUILD, indexes::buildStep, this::finishBuilding);
     }
   }
 
@@ -62,26 +62,17 @@ public final class IndexBuilder {
     scheduler.schedule(timeout, () -> notifyWaiter(callback));
   }
 
-  private void runStep() {
-    if (indexes.buildStep()) {
-      isRunning = false;
-      List.copyOf(waiters).forEach(this::notifyWaiter);
-    } else {
-      scheduler.schedule(STEP_INTERVAL, this::runStep);
-    }
+  private void finishBuilding() {
+    isRunning = false;
+    List.copyOf(waiters).forEach(this::notifyWaiter);
   }
 
   private void startFlush() {
     indexes.startFlush();
-    runFlushStep();
-  }
-
-  private void runFlushStep() {
-    if (indexes.flushStep()) {
-      scheduler.schedule(FLUSH_INTERVAL, this::startFlush);
-    } else {
-      scheduler.schedule(FLUSH_STEP_INTERVAL, this::runFlushStep);
-    }
+    work.submitUntilDone(
+        WorkClass.CLEANUP,
+        indexes::flushStep,
+        () -> scheduler.schedule(FLUSH_INTERVAL, this::startFlush));
   }
 
   private void notifyWaiter(Runnable waiter) {

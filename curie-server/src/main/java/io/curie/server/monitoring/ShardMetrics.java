@@ -1,0 +1,122 @@
+package io.curie.server.monitoring;
+
+import io.curie.server.net.ShardLoop;
+import io.curie.shard.ShardStatistics;
+import io.curie.storage.wal.FileDisk;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+
+/** Exports how the shards of a node spend their time. Thread-safe. */
+public final class ShardMetrics {
+  private static final double[] BUCKET_SECONDS = {
+    0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 0.4
+  };
+
+  /** Each shard publishes its statistics, so that a scrape does not wait for a busy one. */
+  private static final Duration SAMPLE_PERIOD = Duration.ofMillis(500);
+
+  private final PrometheusRegistry registry;
+  private final Histogram iterationDurations;
+  private final Histogram queueDelays;
+  private final Histogram syncDurations;
+  private final Map<String, ShardStatistics> statisticsByShard = new ConcurrentHashMap<>();
+
+  public ShardMetrics(PrometheusRegistry registry) {
+    this.registry = registry;
+    iterationDurations =
+        addHistogram(
+            "curie_shard_iteration_seconds", "Duration of a loop iteration, without its wait");
+    queueDelays =
+        addHistogram(
+            "curie_shard_queue_delay_seconds", "Wait of a disk completion for the shard's loop");
+    syncDurations = addHistogram("curie_log_sync_seconds", "Duration of a log write and its sync");
+    addGauge(
+        "curie_shard_background_share_ratio",
+        "Fraction of the time that background work may take",
+        ShardStatistics::backgroundShare);
+    addGauge(
+        "curie_shard_apply_backlog_entries",
+        "Log entries that are committed but not applied",
+        ShardStatistics::applyBacklogEntryCount);
+    CounterWithCallback.builder()
+        .name("curie_shard_work_seconds_total")
+        .help("Time spent on each class of work")
+        .labelNames("shard", "class")
+        .callback(
+            counter ->
+                statisticsByShard.forEach(
+                    (shard, statistics) -> reportWork(counter, shard, statistics)))
+        .register(registry);
+    CounterWithCallback.builder()
+        .name("curie_leaderships_lost_total")
+        .help("Times that a replica stopped leading, planned hand-overs included")
+        .callback(
+            counter ->
+                counter.call(
+                    statisticsByShard.values().stream()
+                        .mapToDouble(ShardStatistics::lostLeadershipCount)
+                        .sum()))
+        .register(registry);
+  }
+
+  /** Starts to observe the shard {@code shardIndex}. Call on its {@code loop}. */
+  public void addShard(
+      int shardIndex, ShardLoop loop, FileDisk logDisk, Supplier<ShardStatistics> statistics) {
+    String shard = Integer.toString(shardIndex);
+    loop.setObservers(
+        createObserver(iterationDurations, shard), createObserver(queueDelays, shard));
+    logDisk.setSyncObserver(createObserver(syncDurations, shard));
+    Runnable sample = () -> statisticsByShard.put(shard, statistics.get());
+    sample.run();
+    loop.getScheduler().repeat(SAMPLE_PERIOD, sample);
+  }
+
+  private static void reportWork(
+      CounterWithCallback.Callback counter, String shard, ShardStatistics statistics) {
+    statistics
+        .workNanos()
+        .forEach(
+            (workClass, nanos) ->
+                counter.call(
+                    Unit.nanosToSeconds(nanos), shard, workClass.name().toLowerCase(Locale.ROOT)));
+  }
+
+  private static LongConsumer createObserver(Histogram histogram, String shard) {
+    DistributionDataPoint durations = histogram.labelValues(shard);
+    return nanos -> durations.observe(Unit.nanosToSeconds(nanos));
+  }
+
+  private Histogram addHistogram(String name, String help) {
+    return Histogram.builder()
+        .name(name)
+        .help(help)
+        .labelNames("shard")
+        .classicOnly()
+        .classicUpperBounds(BUCKET_SECONDS)
+        .withoutExemplars()
+        .register(registry);
+  }
+
+  private void addGauge(String name, String help, ToDoubleFunction<ShardStatistics> value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames("shard")
+        .callback(
+            gauge ->
+                statisticsByShard.forEach(
+                    (shard, statistics) -> gauge.call(value.applyAsDouble(statistics), shard)))
+        .register(registry);
+  }
+}

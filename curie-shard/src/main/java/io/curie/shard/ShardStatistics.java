@@ -1,0 +1,15 @@
+package io.curie.shard;
+
+import io.curie.runtime.work.WorkClass;
+import java.util.Map;
+
+/**
+ * A sample of a shard's load. Totals count from the start of the process.
+ *
+ * @param backgroundShare the fraction of the time that background work may take
+ */
+public record ShardStatistics(
+    Map<WorkClass, Long> workNanos,
+    double backgroundShare,
+    long applyBacklogEntryCount,
+    long lostLeadershipCount) {}
