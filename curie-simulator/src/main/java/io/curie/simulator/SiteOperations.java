@@ -197,15 +197,24 @@ final class SiteOperations {
 
   private void rollBack(int site, Runnable startFaults) {
     runForRandomTime();
-    var image = cluster.copySite(site);
-    events.runFor(ADMISSION_TIME);
+    // With more sites, it would depend on the faults which of them have to rejoin.
+    boolean isShort = cluster.getSiteCount() == 2 && random.nextBoolean(0.7);
     faults.spareSite(site);
-    startFaults.run();
+    if (isShort) {
+      startFaults.run();
+      workload.startBurst(site);
+    }
+    var image = cluster.copySite(site);
+    events.runFor(isShort ? random.nextMillis(10, 300) : ADMISSION_TIME);
+    if (!isShort) {
+      startFaults.run();
+    }
     Runnable endOutage = faults.startOutage(site);
     cluster.restoreSite(site, image);
     workload.setRolledBackSites(List.of(site));
     incarnationListener.accept(site);
-    events.runFor(DOWNTIME);
+    // Requests in flight may carry versions of lost writes.
+    events.runFor(DOWNTIME.multipliedBy(2));
     Runnable heal = mayIsolate(site);
     cluster.getNodes(site).forEach(SimulatedNode::start);
     runForRandomTime();
@@ -215,7 +224,12 @@ final class SiteOperations {
       runForRandomTime();
     }
     heal.run();
-    waitUntilRolledBack(site);
+    if (isShort) {
+      // Perhaps no lost write has left the site, which then rightly goes on merging.
+      events.runFor(ADMISSION_TIME);
+    } else {
+      waitUntilRolledBack(site);
+    }
     salvageAndRejoin(List.of(site), endOutage);
   }
 

@@ -63,7 +63,8 @@ final class Workload {
   /** Keeps the clients of {@code sites} from exchanging versions and contexts. */
   void setRolledBackSites(List<Integer> sites) {
     rolledBackSites = sites;
-    // A version may name writes that the rollback has lost.
+    // A version or a context may name writes that the rollback has lost.
+    contexts.clear();
     acknowledgments.clear();
   }
 
