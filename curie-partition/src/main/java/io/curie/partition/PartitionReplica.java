@@ -36,6 +36,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   private @Nullable PartitionLeader leader;
   private boolean isCleared;
 
+  /** Whether the salvage of a stopped group has reached entries that cannot have been committed. */
+  private boolean isInReplacedSuffix;
+
   /** No earlier than the commit of the last rotation, on this replica's own monotonic clock. */
   private long lastRotationNanos;
 
@@ -112,6 +115,13 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   @Override
   public Optional<WriteResult> apply(byte[] bytes) {
     Command command = Command.fromBytes(bytes);
+    isInReplacedSuffix |=
+        command instanceof Command.Advance(Epoch next)
+            && !group.hasState()
+            && !state.canAdvanceTo(next);
+    if (isInReplacedSuffix) {
+      return Optional.empty();
+    }
     WriteResult result = null;
     switch (command) {
       case Command.Advance advance -> {

@@ -205,6 +205,18 @@ final class PartitionState {
         || !Objects.equals(next.catchUp(), epoch == null ? null : epoch.catchUp());
   }
 
+  /** Returns false if {@code next} relies on steps of a catch-up that this log lacks. */
+  boolean canAdvanceTo(Epoch next) {
+    CatchUp admitted = findAdmittedCatchUp(next);
+    if (admitted != null) {
+      return rows.getPhase() == StagedRows.Phase.STAGED && rows.getCatchUpId() == admitted.id();
+    }
+    CatchUp listed = next.catchUp();
+    return next.number() <= getEpochNumber()
+        || rows.getPhase() != StagedRows.Phase.APPLYING
+        || (listed != null && listed.isAdmitted());
+  }
+
   /** Applies {@code command}, and returns its result if it is a write. */
   @Nullable WriteResult apply(Command command) {
     switch (command) {

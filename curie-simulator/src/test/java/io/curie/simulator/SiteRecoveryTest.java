@@ -14,10 +14,12 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.runtime.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -210,11 +212,7 @@ final class SiteRecoveryTest {
     increment(2, "counted", 1);
     sites.isolate(2);
     SimulatedNode leader = findLeader(2, "counted");
-    cluster
-        .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (_, to) -> leader.hasAddress(to), GroupMessage.class, 1, 0, 0, 0));
+    dropRaftMessages((_, to) -> leader.hasAddress(to));
 
     deposeDuringIncrement(leader);
     if (restartsSurvivor) {
@@ -231,17 +229,41 @@ final class SiteRecoveryTest {
     increment(isFirstWrite ? 0 : 2, "counted", 1);
     sites.awaitQuiescence();
     SimulatedNode leader = findLeader(2, "counted");
-    cluster
-        .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (from, _) -> leader.hasAddress(from), GroupMessage.class, 1, 0, 0, 0));
+    dropRaftMessages((from, _) -> leader.hasAddress(from));
 
     deposeDuringIncrement(leader);
 
     Map<String, RecordBody> records = salvageAndRejoin(2);
     assertThat(getCount(records, "counted")).isEqualTo(21);
     assertThat(records.get("counted").fields().get("new_count")).isEqualTo(Value.of(20));
+  }
+
+  /**
+   * After its pause, the leader logs the admission of a catch-up that only its successor staged.
+   */
+  @Test
+  void salvageOfADeposedLeaderEndsBeforeAnEntryThatCannotCommit() {
+    increment(2, "counted", 1);
+    sites.isolate(2);
+    IntStream.range(0, 200).forEach(index -> setStatus(0, "k" + index, "open"));
+    increment(2, "counted", 20);
+    sites.runSeconds(5);
+    SimulatedNode leader = findLeader(2, "counted");
+    leader.setPaused(true);
+    dropRaftMessages((_, to) -> leader.hasAddress(to));
+    sites.runSeconds(3);
+    sites.heal();
+    dropRaftMessages((_, to) -> leader.hasAddress(to));
+    sites.runSeconds(15);
+    leader.setPaused(false);
+    sites.runSeconds(1);
+    cluster.getNodes(2).stream().filter(node -> !node.equals(leader)).forEach(SimulatedNode::wipe);
+    sites.heal();
+
+    Map<String, RecordBody> records = salvageAndRejoin(2);
+
+    assertThat(records).hasSize(201);
+    assertThat(getCount(records, "counted")).isEqualTo(21);
   }
 
   @ParameterizedTest(name = "writeCount={0}")
@@ -338,6 +360,12 @@ final class SiteRecoveryTest {
     sites.runSeconds(5);
     cluster.restoreSite(2, image);
     sites.heal();
+  }
+
+  private void dropRaftMessages(BiPredicate<Address, Address> filter) {
+    cluster
+        .getNetwork()
+        .addFault(new SimulatedNetwork.LinkFault(filter, GroupMessage.class, 1, 0, 0, 0));
   }
 
   private void dropControlMessages(int site) {
