@@ -55,6 +55,9 @@ final class Follower implements Role {
       matchIndex = Math.max(matchIndex, endIndex);
       local.replicatedIndex = append.replicatedIndex();
       learnCommitIndex(append.commitIndex());
+      if (append.isDurable() && isMajorityWithLeader() && log.matches(endIndex, append.term())) {
+        local.leaderSyncedIndex = Math.max(local.leaderSyncedIndex, endIndex);
+      }
       finishRecovery(append);
     } else {
       // After a conflict, only the committed entries are certain to match.
@@ -129,6 +132,13 @@ final class Follower implements Role {
       index++;
     }
     return index;
+  }
+
+  private boolean isMajorityWithLeader() {
+    Membership membership = local.getMembership();
+    return !local.isRecovering()
+        && membership.index() <= local.state.commitIndex
+        && membership.isMajority(local.node, leaderNode);
   }
 
   private void learnCommitIndex(long commitIndex) {

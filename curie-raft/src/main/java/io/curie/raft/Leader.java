@@ -28,7 +28,12 @@ public final class Leader implements Role {
   private final List<Replicator> replicators = new ArrayList<>();
   private final List<Replicator> otherVoters = new ArrayList<>();
   private final boolean isVoter;
+  private final long term;
   private final long firstIndex;
+
+  /** No other leader has committed a command or membership after this index. */
+  private final long inheritedIndex;
+
   private long[] voterValues = new long[0];
   private long readyIndex;
   private @Nullable Replicator transferTarget;
@@ -40,6 +45,8 @@ public final class Leader implements Role {
     reads = new ReadRounds(local);
     isVoter = local.getMembership().isVoter(local.node);
     updateReplicators();
+    term = local.getTerm();
+    inheritedIndex = findInheritedIndex();
     firstIndex = appendNoOp();
     readyIndex = firstIndex;
   }
@@ -138,8 +145,7 @@ public final class Leader implements Role {
 
   void onReadIndexRequest(int node, ReadIndexRequest request) {
     Membership membership = local.getMembership();
-    boolean isMajority = isVoter && membership.isVoter(node) && membership.getQuorumSize() == 2;
-    if (isMajority && hasCommittedInTerm()) {
+    if (membership.isMajority(local.node, node) && mayConfirmReads()) {
       // The follower accepts the reply only while it is in this term. The two are a majority.
       sendReadIndex(node, request.round(), local.state.commitIndex);
     } else if (membership.isMember(node)) {
@@ -158,6 +164,8 @@ public final class Leader implements Role {
             local.getDurableIndex(), voter -> voter.isRecovering() ? 0 : voter.getMatchIndex());
     if (index >= firstIndex) {
       local.advanceCommitIndex(index);
+    } else if (local.leaderSyncedIndex <= local.getDurableIndex()) {
+      local.advanceCommitIndex(local.leaderSyncedIndex);
     }
     long replicatedIndex = local.state.commitIndex;
     for (Replicator replicator : replicators) {
@@ -189,8 +197,10 @@ public final class Leader implements Role {
 
   @Override
   public void flush() {
+    // A successor knows that an entry is committed if it was synced here before it was sent.
+    long sendableIndex = hasFullVoter() ? local.getDurableIndex() : local.log.getLastIndex();
     for (Replicator replicator : replicators) {
-      replicator.flush();
+      replicator.flush(sendableIndex);
     }
     if (reads.startRound()) {
       var probe = new ReadProbe(local.getTerm(), reads.getSentNumber());
@@ -218,6 +228,33 @@ public final class Leader implements Role {
   @Override
   public void close() {
     reads.failAll();
+    if (local.state.commitIndex >= inheritedIndex) {
+      local.readableTerm = term;
+    }
+  }
+
+  private long findInheritedIndex() {
+    long index =
+        local.readableTerm == term - 1 ? local.state.commitIndex : local.log.getLastIndex();
+    while (index > local.state.commitIndex
+        && local.log.getEntry(index).type() == Entry.Type.NO_OP) {
+      index--;
+    }
+    return index;
+  }
+
+  /** A voter that is full and lags may prevent any commit in this term. */
+  private boolean mayConfirmReads() {
+    return hasCommittedInTerm() || (hasFullVoter() && local.state.commitIndex >= inheritedIndex);
+  }
+
+  private boolean hasFullVoter() {
+    for (Replicator voter : otherVoters) {
+      if (!voter.hasDiskSpace()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasCommittedInTerm() {
@@ -230,7 +267,7 @@ public final class Leader implements Role {
   }
 
   private void confirmReads() {
-    if (!reads.isEmpty() && hasCommittedInTerm()) {
+    if (!reads.isEmpty() && mayConfirmReads()) {
       long round = getQuorumValue(reads.getSentNumber(), voter -> voter.confirmedRound);
       reads.confirm(round, local.state.commitIndex);
     }

@@ -34,6 +34,16 @@ final class LocalReplica {
   /** The last index that every member has, as far as this replica knows. */
   long replicatedIndex;
 
+  /**
+   * The last entry that its leader had synced when this replica accepted it, if the two are a
+   * majority. It is committed once it is durable here. Only a later leader may act on that, because
+   * readers of the old leader would miss the entry.
+   */
+  long leaderSyncedIndex;
+
+  /** The last term that this replica led while it knew every commit, or -1. */
+  long readableTerm = -1;
+
   /** Ticks since the host started. All of a host's groups share it, so heartbeats coincide. */
   long tickCount;
 
@@ -94,6 +104,11 @@ final class LocalReplica {
     state.commitIndex = Math.max(state.commitIndex, index);
   }
 
+  void forgetCommitEvidence() {
+    leaderSyncedIndex = 0;
+    readableTerm = -1;
+  }
+
   int drawElectionTicks() {
     return random.nextInt(Timeouts.MIN_ELECTION_TICKS, Timeouts.MAX_ELECTION_TICKS + 1);
   }
@@ -113,6 +128,7 @@ final class LocalReplica {
           "truncation at index=%d precedes commitIndex=%d".formatted(index, state.commitIndex));
     }
     log.truncate(index);
+    forgetCommitEvidence();
     writtenIndex = Math.min(writtenIndex, index);
     limitDurableIndex(index);
   }
@@ -121,6 +137,7 @@ final class LocalReplica {
   void restoreSnapshot(LogPrefix prefix) {
     limitDurableIndex(state.commitIndex);
     log.restore(prefix);
+    forgetCommitEvidence();
     advanceCommitIndex(prefix.index());
     writtenIndex = log.getLastIndex();
     state.hasState = true;

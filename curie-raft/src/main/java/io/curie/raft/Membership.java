@@ -38,6 +38,11 @@ public record Membership(long index, List<Integer> voters, List<Integer> learner
     return voters.size() / 2 + 1;
   }
 
+  /** Returns whether two distinct nodes are a majority of the voters. */
+  boolean isMajority(int firstNode, int secondNode) {
+    return getQuorumSize() == 2 && isVoter(firstNode) && isVoter(secondNode);
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeVarLong(index);
     writer.writeList(voters, (node, output) -> output.writeVarInt(node));

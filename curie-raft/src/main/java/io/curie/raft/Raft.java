@@ -128,6 +128,7 @@ public final class Raft {
   /** Starts a new incarnation, because acknowledged entries or votes may have been lost. */
   public void startRecovery() {
     local.setHardState(new HardState(getTerm(), NO_NODE, local.random.nextInt(), true));
+    local.forgetCommitEvidence();
     becomeFollower(NO_NODE);
   }
 

@@ -16,6 +16,7 @@ public sealed interface RaftMessage {
    *
    * @param replicatedIndex the last index that every member has, up to which logs may be compacted
    * @param recoveredIncarnation the receiver's incarnation, once that may stop recovering
+   * @param isDurable whether the sender has synced its log through these entries
    */
   record Append(
       long term,
@@ -24,7 +25,8 @@ public sealed interface RaftMessage {
       List<Entry> entries,
       long commitIndex,
       long replicatedIndex,
-      @Nullable Integer recoveredIncarnation)
+      @Nullable Integer recoveredIncarnation,
+      boolean isDurable)
       implements RaftMessage {
     public long getSizeBytes() {
       long sizeBytes = 0;
@@ -84,7 +86,8 @@ public sealed interface RaftMessage {
               .writeList(append.entries, Entry::encode)
               .writeVarLong(append.commitIndex)
               .writeVarLong(append.replicatedIndex)
-              .writeNullable(append.recoveredIncarnation, (id, output) -> output.writeInt(id));
+              .writeNullable(append.recoveredIncarnation, (id, output) -> output.writeInt(id))
+              .writeBoolean(append.isDurable);
       case AppendReply reply ->
           writer
               .writeByte(1)
@@ -122,7 +125,8 @@ public sealed interface RaftMessage {
               reader.readList(Entry::decode),
               reader.readVarLong(),
               reader.readVarLong(),
-              reader.readNullable(ByteReader::readInt));
+              reader.readNullable(ByteReader::readInt),
+              reader.readBoolean());
       case 1 ->
           new AppendReply(
               term,

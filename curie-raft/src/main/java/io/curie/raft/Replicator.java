@@ -122,7 +122,7 @@ final class Replicator {
     isHeartbeatDue |= sentCommitIndex < local.state.commitIndex;
   }
 
-  void flush() {
+  void flush(long sendableIndex) {
     RaftLog log = local.log;
     // A heartbeat is answered at once, even by a member whose disk is slow.
     if (isHeartbeatDue) {
@@ -132,9 +132,11 @@ final class Replicator {
     if (isProbing || !hasState || !isResponsive() || sentIndex < log.getBaseIndex()) {
       return;
     }
-    while (canSendAfter(sentIndex)) {
+    while (sentIndex < sendableIndex && canSendAfter(sentIndex)) {
       long endIndex = sentIndex + 1;
-      while (canSendAfter(endIndex) && log.getSizeBytes(sentIndex, endIndex) < MAX_APPEND_BYTES) {
+      while (endIndex < sendableIndex
+          && canSendAfter(endIndex)
+          && log.getSizeBytes(sentIndex, endIndex) < MAX_APPEND_BYTES) {
         endIndex++;
       }
       sendAppend(sentIndex, log.getEntries(sentIndex, endIndex));
@@ -152,8 +154,8 @@ final class Replicator {
   }
 
   /**
-   * A new leader serves no read until an entry of its term commits. That may need a follower whose
-   * disk is full, which then has to store the commands before that entry, if they are few.
+   * A new leader may serve no read until an entry of its term commits. That may need a follower
+   * whose disk is full, which then has to store the commands before that entry, if they are few.
    */
   private boolean mayCatchUpWhileFull() {
     RaftLog log = local.log;
@@ -193,6 +195,7 @@ final class Replicator {
             entries,
             sentCommitIndex,
             local.replicatedIndex,
-            hasRecovered ? incarnation : null));
+            hasRecovered ? incarnation : null,
+            previousIndex + entries.size() <= local.getDurableIndex()));
   }
 }

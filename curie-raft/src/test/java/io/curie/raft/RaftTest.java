@@ -98,9 +98,9 @@ final class RaftTest implements RaftHost {
     assertThat(sentMessages).isEmpty();
 
     int incarnation = state.hardState.incarnation();
-    receive(1, new Append(1, 0, 0, List.of(), 0, 0, incarnation + 1));
+    receive(1, new Append(1, 0, 0, List.of(), 0, 0, incarnation + 1, false));
     assertThat(raft.isRecovering()).isTrue();
-    receive(1, new Append(1, 0, 0, List.of(), 0, 0, incarnation));
+    receive(1, new Append(1, 0, 0, List.of(), 0, 0, incarnation, false));
     assertThat(state.hardState).isEqualTo(new HardState(1, 1, incarnation, false));
   }
 
@@ -134,7 +134,8 @@ final class RaftTest implements RaftHost {
   @Test
   void learnerWithNewestLogLeadsOnlyToHandOver() {
     var membership = new Membership(1, List.of(1, 2, 3), List.of(0));
-    receive(3, new Append(5, 0, 0, List.of(Entry.createMembership(5, membership)), 0, 0, null));
+    receive(
+        3, new Append(5, 0, 0, List.of(Entry.createMembership(5, membership)), 0, 0, null, false));
     for (int count = 0; count < 10; count++) {
       runHeartbeat();
     }
@@ -212,7 +213,7 @@ final class RaftTest implements RaftHost {
   void encodesMessagesAndRejectsTruncatedOnes() {
     List<RaftMessage> messages =
         List.of(
-            new Append(1, 2, 3, List.of(Entry.createNoOp(4)), 5, 6, -7),
+            new Append(1, 2, 3, List.of(Entry.createNoOp(4)), 5, 6, -7, false),
             new AppendReply(1, AppendStatus.NEEDS_SNAPSHOT, 2, -3, true, false),
             new VoteRequest(1, true, 2, 3),
             new VoteReply(1, true, false),
@@ -293,6 +294,6 @@ final class RaftTest implements RaftHost {
     for (long entryTerm : entryTerms) {
       entries.add(Entry.createNoOp(entryTerm));
     }
-    return new Append(term, previousIndex, previousTerm, entries, 0, 0, null);
+    return new Append(term, previousIndex, previousTerm, entries, 0, 0, null, false);
   }
 }
