@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 
 /** One run of a shard, from its start to its crash. It is the shard's clock, network and thread. */
 final class ShardProcess implements Clock, Network {
-  private static final int SEGMENT_BYTES = 32 << 10;
+  private static final int SEGMENT_BYTES = 64 * Disk.BLOCK_BYTES;
   private static final long RECORD_CACHE_BYTES = 16 << 10;
   private static final long MAX_WAKE_UP_DELAY_NANOS = 50_000;
 

@@ -1,0 +1,55 @@
+package io.curie.shard;
+
+import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
+import io.curie.control.coordinator.PeerUpdate;
+import io.curie.crdt.Actor;
+import io.curie.multiraft.GroupMessage;
+import io.curie.partition.stream.StreamMessage.Status;
+import io.curie.runtime.Address;
+import io.curie.runtime.ClusterConfig;
+import io.curie.runtime.Message;
+import io.curie.runtime.PartitionMessage;
+
+/**
+ * Checks a message's sites, shards and partitions before any handler uses them as an index. Peers
+ * may have another configuration, as while a site is being added. Every protocol tolerates loss, so
+ * a refused message is dropped. Unknown node ids are normal: a node sends before it is a member.
+ */
+record MessageFilter(ClusterConfig cluster, Address receiver) {
+  boolean isAcceptable(Address sender, Message message) {
+    if (!isInCluster(sender)) {
+      return false;
+    }
+    boolean isLocal = sender.site() == receiver.site();
+    return switch (message) {
+      // Any node of the receiver's site may forward the first two.
+      case PeerUpdate update -> isOtherSite(Actor.getSite(update.actor()));
+      case Status status ->
+          isOwnPartition(status.partition())
+              && isInCluster(status.sender())
+              && isOtherSite(status.sender().site())
+              && Actor.getSite(status.actor()) == status.sender().site();
+      case PartitionMessage remote -> !isLocal && isOwnPartition(remote.partition());
+      case GroupMessage _ -> isLocal && sender.shard() == receiver.shard();
+      case ShardReport report ->
+          isLocal && report.progress().stream().allMatch(item -> isPartition(item.partition()));
+      default -> isLocal;
+    };
+  }
+
+  private boolean isInCluster(Address address) {
+    return address.site() < cluster.sites().size() && address.shard() < cluster.shardCount();
+  }
+
+  private boolean isOtherSite(int site) {
+    return site < cluster.sites().size() && site != receiver.site();
+  }
+
+  private boolean isPartition(int partition) {
+    return partition < cluster.partitionCount();
+  }
+
+  private boolean isOwnPartition(int partition) {
+    return isPartition(partition) && cluster.getShardIndex(partition) == receiver.shard();
+  }
+}
