@@ -47,4 +47,15 @@ rejoins.
 A follower with a full disk refused every command, and accepted only the leader's other entries. If it had missed one command, a new
 leader's first entry could not reach it, so with the third replica down the partition served no reads. `FullDiskTest` passed at first, I infer because its
 peers had no time to elect a leader and commit anything while the node was down. After failover became faster it failed 29 of 32 runs. A new leader now
-sends a full follower what it missed, up to 64 KiB, and the unchanged test passed 8 of 8. A follower that missed more still blocks reads.
+sends a full follower what it missed, up to 64 KiB, and the unchanged test passed 8 of 8. A follower that had missed more still blocked reads, which under load is the normal case.
+
+| Option | Verdict |
+| --- | --- |
+| Let the follower catch up in its reserve | Not built. It fails with no free byte, or once a snapshot is needed. |
+| Let it acknowledge entries without their data | Not built. An entry on one disk would become readable. |
+| Let the new leader prove that it knows every commit | Chosen |
+
+While a voter is full, the leader sends only entries that it has synced, and says so. Such an entry is on two of three disks in its own
+term, so it is committed. The follower uses that only once it leads: applying it earlier would show a write that a read at the old leader
+then misses. A leader that is elected again in the very next term also knows every commit, since only it could have made one.
+If the one healthy replica restarts with uncommitted entries, it cannot know their outcome, and reads wait for a second replica.

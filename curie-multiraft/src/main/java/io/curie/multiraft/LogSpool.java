@@ -76,7 +76,8 @@ final class LogSpool {
     }
     long previousTerm = log.getPrefix(previousIndex).term();
     var writer = new ByteWriter();
-    new RaftMessage.Append(term, previousIndex, previousTerm, entries, lastIndex, 0, null, /* isDurable= */ false)
+    new RaftMessage.Append(
+            term, previousIndex, previousTerm, entries, lastIndex, 0, null, /* isDurable= */ false)
         .encode(writer);
     store.put(StoreTable.METADATA, getKey(writeCount++), writer.toByteArray());
     return true;

@@ -73,7 +73,11 @@ public final class PartitionReplicas implements Partitions, Maintenance {
 
   @Override
   public @Nullable Partition get(int partition) {
-    return replicasByPartition[partition];
+    return findReplica(partition);
+  }
+
+  private @Nullable PartitionReplica findReplica(int partition) {
+    return partition < replicasByPartition.length ? replicasByPartition[partition] : null;
   }
 
   Collection<PartitionReplica> getReplicas() {
@@ -94,7 +98,7 @@ public final class PartitionReplicas implements Partitions, Maintenance {
   }
 
   public void receive(Address sender, PartitionMessage message) {
-    PartitionReplica replica = replicasByPartition[message.partition()];
+    PartitionReplica replica = findReplica(message.partition());
     if ((replica == null || !replica.receive(sender, message))
         && message instanceof Status status
         && status.hopCount() < MAX_HOP_COUNT
@@ -127,7 +131,7 @@ public final class PartitionReplicas implements Partitions, Maintenance {
         .submit(
             WorkClass.CATCH_UP_RECEIVE,
             () -> {
-              PartitionReplica replica = replicasByPartition[chunk.partition()];
+              PartitionReplica replica = findReplica(chunk.partition());
               if (replica == null) {
                 callback.accept(false);
               } else {
@@ -173,7 +177,7 @@ public final class PartitionReplicas implements Partitions, Maintenance {
 
   /** Returns the state of the local replica of {@code partition}, if there is an intact one. */
   @Nullable PartitionState findState(int partition) {
-    PartitionReplica replica = replicasByPartition[partition];
+    PartitionReplica replica = findReplica(partition);
     return replica != null && replica.isIntact() ? replica.getState() : null;
   }
 }

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives node 0 of the group {0, 1, 2} message by message, through interleavings that are rare. */
 final class RaftTest implements RaftHost {
@@ -102,6 +104,40 @@ final class RaftTest implements RaftHost {
     assertThat(raft.isRecovering()).isTrue();
     receive(1, new Append(1, 0, 0, List.of(), 0, 0, incarnation, false));
     assertThat(state.hardState).isEqualTo(new HardState(1, 1, incarnation, false));
+  }
+
+  @ParameterizedTest(name = "isDurable={0}")
+  @ValueSource(booleans = {false, true})
+  void leaderWithFullVoterConfirmsReadsOnlyIfItsPredecessorSyncedAllCommands(boolean isDurable) {
+    List<Entry> command = List.of(new Entry(1, Entry.Type.COMMAND, new byte[1]));
+    receive(1, new Append(1, 0, 0, command, 0, 0, null, isDurable));
+    assertThat(raft.getCommitIndex()).isZero();
+    receive(1, new TimeoutNow(1));
+    receive(2, new VoteReply(2, false, true));
+    receive(2, new AppendReply(2, AppendStatus.REJECTED, 0, 0, false, false));
+
+    receive(2, new ReadIndexRequest(2, 5));
+
+    assertThat(getSent(2, ReadIndexReply.class))
+        .isEqualTo(isDurable ? List.of(new ReadIndexReply(2, 5, 1)) : List.of());
+  }
+
+  @ParameterizedTest(name = "skippedTermCount={0}")
+  @ValueSource(ints = {0, 1})
+  void reelectedLeaderWithFullVoterConfirmsReadsOnlyInTheNextTerm(int skippedTermCount) {
+    becomeLeader().propose(new byte[1]);
+    while (raft.getLeader() != null) {
+      runHeartbeat();
+    }
+    receive(2, new TimeoutNow(raft.getTerm() + skippedTermCount));
+    long term = raft.getTerm();
+    receive(2, new VoteReply(term, false, true));
+    receive(2, new AppendReply(term, AppendStatus.REJECTED, 0, 0, false, false));
+
+    receive(2, new ReadIndexRequest(term, 5));
+
+    assertThat(getSent(2, ReadIndexReply.class))
+        .isEqualTo(skippedTermCount == 0 ? List.of(new ReadIndexReply(term, 5, 0)) : List.of());
   }
 
   @Test

@@ -1,6 +1,6 @@
 package io.curie.shard;
 
-import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
+import io.curie.control.coordinator.CoordinatorMessage;
 import io.curie.control.coordinator.PeerUpdate;
 import io.curie.crdt.Actor;
 import io.curie.multiraft.GroupMessage;
@@ -9,6 +9,9 @@ import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import io.curie.runtime.Message;
 import io.curie.runtime.PartitionMessage;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.RequestMessage;
+import io.curie.shard.rpc.ShardReport;
 
 /**
  * Checks a message's sites, shards and partitions before any handler uses them as an index. Peers
@@ -31,9 +34,20 @@ record MessageFilter(ClusterConfig cluster, Address receiver) {
               && Actor.getSite(status.actor()) == status.sender().site();
       case PartitionMessage remote -> !isLocal && isOwnPartition(remote.partition());
       case GroupMessage _ -> isLocal && sender.shard() == receiver.shard();
-      case ShardReport report ->
+      case CoordinatorMessage.ShardReport report ->
           isLocal && report.progress().stream().allMatch(item -> isPartition(item.partition()));
+      case RequestMessage.Reply(_, ReplicaReply reply) -> isLocal && hasValidPartitions(reply);
       default -> isLocal;
+    };
+  }
+
+  /** A request for an unknown partition needs no check: it is answered like any missing replica. */
+  private boolean hasValidPartitions(ReplicaReply reply) {
+    return switch (reply) {
+      case ReplicaReply.Route route -> route.partitions().length() <= cluster.partitionCount();
+      case ShardReport report ->
+          report.digests().stream().allMatch(digest -> isPartition(digest.partition()));
+      default -> true;
     };
   }
 

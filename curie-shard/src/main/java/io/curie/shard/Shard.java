@@ -43,6 +43,7 @@ import java.util.function.Consumer;
 public final class Shard {
   private final Address address;
   private final WorkScheduler work;
+  private final MessageFilter filter;
   private final ControlPlane control;
   private final PartitionReplicas replicas;
   private final RequestRouter router;
@@ -54,6 +55,7 @@ public final class Shard {
   public Shard(Environment environment, WriteAheadLog log, Store store, long recordCacheBytes) {
     var records = new RecordStore(store, recordCacheBytes);
     address = environment.address();
+    filter = new MessageFilter(environment.cluster(), address);
     control = new ControlPlane(environment, store);
     EpochService epochs = control.getEpochService();
     SiteDirectory directory = control.getDirectory();
@@ -101,6 +103,9 @@ public final class Shard {
 
   /** Handles a message from the authenticated shard {@code sender}. */
   public void receive(Address sender, Message message) {
+    if (!filter.isAcceptable(sender, message)) {
+      return;
+    }
     switch (message) {
       case GroupMessage groupMessage -> groups.receive(sender, groupMessage);
       case ControlMessage controlMessage -> control.receive(sender, controlMessage);

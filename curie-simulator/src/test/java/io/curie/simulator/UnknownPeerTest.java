@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Messages that name a site, node, shard or partition that their receiver does not know. */
 final class UnknownPeerTest {
   private static final int UNKNOWN_ID = 13;
-  private static final Pattern ID_NAME = Pattern.compile("(?i).*(site|node|shard|partition|group)(id)?s?");
+  private static final Pattern ID_NAME =
+      Pattern.compile("(?i).*(site|node|shard|partition|group)(id)?s?");
 
   @ParameterizedTest(name = "seed={0} restartedCount={1}")
   @CsvSource({"1, 1", "2, 2"})
@@ -40,10 +41,17 @@ final class UnknownPeerTest {
       sites.runSeconds(5);
     }
     // A node with the old list refuses the handshake of the new site.
-    sites.cluster.getNetwork().cut((from, to) -> from.site() == 2 && (to.site() == 1 || (to.site() == 0 && to.node() >= restartedCount)));
+    sites
+        .cluster
+        .getNetwork()
+        .cut(
+            (from, to) ->
+                from.site() == 2
+                    && (to.site() == 1 || (to.site() == 0 && to.node() >= restartedCount)));
     sites.cluster.startConfiguredSite();
     sites.runSeconds(5);
-    assertThat(sites.call(2, new Request.Admin("site.open", Value.from(Map.of())))).isInstanceOf(Response.Admin.class);
+    assertThat(sites.call(2, new Request.Admin("site.open", Value.from(Map.of()))))
+        .isInstanceOf(Response.Admin.class);
     sites.runSeconds(2);
     sites.call(2, new Request.PutTable(ScriptedCluster.TABLE, false));
     writeRecords(sites, 2);
@@ -64,20 +72,27 @@ final class UnknownPeerTest {
     var sites = new ScriptedCluster(1, 2, ScriptedCluster.SMALL_BOUNDS);
     Map<String, Integer> countsByKind = new HashMap<>();
     sites.cluster.getNetwork().cut((_, to) -> to.node() == UNKNOWN_ID);
-    sites.cluster.getNetwork().addObserver(
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
             (source, destination, message) -> {
-              assertThat(List.of(destination.site(), destination.shard())).doesNotContain(UNKNOWN_ID);
+              assertThat(List.of(destination.site(), destination.shard()))
+                  .doesNotContain(UNKNOWN_ID);
               byte[] bytes = encodeMessage(message);
-              if (countsByKind.merge(message.getClass() + "/" + bytes.length, 1, Integer::sum) > 3) {
+              if (countsByKind.merge(message.getClass() + "/" + bytes.length, 1, Integer::sum)
+                  > 3) {
                 return;
               }
-              SimulatedNode receiver = sites.cluster.getNodes(destination.site()).get(destination.node() % 3);
+              SimulatedNode receiver =
+                  sites.cluster.getNodes(destination.site()).get(destination.node() % 3);
               for (Object variant : listVariants("", message)) {
                 receiver.receive(source, 0, encodeMessage((Message) variant));
               }
               for (Object variant : listVariants("", source)) {
                 // An append from a second leader of one term breaks an invariant of Raft.
-                if (!(message instanceof GroupMessage) || ((Address) variant).node() != UNKNOWN_ID) {
+                if (!(message instanceof GroupMessage)
+                    || ((Address) variant).node() != UNKNOWN_ID) {
                   receiver.receive((Address) variant, 0, bytes);
                 }
               }
@@ -92,7 +107,8 @@ final class UnknownPeerTest {
     writeRecords(sites, 1);
 
     assertThat(sites.awaitQuiescence()).hasSize(2 * 60);
-    assertThat(countsByKind.keySet().toString()).contains("Status", "RowChunk", "SnapshotChunk", "ShardReport", "PeerUpdate", "Call");
+    assertThat(countsByKind.keySet().toString())
+        .contains("Status", "RowChunk", "SnapshotChunk", "ShardReport", "PeerUpdate", "Call");
   }
 
   private static void writeRecords(ScriptedCluster sites, int site) {
@@ -111,9 +127,12 @@ final class UnknownPeerTest {
   private static List<?> listVariants(String name, Object value) {
     return switch (value) {
       case Integer _ when ID_NAME.matcher(name).matches() -> List.of(UNKNOWN_ID);
-      case BitSet _ when ID_NAME.matcher(name).matches() -> List.of(BitSet.valueOf(new long[] {1L << UNKNOWN_ID}));
+      case BitSet _ when ID_NAME.matcher(name).matches() ->
+          List.of(BitSet.valueOf(new long[] {1L << UNKNOWN_ID}));
       case List<?> list when !list.isEmpty() ->
-          listVariants(name, list.getFirst()).stream().map(first -> replaceElement(list, 0, first)).toList();
+          listVariants(name, list.getFirst()).stream()
+              .map(first -> replaceElement(list, 0, first))
+              .toList();
       case Record record -> listRecordVariants(record);
       case null, default -> List.of();
     };
@@ -124,7 +143,11 @@ final class UnknownPeerTest {
     List<Object> values = new ArrayList<>();
     List<Object> variants = new ArrayList<>();
     try {
-      var constructor = record.getClass().getDeclaredConstructor(Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
+      var constructor =
+          record
+              .getClass()
+              .getDeclaredConstructor(
+                  Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
       constructor.setAccessible(true);
       for (RecordComponent component : components) {
         component.getAccessor().setAccessible(true);

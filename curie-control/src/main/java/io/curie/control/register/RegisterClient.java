@@ -166,7 +166,7 @@ public final class RegisterClient {
 
   public void receive(Address source, RegisterResponse response) {
     Round current = round;
-    if (current == null) {
+    if (current == null || !current.config.members().contains(source.node())) {
       return;
     }
     if (response instanceof RegisterReply reply && reply.round() == current.id) {

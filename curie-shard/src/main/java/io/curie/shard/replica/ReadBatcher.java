@@ -117,6 +117,10 @@ public final class ReadBatcher {
 
   /** Runs {@code action} in a later task, or else tells {@code callback} why it cannot run. */
   public void await(BitSet partitions, Consumer<ReplicaReply> callback, Consumer<Replicas> action) {
+    if (partitions.length() > partitionCount) {
+      callback.accept(new ReplicaReply.Unreadable(partitions));
+      return;
+    }
     Round round = nextRound;
     if (round == null) {
       round = new Round();
