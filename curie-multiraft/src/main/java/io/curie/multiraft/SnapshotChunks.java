@@ -54,8 +54,10 @@ final class SnapshotChunks {
         WorkClass.SNAPSHOT_SEND,
         () -> {
           if (isSourceOpen) {
-            store.readInBackground(
-                work.chargeTo(WorkClass.SNAPSHOT_SEND, () -> readState(maxCount, maxBytes)),
+            work.runOffThread(
+                WorkClass.SNAPSHOT_SEND,
+                store::readInBackground,
+                () -> readState(maxCount, maxBytes),
                 finish);
           } else {
             spool.readChunks(maxCount, chunks -> finish.accept(new ReadResult(chunks, false)));

@@ -85,8 +85,10 @@ public final class CatchUpSource {
           if (state == null) {
             callback.accept(null);
           } else {
-            state.readInBackground(
-                work.chargeTo(WorkClass.BACKUP, () -> state.readPage(knownSequences, after)),
+            work.runOffThread(
+                WorkClass.BACKUP,
+                state::readInBackground,
+                () -> state.readPage(knownSequences, after),
                 callback);
           }
         });

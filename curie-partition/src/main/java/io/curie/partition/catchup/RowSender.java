@@ -89,8 +89,11 @@ final class RowSender {
     if (!isClosed) {
       isReading = true;
       long maxBytes = Math.min(flow.getAvailableBytes(), environment.tuning().chunkBytes());
-      state.readInBackground(
-          work.chargeTo(WorkClass.CATCH_UP_SEND, () -> readChunks(maxBytes)), this::sendChunks);
+      work.runOffThread(
+          WorkClass.CATCH_UP_SEND,
+          state::readInBackground,
+          () -> readChunks(maxBytes),
+          this::sendChunks);
     }
   }
 

@@ -16,8 +16,7 @@ public enum WorkClass {
   CATCH_UP_SEND(8, false),
   /** Staging and preparing the rows of a catch-up or restore. */
   CATCH_UP_RECEIVE(16, true),
-  /** Merging a backlog of deltas, beyond the rate at which they arrive. */
-  REPLAY(16, true),
+
   /** Writing the rows of an admitted catch-up to their records. */
   WRITE_BACK(2, true),
   SNAPSHOT_SEND(16, false),

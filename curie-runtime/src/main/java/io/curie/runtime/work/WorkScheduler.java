@@ -7,8 +7,9 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +37,6 @@ public final class WorkScheduler {
   private static final class ClassQueue {
     final WorkClass workClass;
     final Queue<Runnable> steps = new ArrayDeque<>();
-
-    /** Time on other threads, which the next step pays for. */
-    final AtomicLong unchargedNanos = new AtomicLong();
 
     /** The charged time divided by the weight. The queue with the lowest value runs next. */
     long virtualNanos;
@@ -125,16 +123,27 @@ public final class WorkScheduler {
   }
 
   /**
-   * Returns {@code task} for a step to run on another thread. Its time then counts against the
-   * share and the weight of {@code workClass}, but does not occupy the shard.
+   * Lets the running step pass {@code task} to {@code executor}, which runs it on another thread
+   * and then {@code onResult} on this one. Its time counts against the share and the weight of
+   * {@code workClass}, but does not occupy the shard.
    */
-  public <T> Supplier<T> chargeTo(WorkClass workClass, Supplier<T> task) {
-    return () -> {
-      long startNanos = clock.getMonotonicNanos();
-      T result = task.get();
-      getQueue(workClass).unchargedNanos.addAndGet(clock.getMonotonicNanos() - startNanos);
-      return result;
-    };
+  public <T> void runOffThread(
+      WorkClass workClass,
+      BiConsumer<Supplier<T>, Consumer<T>> executor,
+      Supplier<T> task,
+      Consumer<T> onResult) {
+    long[] durationNanos = new long[1];
+    executor.accept(
+        () -> {
+          long startNanos = clock.getMonotonicNanos();
+          T result = task.get();
+          durationNanos[0] = clock.getMonotonicNanos() - startNanos;
+          return result;
+        },
+        result -> {
+          chargeQueue(getQueue(workClass), clock.getMonotonicNanos(), durationNanos[0], false);
+          onResult.accept(result);
+        });
   }
 
   /** Counts work that delays no step, for {@link #getWorkNanos} only. */
@@ -191,7 +200,6 @@ public final class WorkScheduler {
     long startNanos = clock.getMonotonicNanos();
     queue.steps.remove().run();
     chargeQueue(queue, startNanos, clock.getMonotonicNanos() - startNanos, true);
-    chargeQueue(queue, startNanos, queue.unchargedNanos.getAndSet(0), false);
   }
 
   private @Nullable ClassQueue selectQueue() {
