@@ -50,6 +50,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [http-cost](http-cost.md) | The cost of HTTP against the binary protocol |
 | | [tls-and-audit](tls-and-audit.md) | The TLS provider and the audit log's format |
 | | [idempotent-import](idempotent-import.md) | Imports that keep types and conflicts, and resume without counting twice |
+| | [reimporting-exports](reimporting-exports.md) | A three-way merge for edited exports, and ambiguous input |
 | | [web-console](web-console.md) | A console without a build step |
 | Testing | [fault-injection](fault-injection.md) | Delays and cuts on one machine, through a proxy |
 | | [simulation-checker](simulation-checker.md) | Checking simulated histories, and the bugs that this found |

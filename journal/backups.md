@@ -44,3 +44,27 @@ takes a catch-up, or a remote epoch that has already seen the new incarnation.
 The design had all live sites agree on a dead incarnation's final epoch. Releasing the backlog needs no agreement, because whatever is
 pruned raises the horizon, and a site below the horizon gets a full sync. So retirement is a local flag that clears itself. The price is
 that it cannot prune counter floors, which is only safe if the incarnation never returns.
+
+## Abandoned files and oversized records
+
+A terminated command left record files that no command listed. Deleting every directory without a manifest was rejected: it would also delete a
+backup that is being copied in, or that lost only its manifest. The writer now locks a marker file, and only an unlocked marker allows deletion.
+
+`restore-table` writes through the ordinary API, which refused a record that a merge had grown past 4 MiB. Exempting all concurrent writes from the
+limit would let any `write` token grow a record without bound, so the exemption is a flag that needs role `admin`. One update is still limited, and
+the command halves an update, or a set, until it fits. One object of a conflict cannot be split, so above 4 MiB it is rejected as `too_large`.
+
+## Measurements of 0.1.0
+
+100,000 synthetic records of 2 KB with one index, on `curie dev up --sites 2`, with no client load. The 32-core machine was
+oversubscribed. Times are of the whole command, JVM start included.
+
+| Command | Time | Size |
+| --- | --- | --- |
+| `create --full`, three runs | 5.6 to 6.4 s | 57 MiB |
+| `create` after one update | 4.2 s | 552 KiB |
+| `verify` of that chain | 3.0 s | |
+| `restore` into an empty, cut-off site | 11.8 s | |
+| `create --full`, and `restore`, with the coordinator's node killed meanwhile | 6.6 s, and 15.1 s | |
+
+All rows pass through one command, 16 partitions at a time. Larger data sets and the effect on request latency are not measured.

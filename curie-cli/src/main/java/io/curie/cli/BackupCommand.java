@@ -69,15 +69,18 @@ final class BackupCommand {
 
     @Override
     void run() throws IOException {
-      Manifest manifest =
-          new BackupWriter(connect(), new BackupDirectory(root), this::printRemark)
-              .createBackup(isFull ? BackupWriter.Mode.FULL : BackupWriter.Mode.INCREMENTAL);
+      Manifest manifest;
+      try (var _ = new InterruptOnShutdown()) {
+        manifest =
+            new BackupWriter(connect(), new BackupDirectory(root), this::printRemark)
+                .createBackup(isFull ? BackupWriter.Mode.FULL : BackupWriter.Mode.INCREMENTAL);
+      }
       printResult(manifest.id());
       printRemark("Created the " + describeBackup(manifest) + ".");
     }
   }
 
-  @Command(name = "list", description = "List the complete backups in a directory.")
+  @Command(name = "list", description = "List the backups in a directory.")
   static final class ListBackups extends BaseCommand {
     @Parameters(paramLabel = "BACKUPS", description = "The directory of backups.")
     private Path root;
@@ -87,7 +90,15 @@ final class BackupCommand {
       var directory = new BackupDirectory(root);
       var table = new TextTable("ID", "KIND", "KEYS", "SIZE", "PARENT");
       for (String id : directory.listIds()) {
-        Manifest manifest = directory.readManifest(id);
+        Manifest manifest;
+        try {
+          manifest = directory.readManifest(id);
+          directory.checkFileSizes(directory.readChain(manifest));
+        } catch (IOException e) {
+          table.addRow(id, "damaged", "-", "-", "-");
+          printRemark(id + " cannot be restored: " + ExitCodes.describeFailure(e));
+          continue;
+        }
         table.addRow(
             id,
             getKind(manifest),
@@ -95,6 +106,7 @@ final class BackupCommand {
             TextTable.formatBytes(manifest.countBytes()),
             Objects.requireNonNullElse(manifest.parent(), "-"));
       }
+      directory.listIncompleteIds().forEach(id -> table.addRow(id, "incomplete", "-", "-", "-"));
       printResult(table);
     }
   }
@@ -144,7 +156,7 @@ final class BackupCommand {
       Manifest manifest = selection.readManifest();
       try (CurieClient client = target.openClient(site)) {
         TableRestore.Counts counts =
-            new TableRestore(connect(), client, selection.getDirectory())
+            new TableRestore(connect(), client, selection.getDirectory(), this::printRemark)
                 .copyTable(manifest, sourceTable, targetTable);
         if (counts.equals(new TableRestore.Counts(0, 0, 0))) {
           throw new IOException(manifest.id() + " has no record in table " + sourceTable);
@@ -155,7 +167,7 @@ final class BackupCommand {
         printResult(table);
         if (counts.rejectedCount() > 0) {
           throw new IOException(
-              "some keys have other values in the target table, or are erased there");
+              "the copy is incomplete: " + counts.rejectedCount() + " records were rejected");
         }
       }
     }

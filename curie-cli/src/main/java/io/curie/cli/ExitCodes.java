@@ -45,7 +45,7 @@ final class ExitCodes {
     };
   }
 
-  private static String describeFailure(Exception failure) {
+  static String describeFailure(Exception failure) {
     // The message of such an exception is often only the path.
     if (failure instanceof FileSystemException e && e.getReason() == null) {
       return e.getMessage() + ": " + e.getClass().getSimpleName();

@@ -1,9 +1,12 @@
 package io.curie.cli;
 
+import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ErasureReport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,10 +75,19 @@ final class RecordCommands {
     @Option(names = "--yes", description = "Confirm that the key can never be used again.")
     private boolean isConfirmed;
 
+    @Option(
+        names = "--allow-absent",
+        description = "Erase the key even if this site has no such record, as after a delete.")
+    private boolean allowsAbsentRecord;
+
     @Mixin private ErasureStatusCommand.Wait waitOption;
 
     @Override
     void run() throws IOException {
+      if (!isConfirmed) {
+        throw new IllegalArgumentException("an erasure cannot be undone; confirm it with --yes");
+      }
+      checkRecordExists();
       super.run();
       if (waitOption.seconds > 0) {
         Duration timeout = Duration.ofSeconds(waitOption.seconds);
@@ -86,10 +98,40 @@ final class RecordCommands {
 
     @Override
     ApiRequest createRequest() {
-      if (!isConfirmed) {
-        throw new IllegalArgumentException("an erasure cannot be undone; confirm it with --yes");
-      }
       return ApiRequest.eraseRecord(table, key);
+    }
+
+    /** A mistyped key must not be reported as purged while the intended record remains. */
+    private void checkRecordExists() throws IOException {
+      try {
+        // The field is arbitrary: the selection only keeps the record's data out of the response.
+        send(ApiRequest.getRecord(table, key).withParameter("fields", "_").withAfter(after));
+      } catch (ApiException e) {
+        if (!e.getCode().equals("not_found")) {
+          throw e;
+        }
+        if (allowsAbsentRecord) {
+          printRemark("This site has no record with this key.");
+        } else if (!isErased()) {
+          throw new ApiException(
+              e.getStatus(),
+              e.getCode(),
+              "this site has no record with this key, and nothing was erased; check the key. If the record was deleted, or only another site has it, add --allow-absent");
+        }
+      }
+    }
+
+    private boolean isErased() throws IOException {
+      try {
+        ApiRequest request =
+            ApiRequest.administer("erasure.filter", Map.of("table", table, "keys", List.of(key)));
+        return !send(request).path("keys").isEmpty();
+      } catch (ApiException e) {
+        if (e.getCode().equals("forbidden")) {
+          return false; // A token that is limited to tables may erase, but not ask.
+        }
+        throw e;
+      }
     }
   }
 }

@@ -6,6 +6,7 @@ import io.curie.cli.transfer.Format;
 import io.curie.cli.transfer.ImportOptions;
 import io.curie.cli.transfer.Importer;
 import io.curie.cli.transfer.Progress;
+import io.curie.cli.transfer.WritePolicy;
 import io.curie.client.CurieClient;
 import io.curie.protocol.FieldPath;
 import java.io.Console;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -73,17 +75,7 @@ final class TransferCommands {
   static final class Import extends TransferCommand {
     private static final int MAX_PARALLELISM = 64;
 
-    @Option(
-        names = "--key",
-        paramLabel = "NAME",
-        description = "The column or member that holds the key (default: key).")
-    private @Nullable String keyName;
-
-    @Option(
-        names = {"-t", "--type"},
-        paramLabel = "NAME=TYPE",
-        description = "Declare a column's type, and the spelling of its field.")
-    private List<String> typeDeclarations = new ArrayList<>();
+    @Mixin private ImportColumns columns;
 
     @Option(
         names = "--encoding",
@@ -94,8 +86,21 @@ final class TransferCommands {
 
     @Option(
         names = "--overwrite",
-        description = "Replace fields of existing records, instead of rejecting rows that differ.")
+        description =
+            "Replace values of existing records, instead of rejecting rows that differ. An export of this table still changes only what was edited in the file.")
     private boolean overwrite;
+
+    @Option(
+        names = "--empty",
+        paramLabel = "clear|keep",
+        description = "With --overwrite: what an empty cell does to an existing value.")
+    private WritePolicy.@Nullable EmptyCells emptyCells;
+
+    @Option(
+        names = "--replace",
+        description =
+            "Make each record equal to its row. This removes its other fields, and reverts edits made since an export.")
+    private boolean replace;
 
     @Option(names = "--dry-run", description = "Check and count the rows, but write none.")
     private boolean isDryRun;
@@ -126,20 +131,46 @@ final class TransferCommands {
       }
       var options =
           new ImportOptions(
-              table, fileFormat, encoding, keyName, typeDeclarations, overwrite, isDryRun);
+              table, fileFormat, encoding, columns.toOptions(), choosePolicy(), isDryRun);
       Importer.Paths paths = choosePaths(fileFormat);
       Map<Status, Long> counts =
           new Importer(client, options, paths, progress).importRows(parallelism);
       progress.eraseBar();
       List<String> parts = new ArrayList<>();
       counts.forEach(
-          (status, count) -> parts.add(count + " " + status.name().toLowerCase(Locale.ROOT)));
+          (status, count) -> {
+            if (count > 0 || !(status == Status.CONFLICTED || status == Status.OUTDATED)) {
+              parts.add(count + " " + status.name().toLowerCase(Locale.ROOT));
+            }
+          });
       printResult((isDryRun ? "dry run: " : "") + String.join(", ", parts));
+      if (counts.getOrDefault(Status.CONFLICTED, 0L) > 0) {
+        printRemark(
+            "conflicted: a field that changed in both the file and the table keeps both values; see `curie conflicts "
+                + table
+                + "`");
+      }
+      if (counts.getOrDefault(Status.OUTDATED, 0L) > 0) {
+        printRemark(
+            "outdated: the record keeps the edits made since the export; --replace reverts them");
+      }
       if (counts.getOrDefault(Status.REJECTED, 0L) > 0) {
         throw new IllegalArgumentException(
             "the rejected rows are in %s; correct them and import that file"
                 .formatted(paths.rejects()));
       }
+    }
+
+    private WritePolicy choosePolicy() {
+      if (replace && (overwrite || emptyCells != null)) {
+        throw new IllegalArgumentException(
+            "--replace cannot be combined with --overwrite or --empty");
+      }
+      if (emptyCells == WritePolicy.EmptyCells.CLEAR && !overwrite) {
+        throw new IllegalArgumentException("--empty clear needs --overwrite");
+      }
+      WritePolicy.Mode mode = overwrite ? WritePolicy.Mode.OVERWRITE : WritePolicy.Mode.MERGE;
+      return new WritePolicy(replace ? WritePolicy.Mode.REPLACE : mode, emptyCells);
     }
 
     private Importer.Paths choosePaths(Format fileFormat) throws IOException {

@@ -35,6 +35,9 @@ final class CommandsTest extends TlsClusterFixture {
     execute("delete edits a/ü?%+ --overwrite").assertSuccess();
     execute("get edits a/ü?%+").assertFailure(3, "not_found");
     execute("get missing k").assertFailure(3, "unknown_table");
+    execute("erase edits mistyped --yes --wait").assertFailure(3, "nothing was erased");
+    execute("update edits mistyped --set a=b").assertSuccess();
+    execute("erase edits erased --yes --allow-absent").assertSuccess();
     execute("erase edits erased --yes").assertSuccess();
     execute("update edits erased --set a=b").assertFailure(1, "erased");
   }

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.RunOptions;
+import io.curie.cli.transfer.ColumnOptions;
 import io.curie.cli.transfer.ContentWriter;
 import io.curie.cli.transfer.Exporter;
 import io.curie.cli.transfer.Format;
@@ -16,11 +19,14 @@ import io.curie.cli.transfer.ImportOptions;
 import io.curie.cli.transfer.Importer;
 import io.curie.cli.transfer.KeyedContent;
 import io.curie.cli.transfer.Progress;
+import io.curie.cli.transfer.WritePolicy;
 import io.curie.client.CurieClient;
 import io.curie.client.CurieRecord;
 import io.curie.client.Table;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -33,8 +39,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -45,9 +53,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs import and export against two sites. */
+/** Runs import, export and table restores against two sites. */
 @Timeout(300)
 final class TransferTest {
   private static final List<String> DIFFICULT_STRINGS =
@@ -144,8 +153,11 @@ final class TransferTest {
     assertThat(execute("import rejects " + rejects + " -t n=counter --overwrite").getLines())
         .containsExactly("1 created, 1 updated, 0 unchanged, 0 rejected");
     assertThat(execute("export rejects - --format csv").getLines())
+        .map(line -> line.replaceFirst("\"b[\\w-]{24}\"", "BASE"))
         .containsExactlyInAnyOrder(
-            "\uFEFF\"key\",\"n:counter\",\"_extra\"", "\"a\",\"3\",", "\"b\",\"2\",");
+            "\uFEFF\"key\",\"n:counter\",\"_base\",\"_extra\"",
+            "\"a\",\"3\",BASE,",
+            "\"b\",\"2\",BASE,");
   }
 
   @Test
@@ -167,7 +179,9 @@ final class TransferTest {
       lines.add("k" + index + (index % 3500 == 0 ? ",x" : ",5"));
     }
     Path file = Files.write(directory.resolve("resumed.csv"), lines);
-    var options = new ImportOptions("resumed", Format.CSV, UTF_8, null, List.of(), false, false);
+    var options =
+        new ImportOptions(
+            "resumed", Format.CSV, UTF_8, ColumnOptions.DEFAULT, WritePolicy.DEFAULT, false);
     var paths =
         new Importer.Paths(file, Path.of(file + ".rejected.csv"), Path.of(file + ".checkpoint"));
     assertThatThrownBy(
@@ -197,12 +211,273 @@ final class TransferTest {
     Table table = client.getTable("partial");
     table.create(false);
     RecordContent expected = readTable("source").get("typed");
-    expected.toUpdates(null).subList(0, 2).forEach(update -> table.update("typed", update));
+    expected
+        .toEditSteps()
+        .subList(0, 2)
+        .forEach(edits -> table.update("typed", new Update(edits, false, null, Requirement.NONE)));
 
-    new ContentWriter(client, "partial", false, false)
+    new ContentWriter(client, "partial", WritePolicy.DEFAULT, false)
         .write(List.of(new KeyedContent("typed", expected)), true);
 
     assertThat(readTable("partial")).containsExactly(Map.entry("typed", expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"csv,false,true", "csv,true,false", "jsonl,true,true", "jsonl,false,false"})
+  void reimportKeepsEditsMadeSinceExport(String format, boolean overwrite, boolean requiresContext)
+      throws IOException {
+    String name = "stale-" + format + "-" + requiresContext;
+    execute("table create %s --%srequire-context".formatted(name, requiresContext ? "" : "no-"))
+        .assertSuccess();
+    Table table = client.getTable(name);
+    Path file = exportCase(name, format);
+    editCase(table);
+    String command = "import " + name + " " + file + (overwrite ? " --overwrite" : "");
+    assertThat(execute(command).getLines())
+        .containsExactly("0 created, 0 updated, 0 unchanged, 0 rejected, 1 outdated");
+    Files.writeString(
+        file,
+        Files.readString(file)
+            .replace("\"Ann\"", "\"Anne\"")
+            .replace("pending", "negative")
+            .replace("cough", "chills")
+            .replace("70000", "70002")
+            .replace("\"town\":\"Leeds\",", "")
+            .replace("\"Leeds\"", ""));
+
+    String summary = "0 created, 0 updated, 0 unchanged, 0 rejected, 1 conflicted";
+    assertThat(execute(command + " --dry-run").getLines()).containsExactly("dry run: " + summary);
+    assertThat(execute(command).getLines()).containsExactly(summary);
+    Map<String, RecordContent> merged = readTable(name);
+    execute(command).assertSuccess();
+
+    assertThat(readTable(name)).isEqualTo(merged);
+    JsonNode record = execute("get " + name + " k").parseJson();
+    assertThat(record.path("fields"))
+        .hasToString(
+            """
+            {"contacts":3,"lab":"negative","name":"Anne","outcome":{"code":"died"},"status":"closed","symptoms":["chills","rash"],"visits":70002}""");
+    assertThat(record.path("conflicts").findValuesAsText("value"))
+        .containsExactly("negative", "positive");
+
+    table.update("k", Update.builder().increment("visits", 1).build());
+    execute(command).assertFailure(2, "visits, a set, counter or conflict, changed both");
+    execute("delete " + name + " k --overwrite").assertSuccess();
+    execute(command).assertFailure(2, "deleted since the export");
+    assertThat(readTable(name)).isEmpty();
+  }
+
+  @Test
+  void exportWithoutIntactBaselineRevertsNothing() throws IOException {
+    Table table = client.getTable("unversioned");
+    table.create();
+    Path file = exportCase("unversioned", "csv");
+    editCase(table);
+    Map<String, RecordContent> expected = readTable("unversioned");
+    String command = "import unversioned " + file + " --overwrite";
+
+    Files.writeString(file, Files.readString(file).replaceFirst("\"b[\\w-]{8}", "\"b"));
+    execute(command).assertFailure(2, "_base was changed or truncated");
+    Files.writeString(file, "key,phone:string,status:string,_extra\nk,111,open,\n");
+    execute(command).assertFailure(2, "does not show which of them is newer");
+
+    assertThat(readTable("unversioned")).isEqualTo(expected);
+    execute(command + " --skip _base").assertSuccess();
+    assertThat(table.get("k").orElseThrow().getField("status")).contains(Value.of("open"));
+  }
+
+  @Test
+  void emptyCellClearsFieldOnlyOnRequest() throws IOException {
+    client.getTable("cleared").create();
+    Path file =
+        Files.writeString(directory.resolve("cleared.csv"), "key,outcome,phone\nk,died,111");
+    String command = "import cleared " + file;
+    execute(command).assertSuccess();
+    Files.writeString(file, "key,outcome,status\nk,,closed");
+
+    execute(command + " --overwrite").assertFailure(2, "outcome is empty in the row");
+    execute(command).assertSuccess();
+    execute(command + " --overwrite --empty keep").assertSuccess();
+    assertThat(execute("get cleared k").parseJson().path("fields")).hasSize(3);
+    execute(command + " --overwrite --empty clear").assertSuccess();
+    assertThat(execute("get cleared k").parseJson().path("fields"))
+        .hasToString("{\"phone\":\"111\",\"status\":\"closed\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void backupUndoesWrongWrites(String format) {
+    String name = "undo-" + format;
+    Table table = client.getTable(name);
+    table.create();
+    Path file = exportCase(name, format);
+    Map<String, RecordContent> expected = readTable(name);
+    Path backups = directory.resolve(name);
+    execute("backup create " + backups).assertSuccess();
+    editCase(table);
+    execute("backup restore-table %s %s %2$s-before".formatted(backups, name)).assertSuccess();
+
+    execute("export " + name + "-before " + file + " --fields outcome").assertSuccess();
+    execute("import " + name + " " + file + " --replace").assertSuccess();
+    assertThat(table.get("k").orElseThrow().getField("outcome")).isEmpty();
+    assertThat(table.get("k").orElseThrow().getField("status")).contains(Value.of("closed"));
+
+    execute("export " + name + "-before " + file).assertSuccess();
+    execute("import " + name + " " + file + " --replace").assertSuccess();
+    assertThat(readTable(name)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"csv|n/1/one/3", "jsonl|{\"n\":1}/{\"n\":\"one\"}/{\"n\":3}"})
+  void rejectedRowKeepsItsGeneratedKey(String format, String lines) throws IOException {
+    Table table = client.getTable("generated-" + format);
+    table.create();
+    Path file =
+        Files.writeString(directory.resolve("generated." + format), lines.replace('/', '\n'));
+    String command = "import generated-" + format + " --generate-keys r -t n=number ";
+    execute(command + file).assertFailure(2, "not a number");
+    Path rejects = Path.of(file + ".rejected." + format);
+    Files.writeString(rejects, Files.readString(rejects).replace("\"one\"", "2"));
+
+    execute(command + rejects).assertSuccess();
+
+    for (int number = 1; number <= 3; number++) {
+      assertThat(table.get("r" + number).orElseThrow().getField("n")).contains(Value.of(number));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"csv,1", "jsonl,2"})
+  void randomRecordsAreRevertedOnlyByReplace(String format, long seed) {
+    String name = "random-" + format;
+    var random = new Random(seed);
+    execute("table create --no-require-context " + name).assertSuccess();
+    RandomEdits.editRecords(client, name, random);
+    Map<String, RecordContent> exported = readTable(name);
+    Path file = directory.resolve(name + "." + format);
+    execute("export " + name + " " + file).assertSuccess();
+    RandomEdits.editRecords(client, name, random);
+    Map<String, RecordContent> edited = readTable(name);
+    assertThat(edited).isNotEqualTo(exported);
+    execute("table create --require-context " + name).assertSuccess();
+
+    execute("import " + name + " " + file + " --overwrite").assertSuccess();
+    assertThat(Maps.difference(readTable(name), edited)).hasToString("equal");
+    execute("import " + name + " " + file + " --replace").assertSuccess();
+    assertThat(Maps.difference(readTable(name), exported)).hasToString("equal");
+  }
+
+  @Test
+  void tableRestoreCopiesRecordsThatMergeMadeOversized() {
+    execute("table create grown").assertSuccess();
+    execute("table create grown --site 1").assertSuccess();
+    execute("dev cut 0").assertSuccess();
+    try {
+      for (int site = 0; site < 2; site++) {
+        String padding = "x".repeat(10_000) + site;
+        List<String> elements =
+            IntStream.range(0, 250).mapToObj(index -> "\"" + index + padding + "\"").toList();
+        execute("update grown fields -s %d --set text%1$d=%s".formatted(site, padding.repeat(250)))
+            .assertSuccess();
+        execute("update grown conflict -s %d --set text=%s".formatted(site, padding.repeat(250)))
+            .assertSuccess();
+        execute(
+                "update grown set -s %d {\"add\":{\"tags\":[%s]}}"
+                    .formatted(site, String.join(",", elements)))
+            .assertSuccess();
+      }
+    } finally {
+      execute("dev heal").assertSuccess();
+    }
+    execute("verify grown --wait 60").assertSuccess();
+    Path backups = directory.resolve("grown");
+    execute("backup create " + backups).assertSuccess();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      execute("backup restore-table " + backups + " grown grown-copy").assertSuccess();
+      for (String key : List.of("fields", "conflict", "set")) {
+        assertThat(readRecord("grown-copy", key).equals(readRecord("grown", key))).as(key).isTrue();
+      }
+    }
+    execute("update grown-copy fields --set text0=short --overwrite").assertSuccess();
+    execute("backup restore-table " + backups + " grown grown-copy")
+        .assertFailure(1, "another value of text0");
+  }
+
+  @Test
+  void onlyAdministratorMayExceedRecordLimit() throws IOException {
+    String token = execute("token create clinic --role write").getLines().getFirst();
+    String url = cluster.describe().sites().getFirst().nodes().getFirst().http();
+    var write =
+        new Request.UpdateRecord(
+            "source", "refused", Update.builder().set("a", 1).build().asRestore(), null);
+    try (CurieClient clinic = CurieClient.builder(url).token(token).build()) {
+      assertThat(
+              List.of(
+                  clinic.execute(write),
+                  clinic.execute(new Request.Bulk("source", List.of(write), null))))
+          .allMatch(
+              response ->
+                  response instanceof Response.Failure failure
+                      && failure.code() == ErrorCode.FORBIDDEN);
+    }
+  }
+
+  @Test
+  void damagedBackupDoesNotHideOthers() throws IOException {
+    Path backups = directory.resolve("listed");
+    List<String> ids = new ArrayList<>();
+    for (String option : List.of("", "", " --full")) {
+      ids.add(execute("backup create " + backups + option).getLines().getFirst());
+    }
+    Files.delete(backups.resolve(ids.getFirst()).resolve("manifest.sha256"));
+
+    assertThat(CommandResult.execute("backup list " + backups).getLines())
+        .map(line -> line.split(" +", -1)[1])
+        .containsExactly("KIND", "damaged", "damaged", "full");
+  }
+
+  private static RecordContent readRecord(String table, String key) {
+    var response =
+        (Response.Records) client.execute(new Request.MultiGet(table, List.of(key), null));
+    return response.records().getFirst().decodeContent();
+  }
+
+  private static Path exportCase(String table, String format) {
+    client
+        .getTable(table)
+        .update(
+            "k",
+            Update.builder()
+                .set("name", "Ann")
+                .set("lab", "pending")
+                .set("phone", "111")
+                .set("status", "open")
+                .set("town", "Leeds")
+                .add("symptoms", "cough", "fever")
+                .increment("contacts", 2)
+                .increment("visits", 70_000)
+                .build());
+    Path file = directory.resolve(table + "." + format);
+    execute("export " + table + " " + file).assertSuccess();
+    return file;
+  }
+
+  private static void editCase(Table table) {
+    table
+        .get("k")
+        .orElseThrow()
+        .edit()
+        .set("lab", "positive")
+        .set("status", "closed")
+        .set("outcome", Map.of("code", "died"))
+        .unset("phone")
+        .add("symptoms", "rash")
+        .remove("symptoms", "fever")
+        .increment("contacts", 1)
+        .save();
   }
 
   private static void writeSourceTable() {
@@ -255,7 +530,7 @@ final class TransferTest {
   }
 
   private static Map<String, RecordContent> readTable(String table) {
-    var page = (Response.RecordPage) client.execute(new Request.Scan(table, 100, null, null));
+    var page = (Response.RecordPage) client.execute(new Request.Scan(table, 1000, null, null));
     Map<String, RecordContent> contents = new TreeMap<>();
     page.records().forEach(record -> contents.put(record.key(), record.decodeContent()));
     return contents;

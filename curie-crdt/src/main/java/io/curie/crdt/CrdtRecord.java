@@ -180,7 +180,8 @@ public final class CrdtRecord {
     } else {
       renderer.writeFields(entries, fields);
     }
-    return renderer.finish(hasConflicts() && RecordFlags.isDeletedConcurrently(entries), siteNames);
+    return renderer.finish(
+        hasConflicts() ? RecordFlags.findSurvivingEdit(entries) : null, siteNames);
   }
 
   /**

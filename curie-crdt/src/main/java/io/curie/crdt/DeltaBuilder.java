@@ -35,6 +35,7 @@ final class DeltaBuilder {
   private VersionVector clearedDots = VersionVector.EMPTY;
   private long addedSize;
   private long removedSize;
+  private boolean mayExceedSizeLimit;
 
   /** A null {@code context} observes the whole record. */
   DeltaBuilder(
@@ -51,10 +52,16 @@ final class DeltaBuilder {
     this.stamp = stamp;
   }
 
+  /** The size of one delta stays limited. */
+  void allowOversizedRecord() {
+    mayExceedSizeLimit = true;
+  }
+
   Delta build() {
     // The encoded size is an upper bound of the data size, and cheaper to get.
     long growth = addedSize - removedSize;
     if (growth > 0
+        && !mayExceedSizeLimit
         && record.getSizeBytes() + growth > Limits.MAX_RECORD_BYTES
         && getResultDataSize() > Limits.MAX_RECORD_BYTES) {
       throw createSizeError();

@@ -23,7 +23,10 @@ public sealed interface Mutation {
     TYPES,
 
     /** As {@link #TYPES}, and without a context no existing value is replaced or removed. */
-    VALUES
+    VALUES,
+
+    /** As {@link #VALUES}, but the record may grow past its size limit. */
+    RESTORE
   }
 
   /** The parts of a validated {@link Update}: no path of {@code edits} is a prefix of another. */

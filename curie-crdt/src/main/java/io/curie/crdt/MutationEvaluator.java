@@ -46,8 +46,12 @@ final class MutationEvaluator {
             && context.getFrontier().size() == 0;
     this.context = isEntityTag ? null : context;
     followsRead = context != null;
-    boolean mayReplace = followsRead || protection != Protection.VALUES;
+    boolean mayReplace =
+        followsRead || protection == Protection.NONE || protection == Protection.TYPES;
     delta = new DeltaBuilder(record, this.context, mayReplace, stamp, restartSequence);
+    if (protection == Protection.RESTORE) {
+      delta.allowOversizedRecord();
+    }
   }
 
   static Delta evaluate(

@@ -1,5 +1,8 @@
 package io.curie.crdt;
 
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
 /** The bits of a record's header, which answer common questions without parsing its entries. */
 final class RecordFlags {
   static final int IS_PRESENT = 1;
@@ -41,5 +44,16 @@ final class RecordFlags {
   static boolean isDeletedConcurrently(EntryReader entries) {
     return !entries.hasExistenceEntry()
         || entries.scan(EntryKey.EXISTENCE_KEY, Entry::confirmsFields) == null;
+  }
+
+  /** Returns the stamp of the latest edit, or null unless the record was deleted concurrently. */
+  static @Nullable Stamp findSurvivingEdit(EntryReader reader) {
+    return isDeletedConcurrently(reader)
+        ? reader.listAll().stream()
+            .filter(entry -> !entry.isFloor())
+            .map(Entry::stamp)
+            .max(Comparator.naturalOrder())
+            .orElse(null)
+        : null;
   }
 }

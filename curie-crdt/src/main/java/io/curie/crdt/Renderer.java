@@ -3,10 +3,12 @@ package io.curie.crdt;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordBodyWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a record's entries to one encoded {@link io.curie.protocol.RecordBody}. */
 final class Renderer {
@@ -27,7 +29,7 @@ final class Renderer {
     var renderer = new Renderer(0, false);
     renderer.writer.writeName("");
     renderer.writeValue(value);
-    return renderer.finish(false, List.of());
+    return renderer.finish(null, List.of());
   }
 
   /** Copies the plain entries, and decodes only the runs between them. */
@@ -52,7 +54,8 @@ final class Renderer {
     writeMembers(new Field(selectFields(reader, paths), 0));
   }
 
-  byte[] finish(boolean isDeleted, List<String> siteNames) {
+  /** The {@code survivingEdit} is null unless the record was deleted concurrently. */
+  byte[] finish(@Nullable Stamp survivingEdit, List<String> siteNames) {
     writer.endFields();
     collectsConflicts = false;
     List<String> candidateIds = new ArrayList<>();
@@ -67,7 +70,12 @@ final class Renderer {
       }
       writer.endConflict();
     }
-    return writer.finish(isDeleted, candidateIds);
+    if (survivingEdit == null) {
+      return writer.finish(false, candidateIds, null);
+    }
+    String site = getSiteName(siteNames, Actor.getSite(survivingEdit.dot().actor()));
+    return writer.finish(
+        true, candidateIds, new RecordBody.SurvivingEdit(site, survivingEdit.timestampMillis()));
   }
 
   /** Returns the displayed entries of {@code paths} and their descendants. */

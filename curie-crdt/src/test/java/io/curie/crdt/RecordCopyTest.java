@@ -3,10 +3,13 @@ package io.curie.crdt;
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Copies records through {@link RecordContent}. */
@@ -55,10 +58,11 @@ final class RecordCopyTest {
 
   private static void writeContent(RecordContent content, Replica target) {
     ReadContext context = target.record.isPresent() ? target.getContext() : null;
-    for (Update update : content.toUpdates(context == null ? null : new byte[1])) {
+    RecordContent written = context == null ? content : new RecordContent(content.fields(), false);
+    for (List<FieldEdit> edits : written.toEditSteps()) {
       // The displayed value must not depend on the clock.
       target.clockMillis -= 1000;
-      target.write(Mutation.of(update), update.context() == null ? null : context);
+      target.write(Mutation.of(new Update(edits, false, null, Requirement.NONE)), context);
     }
   }
 }

@@ -122,7 +122,10 @@ final class RecordPropertyTest {
     var conflicts = new HashMap<>(body.conflicts());
     conflicts.keySet().removeIf(path -> filter.stream().noneMatch(path::startsWith));
     return new RecordBody(
-        filterMembers(body.fields(), List.of(), filter), conflicts, body.deletedConcurrently());
+        filterMembers(body.fields(), List.of(), filter),
+        conflicts,
+        body.deletedConcurrently(),
+        body.survivingEdit());
   }
 
   private static Value.ObjectValue filterMembers(

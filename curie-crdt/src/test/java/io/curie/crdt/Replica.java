@@ -97,7 +97,8 @@ final class Replica {
     RecordBody body = read();
     var conflicts = new HashMap<>(body.conflicts());
     conflicts.replaceAll((_, values) -> values.stream().map(value -> value.withId("")).toList());
-    return new RecordBody(body.fields(), conflicts, body.deletedConcurrently());
+    return new RecordBody(
+        body.fields(), conflicts, body.deletedConcurrently(), body.survivingEdit());
   }
 
   RecordBody read() {

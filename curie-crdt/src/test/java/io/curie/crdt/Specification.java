@@ -146,8 +146,15 @@ final class Specification {
     }
     Map<FieldPath, List<Candidate>> conflicts = new HashMap<>();
     Value.ObjectValue fields = evaluateMap(List.of(), survivors, conflicts);
+    if (survivors.stream().anyMatch(write -> write.path().isEmpty())) {
+      return new RecordBody(fields, conflicts, false);
+    }
+    Origin latest = getNewestOrigin(survivors);
     return new RecordBody(
-        fields, conflicts, survivors.stream().noneMatch(write -> write.path().isEmpty()));
+        fields,
+        conflicts,
+        true,
+        new RecordBody.SurvivingEdit("site" + latest.site(), latest.timestamp()));
   }
 
   private List<Write> listSurvivors(BitSet known) {

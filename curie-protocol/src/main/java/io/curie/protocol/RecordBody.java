@@ -6,12 +6,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The decoded content of a record. Values use {@link ValueCodec}'s encoding:
  *
  * <pre>
  * body      = OBJECT member* END  conflict* 0  boolean(deletedConcurrently)  string(candidate id)*
+ *             [string(site) varint(timeMillis)]
  * conflict  = 1 path candidate* 0
  * candidate = 1 string(site) varint(timeMillis) value
  * </pre>
@@ -19,11 +21,23 @@ import java.util.TreeMap;
  * @param fields the displayed values; a set is a sorted array and a counter is a number
  * @param conflicts all distinct values of each field that has several, the displayed one first
  * @param deletedConcurrently whether an edit survived a concurrent delete
+ * @param survivingEdit the latest such edit, if there is one
  */
 public record RecordBody(
     Value.ObjectValue fields,
     Map<FieldPath, List<Candidate>> conflicts,
-    boolean deletedConcurrently) {
+    boolean deletedConcurrently,
+    @Nullable SurvivingEdit survivingEdit) {
+  public RecordBody(
+      Value.ObjectValue fields,
+      Map<FieldPath, List<Candidate>> conflicts,
+      boolean deletedConcurrently) {
+    this(fields, conflicts, deletedConcurrently, null);
+  }
+
+  /** The site that wrote an edit, and that site's wall time. */
+  public record SurvivingEdit(String site, long timeMillis) {}
+
   /**
    * One value of a field in conflict, with the site that wrote it and that site's wall time.
    *
@@ -61,7 +75,12 @@ public record RecordBody(
               candidates.stream().map(candidate -> candidate.withId(reader.readString())).toList());
     }
     return new RecordBody(
-        fields, Collections.unmodifiableMap(new TreeMap<>(conflicts)), deletedConcurrently);
+        fields,
+        Collections.unmodifiableMap(new TreeMap<>(conflicts)),
+        deletedConcurrently,
+        reader.hasRemaining()
+            ? new SurvivingEdit(reader.readString(), reader.readVarLong())
+            : null);
   }
 
   private static List<Candidate> readCandidates(ByteReader reader) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes an encoded {@link RecordBody} in one pass, copying stored names and values without
@@ -77,13 +78,19 @@ public final class RecordBodyWriter {
 
   /** Returns the encoded body, without ids for its candidates. */
   public byte[] finish(boolean deletedConcurrently) {
-    return finish(deletedConcurrently, List.of());
+    return finish(deletedConcurrently, List.of(), null);
   }
 
   /** Returns the encoded body; {@code candidateIds} has one id per candidate, in written order. */
-  public byte[] finish(boolean deletedConcurrently, List<String> candidateIds) {
+  public byte[] finish(
+      boolean deletedConcurrently,
+      List<String> candidateIds,
+      RecordBody.@Nullable SurvivingEdit survivingEdit) {
     writer.writeBoolean(false).writeBoolean(deletedConcurrently);
     candidateIds.forEach(writer::writeString);
+    if (survivingEdit != null) {
+      writer.writeString(survivingEdit.site()).writeVarLong(survivingEdit.timeMillis());
+    }
     return writer.toByteArray();
   }
 }

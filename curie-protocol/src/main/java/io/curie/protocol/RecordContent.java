@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A record's values with their types and conflicts, but without causal metadata: what is needed to
@@ -57,15 +56,13 @@ public record RecordContent(
   }
 
   /**
-   * Returns updates that write this content, leaving other fields alone. Apply them in order, each
-   * only after its predecessor succeeded. There is one unless a field is in conflict, because a
-   * write creates only one value per field. Repeating them all, in the same site, changes nothing.
-   *
-   * @param context from a read of the record to overwrite; null requires that the record is absent
+   * Returns, in mutable lists, the edits of updates that write this content and leave other fields
+   * alone. Apply them in order, each only after its predecessor succeeded. There is one unless a
+   * field is in conflict, because a write creates only one value per field.
    */
-  public List<Update> toUpdates(byte @Nullable [] context) {
+  public List<List<FieldEdit>> toEditSteps() {
     // Concurrent values alone create a record that is marked as deleted concurrently.
-    boolean isConcurrent = deletedConcurrently && context == null;
+    boolean isConcurrent = deletedConcurrently;
     List<List<FieldEdit>> steps = new ArrayList<>();
     steps.add(new ArrayList<>());
     FieldPath conflictRoot = null;
@@ -90,13 +87,7 @@ public record RecordContent(
         steps.get(index).add(edits.get(index));
       }
     }
-    List<Update> updates = new ArrayList<>();
-    Requirement requirement = context == null ? Requirement.ABSENT : Requirement.NONE;
-    updates.add(new Update(steps.get(0), false, context, requirement));
-    for (List<FieldEdit> edits : steps.subList(1, steps.size())) {
-      updates.add(new Update(edits, false, null, Requirement.NONE));
-    }
-    return updates;
+    return steps;
   }
 
   /**

@@ -16,15 +16,19 @@ import org.jspecify.annotations.Nullable;
  * @param keep whether to confirm a record that survived a concurrent delete
  * @param context from an earlier read of the record; limits the update to replacing what it saw
  * @param overwrite whether an update without a context may replace existing values
+ * @param isRestore whether the record may grow past its size limit, as the original of a copy did
+ *     by a merge; this needs role admin
  */
 public record Update(
     List<FieldEdit> edits,
     boolean keep,
     byte @Nullable [] context,
     Requirement require,
-    boolean overwrite) {
+    boolean overwrite,
+    boolean isRestore) {
   private static final int KEEP_FLAG = 1;
   private static final int OVERWRITE_FLAG = 2;
+  private static final int RESTORE_FLAG = 4;
   private static final Comparator<FieldEdit> PATH_ORDER = Comparator.comparing(FieldEdit::path);
   private static final Requirement[] REQUIREMENTS = Requirement.values();
 
@@ -34,7 +38,8 @@ public record Update(
       boolean keep,
       byte @Nullable [] context,
       Requirement require,
-      boolean overwrite) {
+      boolean overwrite,
+      boolean isRestore) {
     checkEntryCount(edits);
     FieldEdit[] sorted = edits.toArray(new FieldEdit[0]);
     Arrays.sort(sorted, PATH_ORDER);
@@ -57,12 +62,17 @@ public record Update(
     this.context = context;
     this.require = require;
     this.overwrite = overwrite;
+    this.isRestore = isRestore;
   }
 
   /** Creates an update that does not ask to overwrite. */
   public Update(
       List<FieldEdit> edits, boolean keep, byte @Nullable [] context, Requirement require) {
-    this(edits, keep, context, require, false);
+    this(edits, keep, context, require, false, false);
+  }
+
+  public Update asRestore() {
+    return new Update(edits, keep, context, require, overwrite, true);
   }
 
   static void checkContext(byte @Nullable [] context, Requirement require, boolean overwrite) {
@@ -120,7 +130,8 @@ public record Update(
 
   public void encode(ByteWriter writer) {
     writer.writeList(edits, FieldEdit::encode);
-    writer.writeByte((keep ? KEEP_FLAG : 0) | (overwrite ? OVERWRITE_FLAG : 0));
+    writer.writeByte(
+        (keep ? KEEP_FLAG : 0) | (overwrite ? OVERWRITE_FLAG : 0) | (isRestore ? RESTORE_FLAG : 0));
     Codecs.writeNullableBytes(context, writer);
     Codecs.writeEnum(require, writer);
   }
@@ -128,7 +139,7 @@ public record Update(
   public static Update decode(ByteReader reader) {
     List<FieldEdit> edits = reader.readList(FieldEdit::decode);
     int flags = reader.readByte();
-    if (flags > (KEEP_FLAG | OVERWRITE_FLAG)) {
+    if (flags > (KEEP_FLAG | OVERWRITE_FLAG | RESTORE_FLAG)) {
       throw new MalformedDataException("update has an unknown flag");
     }
     return new Update(
@@ -136,7 +147,8 @@ public record Update(
         (flags & KEEP_FLAG) != 0,
         Codecs.readNullableBytes(reader),
         Codecs.readEnum(REQUIREMENTS, reader),
-        (flags & OVERWRITE_FLAG) != 0);
+        (flags & OVERWRITE_FLAG) != 0,
+        (flags & RESTORE_FLAG) != 0);
   }
 
   /**
@@ -250,7 +262,7 @@ public record Update(
       elementsByPath.forEach(
           (path, elements) ->
               allEdits.add(new FieldEdit.EditElements(path, elements.added(), elements.removed())));
-      return new Update(allEdits, keep, context, require, overwrite);
+      return new Update(allEdits, keep, context, require, overwrite, false);
     }
 
     private Elements getElements(FieldPath path) {

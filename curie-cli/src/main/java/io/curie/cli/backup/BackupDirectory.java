@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,15 +30,35 @@ public record BackupDirectory(Path root) {
   /** The number of partitions that are read or written at a time. */
   static final int THREAD_COUNT = 16;
 
+  private static final Pattern ID = Pattern.compile("[0-9]{8}T[0-9.]{10}Z-.+");
   private static final String MANIFEST = "manifest.json";
   private static final String MANIFEST_CHECKSUM = "manifest.sha256";
 
   /** Returns the ids of the complete backups, oldest first. */
   public List<String> listIds() throws IOException {
+    return listChildren(this::hasManifest);
+  }
+
+  /**
+   * Returns the ids of the backups that are being written, were abandoned or lost their manifest.
+   */
+  public List<String> listIncompleteIds() throws IOException {
+    return listChildren(
+        name ->
+            ID.matcher(name).matches()
+                && Files.isDirectory(root.resolve(name))
+                && !hasManifest(name));
+  }
+
+  boolean hasManifest(String id) {
+    return Files.exists(root.resolve(id).resolve(MANIFEST));
+  }
+
+  private List<String> listChildren(Predicate<String> isListed) throws IOException {
     try (Stream<Path> children = Files.list(root)) {
       return children
-          .filter(child -> Files.exists(child.resolve(MANIFEST)))
           .map(child -> child.getFileName().toString())
+          .filter(isListed)
           .sorted()
           .toList();
     }
@@ -67,6 +89,18 @@ public record BackupDirectory(Path root) {
       chain.addFirst(readManifest(chain.getFirst().parent()));
     }
     return chain;
+  }
+
+  /** Throws if a file of {@code chain} is missing or has another size. It reads none of them. */
+  public void checkFileSizes(List<Manifest> chain) throws IOException {
+    for (Manifest manifest : chain) {
+      for (Manifest.PartitionFile file : manifest.files()) {
+        Path path = getPartitionFile(manifest.id(), file.partition());
+        if (Files.size(path) != file.sizeBytes()) {
+          throw new IOException(path + " is damaged: its size differs");
+        }
+      }
+    }
   }
 
   /** Throws if a file of {@code chain} is missing or damaged. */

@@ -11,7 +11,6 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.server.PrivateFiles;
 import io.curie.storage.FileSync;
-import io.curie.support.FileTrees;
 import io.curie.support.Parallel;
 import java.io.Closeable;
 import java.io.DataOutputStream;
@@ -83,14 +82,11 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
 
   private Manifest writeDirectory(JsonNode source, ContentWriter writer) throws IOException {
     String id = ID_FORMAT.format(Instant.now()) + "-" + source.path("site").asText();
-    Path backup = PrivateFiles.createDirectories(directory.root().resolve(id));
-    try {
+    UnfinishedBackup.deleteAbandoned(directory);
+    try (var backup = new UnfinishedBackup(directory, id)) {
       Manifest manifest = writer.write(id);
-      directory.writeManifest(manifest);
+      backup.complete(manifest);
       return manifest;
-    } catch (IOException | RuntimeException e) {
-      FileTrees.deleteTree(backup);
-      throw e;
     }
   }
 
@@ -209,10 +205,15 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
   }
 
   private void releasePin(Map<String, Long> arguments) {
+    boolean wasInterrupted = Thread.interrupted();
     try {
       site.send(ApiRequest.administer("backup.unpin", arguments));
     } catch (IOException e) {
       warnings.accept("The site keeps the backup's pin for up to 60 s: " + e.getMessage());
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.transfer.ContentWriter;
 import io.curie.cli.transfer.KeyedContent;
+import io.curie.cli.transfer.WritePolicy;
 import io.curie.client.CurieClient;
 import io.curie.protocol.RecordContent;
 import io.curie.records.KeyedRecord;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /**
  * Copies records from a backup into another table, as new writes that keep their types and
@@ -24,8 +26,9 @@ public final class TableRestore {
 
   private static final int BATCH_RECORD_COUNT = 256;
   private static final int BATCH_BYTES = 2 << 20;
+  private static final int MAX_PRINTED_ERROR_COUNT = 10;
 
-  /** What happened to the records. A rejected key already had other values in the target table. */
+  /** What happened to the records. */
   public record Counts(long copiedCount, long erasedCount, long rejectedCount) {
     private Counts add(Counts other) {
       return new Counts(
@@ -39,10 +42,14 @@ public final class TableRestore {
   private final CurieClient client;
   private final BackupDirectory directory;
   private final AtomicReference<Counts> counts = new AtomicReference<>(new Counts(0, 0, 0));
+  private final Consumer<String> remarks;
+  private final Set<String> printedErrors = new HashSet<>();
   private volatile boolean isTableDeclared;
 
   /** Creates a restore for one use. Both clients are connected to the same site. */
-  public TableRestore(ApiClient site, CurieClient client, BackupDirectory directory) {
+  public TableRestore(
+      ApiClient site, CurieClient client, BackupDirectory directory, Consumer<String> remarks) {
+    this.remarks = remarks;
     this.site = site;
     this.client = client;
     this.directory = directory;
@@ -51,11 +58,14 @@ public final class TableRestore {
   /** Copies {@code sourceTable} to {@code targetTable}. */
   public Counts copyTable(Manifest manifest, String sourceTable, String targetTable)
       throws IOException {
-    directory.forEachPartition(manifest, reader -> copyPartition(reader, sourceTable, targetTable));
+    var writer = new ContentWriter(client, targetTable, WritePolicy.RESTORE, /* isDryRun= */ false);
+    directory.forEachPartition(
+        manifest, reader -> copyPartition(reader, sourceTable, targetTable, writer));
     return Objects.requireNonNull(counts.get());
   }
 
-  private void copyPartition(PartitionReader reader, String sourceTable, String targetTable)
+  private void copyPartition(
+      PartitionReader reader, String sourceTable, String targetTable, ContentWriter writer)
       throws IOException {
     List<KeyedRecord> batch = new ArrayList<>();
 
@@ -65,17 +75,18 @@ public final class TableRestore {
         continue;
       }
       if (batch.size() == BATCH_RECORD_COUNT || batchBytes >= BATCH_BYTES) {
-        writeBatch(batch, targetTable);
+        writeBatch(batch, targetTable, writer);
         batch.clear();
         batchBytes = 0;
       }
       batch.add(next);
       batchBytes += next.record().getSizeBytes();
     }
-    writeBatch(batch, targetTable);
+    writeBatch(batch, targetTable, writer);
   }
 
-  private void writeBatch(List<KeyedRecord> batch, String targetTable) throws IOException {
+  private void writeBatch(List<KeyedRecord> batch, String targetTable, ContentWriter writer)
+      throws IOException {
     if (batch.isEmpty()) {
       return;
     }
@@ -93,13 +104,21 @@ public final class TableRestore {
                         keyed.key().getKey(),
                         RecordContent.fromBody(keyed.record().render(null, List.of()))))
             .toList();
-    long rejectedCount =
-        new ContentWriter(client, targetTable, /* overwrite= */ false, /* isDryRun= */ false)
-            .write(contents, /* mayBePartial= */ true).stream()
-                .filter(outcome -> outcome.status() == ContentWriter.Status.REJECTED)
-                .count();
+    long rejectedCount = 0;
+    for (ContentWriter.Outcome outcome : writer.write(contents, /* mayBePartial= */ true)) {
+      if (outcome.status() == ContentWriter.Status.REJECTED) {
+        rejectedCount++;
+        printError(outcome.error());
+      }
+    }
     counts.accumulateAndGet(
         new Counts(contents.size() - rejectedCount, erasedKeys.size(), rejectedCount), Counts::add);
+  }
+
+  private synchronized void printError(String error) {
+    if (printedErrors.size() < MAX_PRINTED_ERROR_COUNT && printedErrors.add(error)) {
+      remarks.accept("Rejected: " + error);
+    }
   }
 
   private Set<String> findErasedKeys(List<KeyedRecord> batch) throws IOException {

@@ -20,12 +20,15 @@ record ColumnType(String name, Function<String, TypedValue> parser) {
       "string, number, number(.), number(,), boolean, date, date(PATTERN), set, set(SEPARATOR),"
           + " counter, json";
 
+  /** Ends the error for a cell that may be a marker such as {@code NA}. */
+  static final String MISSING_HINT = "; name a marker for no value with --missing";
+
   static final ColumnType STRING = createPlain("string", Value::of);
 
   private static final Pattern DECLARATION = Pattern.compile("([A-Za-z]+)(?:\\((.+)\\))?");
 
   /** Returns the type that {@code declaration} names, or null if it names none. */
-  static @Nullable ColumnType find(String declaration) {
+  static @Nullable ColumnType find(String declaration, @Nullable Integer firstYear) {
     Matcher matcher = DECLARATION.matcher(declaration.strip());
     if (!matcher.matches()) {
       return null;
@@ -37,7 +40,7 @@ record ColumnType(String name, Function<String, TypedValue> parser) {
       case "boolean" -> argument == null ? createPlain(name, ColumnType::parseBoolean) : null;
       case "json" -> argument == null ? createPlain(name, RecordJson::parseValue) : null;
       case "number" -> createPlain(name, new NumberParser(name, argument)::parse);
-      case "date" -> createPlain(name, new DateParser(argument)::parse);
+      case "date" -> createPlain(name, new DateParser(argument, firstYear)::parse);
       case "set" -> create(name, TypedValue.Type.SET, text -> parseSet(text, argument));
       case "counter" ->
           create(name, TypedValue.Type.COUNTER, new NumberParser(name, argument)::parse);
@@ -90,11 +93,12 @@ record ColumnType(String name, Function<String, TypedValue> parser) {
   }
 
   private static Value parseBoolean(String text) {
-    return switch (text.strip().toLowerCase(Locale.ROOT)) {
+    return switch (CsvText.stripPadding(text).toLowerCase(Locale.ROOT)) {
       case "true", "yes", "y", "t", "1" -> Value.TRUE;
       case "false", "no", "n", "f", "0" -> Value.FALSE;
       default ->
-          throw CurieException.invalidRequest("not a boolean; write true/false, yes/no or 1/0");
+          throw CurieException.invalidRequest(
+              "not a boolean; write true/false, yes/no or 1/0" + MISSING_HINT);
     };
   }
 

@@ -3,24 +3,25 @@ package io.curie.cli.transfer;
 import io.curie.client.CurieClient;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
-import io.curie.protocol.FieldPath;
-import io.curie.protocol.RecordContent;
+import io.curie.protocol.FieldEdit;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
-import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes whole records idempotently: a record is created only if it is absent, and otherwise is
- * compared with what the site holds. Thread-safe, if concurrent calls have no key in common.
+ * merged with what the site holds; see {@link RowMerge}. Thread-safe, if concurrent calls have no
+ * key in common.
  */
 public final class ContentWriter {
   /** What happened to a record, or in a dry run, what would. */
@@ -28,7 +29,11 @@ public final class ContentWriter {
     CREATED,
     UPDATED,
     UNCHANGED,
-    REJECTED
+    REJECTED,
+    /** Updated, and a field that changed both in the row and in the table keeps both values. */
+    CONFLICTED,
+    /** Not written: the row has no new edit, and the record has changed since its export. */
+    OUTDATED
   }
 
   /** The {@code error} is empty unless the record was rejected. */
@@ -45,44 +50,46 @@ public final class ContentWriter {
           ErrorCode.TYPE_MISMATCH,
           ErrorCode.ERASED,
           ErrorCode.PRECONDITION_FAILED,
+          ErrorCode.CONTEXT_REQUIRED,
           ErrorCode.TOO_LARGE);
 
   private static final class Task {
     final KeyedContent record;
-    List<Update> updates = List.of();
-    Outcome outcome = Outcome.of(Status.CREATED);
-    boolean isPresent;
+    final RowBaseline.@Nullable Ancestor ancestor;
 
-    Task(KeyedContent record) {
+    /** The edits of the remaining updates. */
+    final Deque<List<FieldEdit>> steps = new ArrayDeque<>();
+
+    Requirement requirement = Requirement.NONE;
+    byte @Nullable [] context;
+    Outcome outcome = Outcome.of(Status.CREATED);
+    boolean needsRead;
+
+    Task(KeyedContent record, RowBaseline.@Nullable Ancestor ancestor) {
+      this.ancestor = ancestor;
       this.record = record;
     }
 
-    void planUpdates(byte @Nullable [] context) {
-      try {
-        updates = record.content().toUpdates(context);
-      } catch (CurieException e) {
-        reject(e.getCode(), e.getMessage());
-      }
-    }
-
-    void reject(ErrorCode code, String message) {
-      isPresent = code == ErrorCode.PRECONDITION_FAILED;
-      updates = List.of();
-      outcome = new Outcome(Status.REJECTED, code.getWireName() + ": " + message);
+    void reject(String error) {
+      steps.clear();
+      requirement = Requirement.NONE;
+      outcome = new Outcome(Status.REJECTED, error);
     }
   }
 
   private final CurieClient client;
   private final String table;
-  private final boolean overwrite;
+  private final WritePolicy policy;
   private final boolean isDryRun;
+  private final RowBaseline.Origin origin;
 
-  /** With {@code overwrite}, fields that differ from an existing record's replace them. */
-  public ContentWriter(CurieClient client, String table, boolean overwrite, boolean isDryRun) {
+  public ContentWriter(CurieClient client, String table, WritePolicy policy, boolean isDryRun)
+      throws IOException {
     this.client = client;
     this.table = table;
-    this.overwrite = overwrite;
+    this.policy = policy;
     this.isDryRun = isDryRun;
+    origin = Responses.fetchOrigin(client, table);
   }
 
   /**
@@ -92,33 +99,65 @@ public final class ContentWriter {
    * @throws IOException if the site fails; any of the records may then have been written
    */
   public List<Outcome> write(List<KeyedContent> records, boolean mayBePartial) throws IOException {
-    List<Task> tasks = records.stream().map(Task::new).toList();
-    tasks.forEach(task -> task.planUpdates(null));
+    List<Task> tasks =
+        records.stream().map(record -> new Task(record, findAncestor(record))).toList();
+    for (Task task : tasks) {
+      task.needsRead = isDryRun || task.ancestor != null;
+      if (!task.needsRead) {
+        planCreation(task);
+      }
+    }
     applyUpdates(tasks);
-    List<Task> existing =
-        tasks.stream().filter(task -> isDryRun ? !task.updates.isEmpty() : task.isPresent).toList();
-    compareRecords(existing, mayBePartial);
-    applyUpdates(existing);
+    while (tasks.stream().anyMatch(task -> task.needsRead)) {
+      List<Task> existing = tasks.stream().filter(task -> task.needsRead).toList();
+      planMerges(existing, mayBePartial);
+      applyUpdates(existing);
+    }
     return tasks.stream().map(task -> task.outcome).toList();
   }
 
+  private RowBaseline.@Nullable Ancestor findAncestor(KeyedContent record) {
+    return record.baseline() == null || policy.mode() == WritePolicy.Mode.REPLACE
+        ? null
+        : record.baseline().findAncestor(origin, record.key());
+  }
+
+  private static void planCreation(Task task) {
+    try {
+      task.steps.addAll(task.record.content().toEditSteps());
+      task.requirement = Requirement.ABSENT;
+    } catch (CurieException e) {
+      task.reject(e.getCode().getWireName() + ": " + e.getMessage());
+    }
+  }
+
   private void applyUpdates(List<Task> tasks) throws IOException {
-    List<Task> remaining = new ArrayList<>(isDryRun ? List.of() : tasks);
-    for (int step = 0; !remaining.isEmpty(); step++) {
-      int updateIndex = step;
-      remaining.removeIf(task -> task.updates.size() <= updateIndex);
-      if (!remaining.isEmpty()) {
-        sendBulk(remaining, updateIndex);
+    while (!isDryRun && tasks.stream().anyMatch(task -> !task.steps.isEmpty())) {
+      List<Task> senders = new ArrayList<>();
+      List<Request.RecordWrite> writes = new ArrayList<>();
+      for (Task task : tasks) {
+        try {
+          if (!task.steps.isEmpty()) {
+            writes.add(
+                new Request.UpdateRecord(table, task.record.key(), createUpdate(task), null));
+            senders.add(task);
+          }
+        } catch (CurieException e) {
+          handleFailure(task, Response.Failure.of(e));
+        }
+      }
+      if (!writes.isEmpty()) {
+        sendBulk(senders, writes);
       }
     }
   }
 
-  private void sendBulk(List<Task> tasks, int updateIndex) throws IOException {
-    List<Request.RecordWrite> writes = new ArrayList<>();
-    for (Task task : tasks) {
-      Update update = task.updates.get(updateIndex);
-      writes.add(new Request.UpdateRecord(table, task.record.key(), update, null));
-    }
+  private Update createUpdate(Task task) {
+    var update = new Update(task.steps.getFirst(), false, task.context, task.requirement);
+    return policy.mode() == WritePolicy.Mode.RESTORE ? update.asRestore() : update;
+  }
+
+  private void sendBulk(List<Task> tasks, List<Request.RecordWrite> writes) throws IOException {
     Response response;
     try {
       response = client.execute(new Request.Bulk(table, writes, null));
@@ -127,8 +166,9 @@ public final class ContentWriter {
       response = Response.Failure.of(e);
     }
     if (Responses.isTooLarge(response) && tasks.size() > 1) {
-      sendBulk(tasks.subList(0, tasks.size() / 2), updateIndex);
-      sendBulk(tasks.subList(tasks.size() / 2, tasks.size()), updateIndex);
+      int middle = tasks.size() / 2;
+      sendBulk(tasks.subList(0, middle), writes.subList(0, middle));
+      sendBulk(tasks.subList(middle, tasks.size()), writes.subList(middle, tasks.size()));
       return;
     }
     List<? extends Response> results =
@@ -136,62 +176,72 @@ public final class ContentWriter {
             ? List.of(response)
             : Responses.cast(response, Response.BulkResults.class).results();
     for (int index = 0; index < tasks.size(); index++) {
+      Task task = tasks.get(index);
       if (results.get(index) instanceof Response.Failure failure) {
-        if (!RECORD_ERRORS.contains(failure.code())) {
-          throw Responses.toException(failure);
-        }
-        tasks.get(index).reject(failure.code(), failure.message());
+        handleFailure(task, failure);
+      } else {
+        task.steps.removeFirst();
+        task.requirement = Requirement.NONE;
       }
     }
   }
 
-  private void compareRecords(List<Task> tasks, boolean mayBePartial) throws IOException {
+  private void handleFailure(Task task, Response.Failure failure) throws IOException {
+    if (!RECORD_ERRORS.contains(failure.code())) {
+      throw Responses.toException(failure);
+    }
+    List<List<FieldEdit>> halves =
+        policy.mode() == WritePolicy.Mode.RESTORE && Responses.isTooLarge(failure)
+            ? EditSplitter.splitEdits(task.steps.removeFirst())
+            : List.of();
+    if (halves.isEmpty()) {
+      task.needsRead = failure.code() == ErrorCode.PRECONDITION_FAILED;
+      task.reject(failure.code().getWireName() + ": " + failure.message());
+      return;
+    }
+    halves.reversed().forEach(task.steps::addFirst);
+    if (task.requirement == Requirement.ABSENT && !task.record.content().deletedConcurrently()) {
+      // If its first half were all concurrent, the record would be marked as deleted concurrently.
+      task.steps.addFirst(List.of());
+    }
+  }
+
+  private void planMerges(List<Task> tasks, boolean mayBePartial) throws IOException {
     if (tasks.isEmpty()) {
       return;
     }
     List<String> keys = tasks.stream().map(task -> task.record.key()).toList();
     Response response = client.execute(new Request.MultiGet(table, keys, null));
     if (Responses.isTooLarge(response) && tasks.size() > 1) {
-      compareRecords(tasks.subList(0, tasks.size() / 2), mayBePartial);
-      compareRecords(tasks.subList(tasks.size() / 2, tasks.size()), mayBePartial);
+      planMerges(tasks.subList(0, tasks.size() / 2), mayBePartial);
+      planMerges(tasks.subList(tasks.size() / 2, tasks.size()), mayBePartial);
       return;
     }
     List<@Nullable RecordData> records = Responses.cast(response, Response.Records.class).records();
     for (int index = 0; index < tasks.size(); index++) {
+      Task task = tasks.get(index);
       RecordData stored = records.get(index);
+      task.needsRead = false;
       if (stored != null) {
-        compareRecord(tasks.get(index), stored, mayBePartial);
+        planMerge(task, stored, mayBePartial);
+      } else if (task.ancestor != null) {
+        task.reject(
+            "the record was deleted since the export, or has not reached this site; to create it again, set --replace");
       }
     }
   }
 
-  private void compareRecord(Task task, RecordData stored, boolean mayBePartial) {
-    RecordContent actual = stored.decodeContent();
-    FieldPath differingField = null;
-    boolean isPartial = mayBePartial;
-    FieldPath conflictRoot = null;
-    for (Map.Entry<FieldPath, List<TypedValue>> field : task.record.content().fields().entrySet()) {
-      FieldPath path = field.getKey();
-      if (conflictRoot == null || !path.startsWith(conflictRoot)) {
-        conflictRoot = field.getValue().size() > 1 ? path : null;
-      }
-      if (!field.getValue().equals(actual.fields().get(path))) {
-        differingField = path;
-        isPartial &= conflictRoot != null;
-      }
-    }
-    task.updates = List.of();
-    if (differingField == null) {
-      task.outcome = Outcome.of(Status.UNCHANGED);
-    } else if (overwrite || isPartial) {
-      task.outcome = Outcome.of(Status.UPDATED);
-      task.planUpdates(stored.context());
-    } else {
-      task.outcome =
-          new Outcome(
-              Status.REJECTED,
-              "the key already exists with another value of %s; correct the key, or set --overwrite"
-                  .formatted(differingField));
+  private void planMerge(Task task, RecordData stored, boolean mayBePartial) {
+    try {
+      RowMerge.Plan plan =
+          new RowMerge(task.record, stored.decodeContent(), policy, task.ancestor, mayBePartial)
+              .createPlan();
+      task.steps.addAll(plan.steps());
+      task.needsRead = !plan.isFinal() && !isDryRun;
+      task.context = stored.context();
+      task.outcome = Outcome.of(plan.status());
+    } catch (CurieException e) {
+      task.reject(e.getMessage());
     }
   }
 }

@@ -1,220 +1,201 @@
 package io.curie.cli.transfer;
 
+import static io.curie.cli.transfer.ColumnNames.getMatchKey;
+
+import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
-import io.curie.protocol.RecordContent;
-import io.curie.protocol.TypedValue;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Maps the columns of a CSV file to fields, and its rows to records. */
+/** Maps the columns of a CSV file to its key and fields. Thread-safe. */
 final class CsvHeader {
   /** The column for whatever the others cannot hold, in the form of {@link RecordJson}. */
   static final String EXTRA_NAME = "_extra";
 
-  private static final Pattern SPACES = Pattern.compile("[\\s\\h]+");
-
-  private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?");
-
-  private record Column(int index, FieldPath path, ColumnType type) {}
+  record Column(int index, FieldPath path, ColumnType type, Set<String> missingMarkers) {}
 
   private final List<String> titles;
-  private final List<Column> columns = new ArrayList<>();
-  private final List<Integer> untitledIndexes = new ArrayList<>();
-  private int keyIndex = -1;
-  private int extraIndex = -1;
-  private int errorIndex = -1;
+  private final ColumnRules rules;
+  private final List<Column> fieldColumns = new ArrayList<>();
+  private final List<Column> keyColumns = new ArrayList<>();
+  private final Map<String, Integer> reservedIndexes = new HashMap<>();
+  private final Map<String, Column> columnsByName = new HashMap<>();
+  private final Map<FieldPath, Column> columnsByPath = new HashMap<>();
+  private final Set<FieldPath> skippedPaths = new HashSet<>();
+  private final Set<String> matchKeys = new HashSet<>();
 
   /**
-   * Interprets {@code titles}, one of which is the key column.
+   * Interprets {@code titles}.
    *
-   * @throws IllegalArgumentException if columns collide or a declared one is missing
+   * @throws IllegalArgumentException if columns collide, or one that an option names is missing
    */
-  CsvHeader(List<String> titles, String keyName, Map<String, ColumnType> declaredTypes) {
+  CsvHeader(List<String> titles, ColumnRules rules) {
     this.titles = titles;
-    Set<String> unusedNames = new TreeSet<>(declaredTypes.keySet());
-    unusedNames.removeIf(name -> isSameName(name, keyName));
+    this.rules = rules;
+    List<Integer> dataIndexes = new ArrayList<>();
     for (int index = 0; index < titles.size(); index++) {
-      String title = titles.get(index);
-      if (title.isBlank()) {
-        untitledIndexes.add(index);
-      } else if (isSameName(title, keyName)) {
-        keyIndex = checkFirstIndex(keyIndex, index);
-      } else if (isSameName(title, EXTRA_NAME)) {
-        extraIndex = checkFirstIndex(extraIndex, index);
-      } else if (isSameName(title, RowReader.ERROR_NAME)) {
-        errorIndex = checkFirstIndex(errorIndex, index);
+      String name = ColumnNames.normalizeName(titles.get(index));
+      if (!isReserved(name)) {
+        dataIndexes.add(index);
+      } else if (!matchKeys.add(name)) {
+        throw createDuplicateError(index);
       } else {
-        columns.add(createColumn(index, title, declaredTypes, unusedNames));
+        reservedIndexes.put(name, index);
       }
     }
-    if (!unusedNames.isEmpty()) {
+    if (reservedIndexes.containsKey(RowBaseline.NAME) && !isExport()) {
       throw new IllegalArgumentException(
-          "--type declares %s, but the columns are %s; correct the name"
-              .formatted(unusedNames, titles));
+          "column %s is missing, so an empty cell could clear a value that it held; copy it from the export"
+              .formatted(EXTRA_NAME));
     }
-    Set<FieldPath> paths = new HashSet<>();
-    for (Column column : columns) {
-      if (!paths.add(column.path())) {
-        throw createDuplicateError(column.index());
+    dataIndexes.stream().filter(this::isTitled).forEach(this::addColumn);
+    rules
+        .getOptionsByName()
+        .forEach(
+            (name, option) -> {
+              if (!matchKeys.contains(getMatchKey(name))) {
+                throw new IllegalArgumentException(
+                    "%s names %s, but the columns are %s; correct the name"
+                        .formatted(option, name, titles));
+              }
+            });
+    for (String name : rules.getKeyNames()) {
+      Column column = columnsByName.get(getMatchKey(name));
+      if (column == null) {
+        throw new IllegalArgumentException(
+            "the key column " + name + " is skipped, renamed or reserved");
       }
+      keyColumns.add(column);
     }
-  }
-
-  /** Compares names without regard to letter case, and to spaces in place of underscores. */
-  static boolean isSameName(String left, String right) {
-    return normalizeName(left).equals(normalizeName(right));
   }
 
   List<String> getTitles() {
     return titles;
   }
 
-  /** Returns the index of the column {@link RowReader#ERROR_NAME}, or -1. */
-  int getErrorIndex() {
-    return errorIndex;
+  boolean isTitled(int index) {
+    return index < titles.size() && !CsvText.stripPadding(titles.get(index)).isEmpty();
+  }
+
+  boolean isExport() {
+    return reservedIndexes.containsKey(EXTRA_NAME);
+  }
+
+  /** Returns the index of a column that holds no field, such as {@link #EXTRA_NAME}, or -1. */
+  int getReservedIndex(String name) {
+    return reservedIndexes.getOrDefault(name, -1);
+  }
+
+  List<Column> getFieldColumns() {
+    return fieldColumns;
+  }
+
+  @Nullable Column findColumn(FieldPath path) {
+    return columnsByPath.get(path);
+  }
+
+  /** Returns no column if keys are generated. The columns of a composite key are fields too. */
+  List<Column> getKeyColumns() {
+    return keyColumns;
   }
 
   /** Returns each field with its type. */
   String describeFields() {
-    return columns.stream()
+    return fieldColumns.stream()
         .map(column -> column.path() + ":" + column.type().name())
         .collect(Collectors.joining(", "));
   }
 
-  KeyedContent parseRecord(List<String> cells) {
-    checkShape(cells);
-    SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>();
-    for (Column column : columns) {
-      String cell = cells.get(column.index());
-      if (!cell.isEmpty()) {
-        try {
-          RecordContent.addLeaves(column.path(), column.type().parser().apply(cell), fields);
-        } catch (CurieException e) {
-          throw createCellError(column.index(), e.getMessage());
-        }
-      }
+  Absence explainAbsence(FieldPath path) {
+    if (FieldPaths.startsWithAny(path, skippedPaths)) {
+      return Absence.SKIPPED;
     }
-    fields.values().removeIf(ColumnType::isEmptySet);
-    boolean isDeletedConcurrently = false;
-    if (extraIndex >= 0 && !cells.get(extraIndex).isEmpty()) {
-      RecordContent extra = parseExtra(cells.get(extraIndex));
-      extra.fields().forEach((path, values) -> addExtraField(path, values, fields));
-      isDeletedConcurrently = extra.deletedConcurrently();
-    }
-    checkNesting(fields);
-    if (cells.get(keyIndex).isEmpty()) {
-      throw createCellError(keyIndex, "the key is empty; fill it in, or remove the row");
-    }
-    if (extraIndex < 0 && TOTAL.matcher(cells.get(keyIndex)).matches()) {
-      throw createCellError(
-          keyIndex,
-          "this looks like a row of totals; remove it, or if it is a record, add an empty column "
-              + EXTRA_NAME);
-    }
-    return new KeyedContent(cells.get(keyIndex), new RecordContent(fields, isDeletedConcurrently));
+    // In an export, a field below a column has a column of its own, which the user may have
+    // removed.
+    boolean hasColumn =
+        isExport()
+            ? columnsByPath.containsKey(path)
+            : FieldPaths.startsWithAny(path, columnsByPath.keySet());
+    return hasColumn ? Absence.EMPTY : Absence.UNMENTIONED;
   }
 
-  private static Column createColumn(
-      int index, String title, Map<String, ColumnType> declaredTypes, Set<String> unusedNames) {
+  private boolean isReserved(String name) {
+    return List.of(EXTRA_NAME, RowBaseline.NAME, RowReader.ERROR_NAME).contains(name)
+        || (name.equals(ColumnRules.GENERATED_KEY_NAME) && rules.getKeyNames().isEmpty());
+  }
+
+  private void addColumn(int index) {
+    String title = titles.get(index);
     int colonIndex =
         title.lastIndexOf(':', title.endsWith(")") ? title.lastIndexOf('(') : title.length());
-    ColumnType titleType = colonIndex < 0 ? null : ColumnType.find(title.substring(colonIndex + 1));
-    String name = titleType == null ? normalizeName(title) : title.substring(0, colonIndex);
-    try {
-      for (Map.Entry<String, ColumnType> declared : declaredTypes.entrySet()) {
-        if (isSameName(declared.getKey(), name)) {
-          unusedNames.remove(declared.getKey());
-          return new Column(index, FieldPath.parse(declared.getKey()), declared.getValue());
-        }
+    ColumnType titleType = colonIndex < 0 ? null : rules.findType(title.substring(colonIndex + 1));
+    String name = titleType == null ? title : title.substring(0, colonIndex);
+    ColumnRules.Rule rule = rules.getRule(name);
+    matchKeys.add(getMatchKey(name));
+    List<String> keyNames = rules.getKeyNames();
+    if (keyNames.size() == 1 && ColumnNames.isSameName(title, keyNames.getFirst())) {
+      var column = new Column(index, FieldPath.of(name), ColumnType.STRING, rule.missingMarkers());
+      if (columnsByName.put(getMatchKey(title), column) != null) {
+        throw createDuplicateError(index);
       }
-      return new Column(
-          index, FieldPath.parse(name), titleType == null ? ColumnType.STRING : titleType);
+      matchKeys.add(getMatchKey(title));
+    } else if (rule.isSkipped()) {
+      skipColumn(name, titleType != null, rule);
+    } else {
+      FieldPath path = choosePath(name, titleType != null, rule);
+      ColumnType type = rule.type() == null ? titleType : rule.type();
+      var column =
+          new Column(
+              index,
+              path,
+              Objects.requireNonNullElse(type, ColumnType.STRING),
+              rule.missingMarkers());
+      if (columnsByPath.put(path, column) != null) {
+        throw createDuplicateError(index);
+      }
+      fieldColumns.add(column);
+      if (rule.renamedPath() != null) {
+        matchKeys.add(getMatchKey(path.toString()));
+      }
+      if (keyNames.size() > 1) {
+        columnsByName.put(getMatchKey(name), column);
+      }
+    }
+  }
+
+  private void skipColumn(String name, boolean isTyped, ColumnRules.Rule rule) {
+    try {
+      skippedPaths.add(choosePath(name, isTyped, rule));
+    } catch (IllegalArgumentException _) {
+      // The title names no field, so there is none to leave alone.
+    }
+  }
+
+  private FieldPath choosePath(String name, boolean isTyped, ColumnRules.Rule rule) {
+    try {
+      if (rule.renamedPath() != null) {
+        return rule.renamedPath();
+      }
+      if (rule.declaredName() != null) {
+        return ColumnNames.toPath(rule.declaredName(), /* keepsSpelling= */ true);
+      }
+      return isTyped && isExport() ? FieldPath.parse(name) : ColumnNames.toPath(name, isTyped);
     } catch (CurieException e) {
       throw new IllegalArgumentException(
-          "column %s: %s; a dot separates nested fields, so remove it or write \\."
-              .formatted(title, e.getMessage()),
-          e);
+          "column %s: %s; name the field with --rename".formatted(name, e.getMessage()), e);
     }
-  }
-
-  private static String normalizeName(String name) {
-    String spaced = SPACES.matcher(name).replaceAll(" ").strip();
-    return spaced.replace(' ', '_').toLowerCase(Locale.ROOT);
-  }
-
-  private int checkFirstIndex(int previousIndex, int index) {
-    if (previousIndex >= 0) {
-      throw createDuplicateError(index);
-    }
-    return index;
   }
 
   private IllegalArgumentException createDuplicateError(int index) {
     return new IllegalArgumentException(
         "column " + titles.get(index) + " appears twice; rename or remove one");
-  }
-
-  private void checkShape(List<String> cells) {
-    int titledCount = titles.size();
-    while (titles.get(titledCount - 1).isBlank()) {
-      titledCount--;
-    }
-    if (cells.size() < titledCount) {
-      throw CurieException.invalidRequest(
-          "the row has %d cells, but the header has %d; add separators for empty cells, or remove the row"
-              .formatted(cells.size(), titledCount));
-    }
-    for (int index = 0; index < cells.size(); index++) {
-      if (!cells.get(index).isEmpty()
-          && (index >= titles.size() || untitledIndexes.contains(index))) {
-        throw CurieException.invalidRequest(
-            "cell %d has no column name; name the column, or quote values that contain the separator"
-                .formatted(index + 1));
-      }
-    }
-  }
-
-  private RecordContent parseExtra(String cell) {
-    try {
-      return RecordJson.parse(RecordJson.parseValue(cell));
-    } catch (CurieException e) {
-      throw createCellError(extraIndex, e.getMessage());
-    }
-  }
-
-  /** A conflict's displayed value is both in its column and in the extra column. */
-  private void addExtraField(
-      FieldPath path, List<TypedValue> values, Map<FieldPath, List<TypedValue>> fields) {
-    List<TypedValue> inColumn = fields.put(path, values);
-    if (inColumn != null && !inColumn.getFirst().equals(values.getFirst())) {
-      throw createCellError(
-          extraIndex, "its value of " + path + " differs from that column; remove one of them");
-    }
-  }
-
-  private static void checkNesting(SortedMap<FieldPath, List<TypedValue>> fields) {
-    FieldPath leaf = null;
-    for (Map.Entry<FieldPath, List<TypedValue>> field : fields.entrySet()) {
-      if (leaf != null && field.getKey().startsWith(leaf)) {
-        throw CurieException.invalidRequest(
-            "both %s and its nested field %s have a value; remove one of them"
-                .formatted(leaf, field.getKey()));
-      }
-      leaf = field.getValue().size() == 1 ? field.getKey() : null;
-    }
-  }
-
-  private CurieException createCellError(int index, String message) {
-    return CurieException.invalidRequest("column " + titles.get(index) + ": " + message);
   }
 }

@@ -58,11 +58,12 @@ final class CsvLayout {
     List<String> titles = new ArrayList<>(List.of(RecordJson.KEY));
     types.forEach(
         (path, type) -> titles.add(path + ":" + (type.equals("number") ? "number(.)" : type)));
+    titles.add(RowBaseline.NAME);
     titles.add(CsvHeader.EXTRA_NAME);
     return "\uFEFF" + CsvText.formatRow(titles);
   }
 
-  String formatRecord(String key, RecordContent content) {
+  String formatRecord(String key, RecordContent content, RowBaseline baseline) {
     SortedMap<FieldPath, List<TypedValue>> extra = new TreeMap<>(content.fields());
     List<FieldPath> objectConflicts =
         extra.entrySet().stream()
@@ -82,15 +83,17 @@ final class CsvLayout {
             extra.remove(path);
           }
         });
+    cells.add(baseline.format());
     cells.add(
         extra.isEmpty() && !content.deletedConcurrently()
             ? ""
-            : RecordJson.format(null, new RecordContent(extra, content.deletedConcurrently())));
+            : RecordJson.format(
+                null, new RecordContent(extra, content.deletedConcurrently()), null));
     return CsvText.formatRow(cells);
   }
 
   /** Returns the displayed value, or an empty cell if the column cannot hold it. */
-  private static String formatCell(List<TypedValue> values, String type) {
+  static String formatCell(List<TypedValue> values, String type) {
     TypedValue displayed = values.getFirst();
     if (isObjectConflict(values) || !ColumnType.getName(displayed).equals(type)) {
       return "";

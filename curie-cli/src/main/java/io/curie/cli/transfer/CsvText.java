@@ -1,5 +1,6 @@
 package io.curie.cli.transfer;
 
+import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
@@ -20,7 +21,17 @@ final class CsvText {
   private static final CSVFormat FORMAT =
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get();
 
+  /** White space, no-break spaces included, NUL, and the invisible characters of pasted text. */
+  private static final CharMatcher PADDING =
+      CharMatcher.whitespace()
+          .or(CharMatcher.anyOf("\0\u200B\u200E\u200F\u2060\uFEFF"))
+          .precomputed();
+
   private CsvText() {}
+
+  static String stripPadding(String cell) {
+    return PADDING.trimFrom(cell);
+  }
 
   static String formatRow(List<String> cells) {
     Object[] values = cells.stream().map(cell -> cell.isEmpty() ? null : escape(cell)).toArray();

@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +107,7 @@ public final class Exporter {
   }
 
   private Checkpoint chooseStart(@Nullable Checkpoint saved, Path partialFile) throws IOException {
-    String job = table + " " + format + " " + fields;
+    String job = table + " " + format + " " + fields + " " + RowBaseline.NAME;
     if (saved != null
         && job.equals(saved.job())
         && AppendFile.canResume(partialFile, saved.outputSize())) {
@@ -142,16 +141,21 @@ public final class Exporter {
       List<Position> positions,
       Pipeline.Handler<Page<String>> handler)
       throws IOException {
-    BiFunction<String, RecordContent, String> formatter =
-        switch (format) {
-          case CSV -> new CsvLayout(columnTypes)::formatRecord;
-          case JSONL -> (key, content) -> RecordJson.format(key, content) + "\n";
-        };
+    RowBaseline.Origin origin = Responses.fetchOrigin(client, table);
+    var layout = new CsvLayout(columnTypes);
     scanPages(
         positions,
         records -> {
           var text = new StringBuilder();
-          records.forEach(data -> text.append(formatter.apply(data.key(), data.decodeContent())));
+          for (RecordData data : records) {
+            RecordContent content = data.decodeContent();
+            RowBaseline baseline = RowBaseline.create(origin, data.key(), content, fields);
+            text.append(
+                switch (format) {
+                  case CSV -> layout.formatRecord(data.key(), content, baseline);
+                  case JSONL -> RecordJson.format(data.key(), content, baseline) + "\n";
+                });
+          }
           return text.toString();
         },
         handler);

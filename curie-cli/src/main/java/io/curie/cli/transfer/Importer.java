@@ -68,10 +68,11 @@ public final class Importer {
     Path file = paths.input();
     try (InputStream bytes = file == null ? System.in : Files.newInputStream(file)) {
       var input = new TextInput(bytes, options.encoding());
+      var rules = new ColumnRules(options.columns());
       RowReader reader =
           switch (options.format()) {
-            case CSV -> new CsvReader(input, options, progress::printRemark);
-            case JSONL -> new JsonLinesReader(input, options);
+            case CSV -> new CsvReader(input, rules, progress::printRemark);
+            case JSONL -> new JsonLinesReader(input, rules);
           };
       Responses.checkTable(client, options.table());
       Checkpoint saved = checkpointFile.read();
@@ -118,8 +119,7 @@ public final class Importer {
     private final Checkpoint start;
     private final boolean wasInterrupted;
     private final double inputSize;
-    private final ContentWriter writer =
-        new ContentWriter(client, options.table(), options.overwrite(), options.isDryRun());
+    private final ContentWriter writer;
     private final Map<Status, Long> counts = new EnumMap<>(Status.class);
     private final Set<String> unwrittenKeys = new HashSet<>();
 
@@ -135,6 +135,7 @@ public final class Importer {
       this.rejects = rejects;
       this.start = start;
       this.wasInterrupted = wasInterrupted;
+      writer = new ContentWriter(client, options.table(), options.policy(), options.isDryRun());
       inputSize = paths.input() == null ? Double.NaN : Files.size(paths.input());
       for (Status status : Status.values()) {
         counts.put(status, start.counts().getOrDefault(status, 0L));

@@ -1,16 +1,19 @@
 package io.curie.cli.transfer;
 
+import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one object per line: an exported record, or a flat object with a key member. */
@@ -18,14 +21,20 @@ final class JsonLinesReader implements RowReader {
   private static final String ERROR_PREFIX = "{\"" + ERROR_NAME + "\":\"line ";
 
   private final TextInput input;
-  private final @Nullable String keyName;
-  private final Map<FieldPath, ColumnType> types = new TreeMap<>();
+  private final ColumnRules rules;
+  private final MemberMapper mapper;
+  private final boolean usesBaseline;
   private long lineNumber;
+  private long rowCount;
 
-  JsonLinesReader(TextInput input, ImportOptions options) {
+  /** The error line before the next row, if the file holds rejected rows. */
+  private @Nullable String errorLine;
+
+  JsonLinesReader(TextInput input, ColumnRules rules) {
     this.input = input;
-    keyName = options.keyName();
-    options.parseTypes().forEach((name, type) -> types.put(FieldPath.parse(name), type));
+    this.rules = rules;
+    mapper = new MemberMapper(rules);
+    usesBaseline = !rules.getRule(RowBaseline.NAME).isSkipped();
   }
 
   @Override
@@ -42,8 +51,17 @@ final class JsonLinesReader implements RowReader {
             "line 1 is not a whole JSON object; JSON Lines has one object per line. Convert an"
                 + " array with jq -c '.[]', and indented objects with jq -c .");
       }
-      if (lineNumber > afterLineNumber && !line.isBlank() && !line.startsWith(ERROR_PREFIX)) {
-        return new Row.Unparsed(lineNumber, source, () -> parseRecord(RecordJson.parseValue(line)));
+      if (line.startsWith(ERROR_PREFIX)) {
+        errorLine = line;
+      } else if (!line.isBlank()) {
+        String generatedKey = rules.getKeyNames().isEmpty() ? generateKey() : null;
+        if (lineNumber > afterLineNumber) {
+          return new Row.Unparsed(
+              lineNumber,
+              source,
+              generatedKey,
+              () -> parseRecord(RecordJson.parseValue(line), generatedKey));
+        }
       }
     }
   }
@@ -56,43 +74,88 @@ final class JsonLinesReader implements RowReader {
   /** The error has its own line, because the row may not be JSON. */
   @Override
   public String formatRejectedRow(Row row, String error) {
-    String errorLine = RecordJson.formatValue(Value.from(Map.of(ERROR_NAME, error)));
-    return errorLine + "\n" + row.source().getFirst() + "\n";
+    Map<String, String> members = new HashMap<>(Map.of(ERROR_NAME, error));
+    if (row.generatedKey() != null) {
+      members.put(ColumnRules.GENERATED_KEY_NAME, row.generatedKey());
+    }
+    return RecordJson.formatValue(Value.from(members)) + "\n" + row.source().getFirst() + "\n";
   }
 
-  private KeyedContent parseRecord(Value object) {
+  private String generateKey() {
+    Value savedKey =
+        errorLine == null
+            ? null
+            : RecordJson.parseValue(errorLine).asMap().get(ColumnRules.GENERATED_KEY_NAME);
+    errorLine = null;
+    rowCount++;
+    return savedKey == null ? rules.generateKey(rowCount) : savedKey.asString();
+  }
+
+  private KeyedContent parseRecord(Value object, @Nullable String generatedKey) {
     Map<String, Value> members = new HashMap<>(RecordJson.toMembers("the line", object));
-    String name = keyName == null ? RecordJson.KEY : keyName;
-    String key =
-        switch (members.remove(name)) {
-          case Value.StringValue string -> string.value();
-          case Value.NumberValue number -> number.text();
-          case null, default ->
-              throw CurieException.invalidRequest(
-                  "the member %s is missing, or is not a string or number; name the key with --key"
-                      .formatted(name));
-        };
+    String key = generatedKey == null ? extractKey(members) : generatedKey;
+    boolean isExport =
+        members.containsKey(RecordJson.FIELDS)
+            && (rules.hasDefaultKey() || members.containsKey(RowBaseline.NAME));
+    Set<FieldPath> missingPaths = new HashSet<>();
     RecordContent content =
-        keyName == null && members.containsKey(RecordJson.FIELDS)
-            ? RecordJson.parse(object)
-            : new RecordContent(RecordJson.listLeaves(members), false);
-    return new KeyedContent(key, types.isEmpty() ? content : applyTypes(content));
+        mapper.mapFields(
+            isExport
+                ? RecordJson.parse(object)
+                : new RecordContent(RecordJson.listLeaves(members), false),
+            missingPaths::add);
+    RowBaseline baseline =
+        isExport && usesBaseline ? parseBaseline(members.get(RowBaseline.NAME)) : null;
+    boolean isWholeRecord = baseline != null && !baseline.isMissing();
+    return new KeyedContent(
+        key,
+        content,
+        baseline,
+        /* isFromCsv= */ false,
+        path -> {
+          if (!missingPaths.contains(path) && mapper.isSkippedOrRenamed(path)) {
+            return Absence.SKIPPED;
+          }
+          return isWholeRecord || missingPaths.contains(path) ? Absence.EMPTY : Absence.UNMENTIONED;
+        });
   }
 
-  private RecordContent applyTypes(RecordContent content) {
-    SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>(content.fields());
-    types.forEach(
-        (path, type) -> {
-          List<TypedValue> values = fields.get(path);
-          if (values != null && values.size() == 1) {
-            try {
-              fields.put(path, List.of(type.convert(values.getFirst().value())));
-            } catch (CurieException e) {
-              throw CurieException.invalidRequest("field " + path + ": " + e.getMessage());
-            }
-          }
-        });
-    fields.values().removeIf(ColumnType::isEmptySet);
-    return new RecordContent(fields, content.deletedConcurrently());
+  private static RowBaseline parseBaseline(@Nullable Value member) {
+    return member == null ? RowBaseline.MISSING : RowBaseline.parse(member.asString());
+  }
+
+  /** Returns the key. A single key member is removed; those of a composite key stay as fields. */
+  private String extractKey(Map<String, Value> members) {
+    List<Value> parts = new ArrayList<>();
+    for (String name : rules.getKeyNames()) {
+      String spelling =
+          members.containsKey(name)
+              ? name
+              : members.keySet().stream()
+                  .filter(other -> ColumnNames.isSameName(other, name))
+                  .findFirst()
+                  .orElse(name);
+      Value part = members.get(spelling);
+      String text =
+          switch (part) {
+            case Value.StringValue string -> string.value();
+            case Value.NumberValue number -> number.text();
+            case null, default -> "";
+          };
+      if (part == null || text.isEmpty() || mapper.isMissing(FieldPath.of(spelling), part)) {
+        throw CurieException.invalidRequest(
+            "the member %s is missing, empty, or not a string or number; name the key with --key, or set --generate-keys"
+                .formatted(name));
+      }
+      if (rules.getKeyNames().size() == 1) {
+        members.remove(spelling);
+        return text;
+      }
+      parts.add(
+          Objects.requireNonNull(
+                  mapper.convertValue(FieldPath.of(spelling), TypedValue.plain(part)))
+              .value());
+    }
+    return ColumnRules.joinKeyParts(parts);
   }
 }

@@ -1,11 +1,39 @@
 package io.curie.cli.transfer;
 
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordContent;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** A record to write. */
-public record KeyedContent(String key, RecordContent content) {
+/**
+ * A record to write.
+ *
+ * @param baseline null unless the row was exported
+ * @param absences tells why {@code content} has no value at a path
+ */
+public record KeyedContent(
+    String key,
+    RecordContent content,
+    @Nullable RowBaseline baseline,
+    boolean isFromCsv,
+    Function<FieldPath, Absence> absences) {
+
+  /** The reason why a row has no value for a field. */
+  enum Absence {
+    /** The row states that there is none. */
+    EMPTY,
+    /** The file does not mention the field. */
+    UNMENTIONED,
+    /** The user excluded the field from the import. */
+    SKIPPED
+  }
+
   public KeyedContent {
     Limits.checkKey(key);
+  }
+
+  public KeyedContent(String key, RecordContent content) {
+    this(key, content, null, false, _ -> Absence.UNMENTIONED);
   }
 }

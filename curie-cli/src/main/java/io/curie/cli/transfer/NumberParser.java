@@ -40,7 +40,7 @@ final class NumberParser {
   }
 
   Value parse(String cell) {
-    String text = cell.strip().replace('\u2212', '-');
+    String text = CsvText.stripPadding(cell).replace('\u2212', '-');
     Matcher matcher = syntax.matcher(text);
     if (!matcher.matches() || ("".equals(matcher.group(2)) && matcher.group(4) == null)) {
       throw createError("not a number");
@@ -65,7 +65,7 @@ final class NumberParser {
 
   private CurieException createError(String cause) {
     return CurieException.invalidRequest(
-        "%s; declare the type %2$s(.) for 1,234.5 or %2$s(,) for 1.234,5, and leave a missing value empty"
-            .formatted(cause, typeName));
+        "%s; declare the type %2$s(.) for 1,234.5 or %2$s(,) for 1.234,5%3$s"
+            .formatted(cause, typeName, ColumnType.MISSING_HINT));
   }
 }

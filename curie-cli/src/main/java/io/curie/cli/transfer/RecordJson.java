@@ -32,7 +32,15 @@ final class RecordJson {
   private static final String CONFLICTS = "conflicts";
   private static final String DELETED_CONCURRENTLY = "deleted_concurrently";
   private static final Set<String> MEMBERS =
-      Set.of(KEY, FIELDS, TYPES, CONFLICTS, DELETED_CONCURRENTLY, "context", "version");
+      Set.of(
+          KEY,
+          FIELDS,
+          TYPES,
+          CONFLICTS,
+          DELETED_CONCURRENTLY,
+          RowBaseline.NAME,
+          "context",
+          "version");
   private static final Value EMPTY_OBJECT = new Value.ObjectValue(Map.of());
 
   private RecordJson() {}
@@ -51,8 +59,9 @@ final class RecordJson {
     return generate(json -> JsonValues.write(value, json));
   }
 
-  /** Returns the object for {@code content}, without the member {@code key} if that is null. */
-  static String format(@Nullable String key, RecordContent content) {
+  /** Returns the object for {@code content}, without a member for a null argument. */
+  static String format(
+      @Nullable String key, RecordContent content, @Nullable RowBaseline baseline) {
     Map<String, Object> fields = new HashMap<>();
     Map<String, Object> types = new HashMap<>();
     Map<String, Object> conflicts = new HashMap<>();
@@ -87,16 +96,19 @@ final class RecordJson {
           if (content.deletedConcurrently()) {
             json.writeBooleanField(DELETED_CONCURRENTLY, true);
           }
+          if (baseline != null) {
+            json.writeStringField(RowBaseline.NAME, baseline.format());
+          }
           json.writeEndObject();
         });
   }
 
-  /** Reads what {@link #format} or the HTTP API wrote, except for the key. */
+  /** Reads what {@link #format} or the HTTP API wrote, except for the key and baseline. */
   static RecordContent parse(Value record) {
     Map<String, Value> members = toMembers("a record", record);
     if (!MEMBERS.containsAll(members.keySet())) {
       throw CurieException.invalidRequest(
-          "an exported record has only the members key, fields, types, conflicts and"
+          "an exported record has only the members key, fields, types, conflicts, _base and"
               + " deleted_concurrently; to import every member as a field, set --key");
     }
     SortedMap<FieldPath, List<TypedValue>> fields = listLeaves(getMembers(members, FIELDS));
@@ -105,7 +117,8 @@ final class RecordJson {
             (name, type) -> {
               List<TypedValue> values = fields.get(FieldPath.parse(name));
               if (values == null) {
-                throw CurieException.invalidRequest("types names " + name + ", which fields lacks");
+                throw CurieException.invalidRequest(
+                    "types names " + name + ", which fields lacks; remove it from both");
               }
               var value = new TypedValue(parseType(type), values.getFirst().value());
               fields.put(FieldPath.parse(name), List.of(value));
@@ -123,6 +136,7 @@ final class RecordJson {
               }
               fields.put(path, values);
             });
+    fields.values().removeIf(ColumnType::isEmptySet);
     return new RecordContent(
         fields, members.getOrDefault(DELETED_CONCURRENTLY, Value.FALSE).asBoolean());
   }

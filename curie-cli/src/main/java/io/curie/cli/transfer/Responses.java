@@ -2,9 +2,12 @@ package io.curie.cli.transfer;
 
 import io.curie.cli.api.ApiException;
 import io.curie.client.CurieClient;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import java.io.IOException;
 
 /** Reports the Java client's failures like those of the HTTP client, with the same exit codes. */
 final class Responses {
@@ -20,6 +23,19 @@ final class Responses {
   /** Fails before any file is created, if {@code table} is not declared. */
   static void checkTable(CurieClient client, String table) throws ApiException {
     cast(client.execute(new Request.GetTable(table)), Response.TableInfo.class);
+  }
+
+  static RowBaseline.Origin fetchOrigin(CurieClient client, String table) throws IOException {
+    Value fingerprint;
+    try {
+      fingerprint = client.getStatus().asMap().get("cluster");
+    } catch (CurieException e) {
+      throw toException(Response.Failure.of(e));
+    }
+    if (fingerprint == null) {
+      throw new IOException("the site runs an older version than this command; upgrade it first");
+    }
+    return new RowBaseline.Origin(fingerprint.asString(), table);
   }
 
   static boolean isTooLarge(Response response) {

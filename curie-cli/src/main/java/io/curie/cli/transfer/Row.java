@@ -10,17 +10,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lineNumber the row's first line, counted from 1
  * @param source the cells of a CSV row, or the line of a JSON Lines row
+ * @param generatedKey null unless the import generates keys
  */
 record Row(
-    long lineNumber, List<String> source, @Nullable KeyedContent record, @Nullable String error) {
+    long lineNumber,
+    List<String> source,
+    @Nullable String generatedKey,
+    @Nullable KeyedContent record,
+    @Nullable String error) {
 
   /** A row that has been split from the file. Any thread may parse it. */
-  record Unparsed(long lineNumber, List<String> source, Supplier<KeyedContent> parser) {
+  record Unparsed(
+      long lineNumber,
+      List<String> source,
+      @Nullable String generatedKey,
+      Supplier<KeyedContent> parser) {
     Row parse() {
       try {
-        return new Row(lineNumber, source, parser.get(), null);
+        return new Row(lineNumber, source, generatedKey, parser.get(), null);
       } catch (CurieException e) {
-        return new Row(lineNumber, source, null, e.getMessage());
+        return new Row(lineNumber, source, generatedKey, null, e.getMessage());
       }
     }
 

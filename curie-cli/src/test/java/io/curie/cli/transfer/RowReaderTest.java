@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import io.curie.protocol.CurieException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -13,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RowReaderTest {
@@ -25,13 +29,14 @@ final class RowReaderTest {
       strings = {
         "key,postcode,onsetDate\nc1,02134,2026-03-04\n",
         "\uFEFFkey,postcode,onsetDate\r\nc1,02134,2026-03-04",
-        "sep=;\nKEY;Postcode;ONSETDATE\nc1;02134;04.03.2026\n",
+        "sep=;\nKEY;Postcode;ONSETDATE\nc1;02134;2026.03.04\n",
+        "Key\u00A0,postcode,onsetDate\n\"c1 \",\u200B02134\u00A0,20260304\u202F\n\u00A0,\" \",\n",
         "key\tpostcode\tonsetDate\rc1\t02134\t4-Mar-2026\r",
         "Cases, \"March\",\n,,\n\nkey,postcode,onsetDate,\n\nc1,02134,\"March 4, 2026\",\n,,,\n",
         "onsetDate , key , postcode\n2026/3/4 00:00:00 , c1 , 02134\nonsetDate,key,postcode\n"
       })
   void spreadsheetVariantsGiveSameRecord(String text) throws IOException {
-    assertThat(readRows(Format.CSV, text.getBytes(UTF_8), "onsetDate=date"))
+    assertThat(readRows(Format.CSV, text.getBytes(UTF_8), "-t", "onsetDate=date"))
         .containsExactly(EXPECTED_RECORD);
   }
 
@@ -50,12 +55,20 @@ final class RowReaderTest {
           boolean         => Yes         => true
           date(d/M/yyyy)  => 01/02/2026  => "2026-02-01"
           date(M/d/yyyy)  => 01/02/2026  => "2026-01-02"
+          date(d.M.yyyy)  => 04.03.2026  => "2026-03-04"
+          date            => 25.03.2026  => "2026-03-25"
+          date            => 03.25.2026  => "2026-03-25"
+          date            => 3/3/2026 12:00:00 AM => "2026-03-03"
+          date            => 04MAR2026   => "2026-03-04"
+          date(M/d/yy)    => 3/4/58      => "1958-03-04"
+          date(d-MMM-yy)  => 4-Mar-29    => "2029-03-04"
+          date(yyyy-MM-dd[ HH:mm:ss]) => 2026-03-04 10:15:00 => "2026-03-04"
           set             => b | a|b     => ["a","b"]
           set(;)          => b;a,c       => ["a,c","b"]
           set             => [2,"a",1]   => [1,2,"a"]
           """)
   void parsesDeclaredType(String type, String cell, String expectedJson) {
-    assertThat(RecordJson.formatValue(ColumnType.find(type).parser().apply(cell).value()))
+    assertThat(RecordJson.formatValue(ColumnType.find(type, 1930).parser().apply(cell).value()))
         .isEqualTo(expectedJson);
   }
 
@@ -71,12 +84,23 @@ final class RowReaderTest {
           number    => 02134       => leading zero
           counter   => 1.5         => must be an integer
           date      => 01/02/2026  => date(d/M/yyyy)
+          date      => 03.04.2026  => date(d.M.yyyy) or date(M.d.yyyy)
+          date      => 3/4/58      => --first-year
+          date      => 4-Mar-58    => --first-year
+          date(d/M/y) => 3/4/58    => --first-year
+          date(M/d/yy) => 2/30/21  => no such date
+          date      => 04032026    => not a whole date
+          date      => 2026-03     => not a whole date
+          date      => 2026-03-04 10:15:00 => time of day
+          date      => NA          => --missing
+          number    => NA          => --missing
+          boolean   => Unknown     => --missing
           date      => 2026-02-30  => no such date
           set       => a;b         => set(;)
           json      => {a}         => not valid JSON
           """)
   void rejectsAmbiguousOrInvalidCell(String type, String cell, String expectedMessage) {
-    assertThatThrownBy(() -> ColumnType.find(type).parser().apply(cell))
+    assertThatThrownBy(() -> ColumnType.find(type, 1930).parser().apply(cell))
         .isInstanceOf(CurieException.class)
         .hasMessageContaining(expectedMessage);
   }
@@ -100,6 +124,9 @@ final class RowReaderTest {
           """
           id,a/1,2          => name the key column with --key
           key,a,A/1,2,3     => line 1: column A appears twice
+          key,No.of beds/1,2 => the dot may be punctuation or make a nested field
+          key,a:date(d.M.yy)/1,2 => --first-year
+          key,a,_base/1,2,3 => column _extra is missing
           key,a/1,x/2,"y/3  => line 3: a quoted cell is not closed
           key,a/1,x/2,Zoë   => line 3 is not valid UTF-8
           """)
@@ -119,27 +146,135 @@ final class RowReaderTest {
         {"key": "c2",}
         """
             .formatted(EXPECTED_RECORD);
-    assertThat(readRows(Format.JSONL, text.getBytes(UTF_8), "onsetDate=date"))
+    assertThat(readRows(Format.JSONL, text.getBytes(UTF_8), "-t", "onsetDate=date"))
         .containsExactly(
             EXPECTED_RECORD, EXPECTED_RECORD, "4: the text is not valid JSON at character 14");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          No. of contacts        => {"no_of_contacts":"3"}
+          NO OF CONTACTS         => {"no_of_contacts":"3"}
+          No. of contacts:number => {"No of contacts":3}
+          Temp. (C)              => {"temp_(c)":"3"}
+          Tel.                   => {"tel":"3"}
+          D.O.B                  => {"dob":"3"}
+          ...28                  => {"28":"3"}
+          PM2.5                  => {"pm2.5":"3"}
+          a\\.b                  => {"a.b":"3"}
+          Lab.Result             => {"lab":{"result":"3"}}
+          """)
+  void onlyDotBetweenNamesMakesNestedField(String title, String expectedFields) throws IOException {
+    assertThat(readRows(Format.CSV, ("key," + title + "\nk,3").getBytes(UTF_8)))
+        .containsExactly("{\"key\":\"k\",\"fields\":" + expectedFields + "}");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void optionsMapColumns(Format format) throws IOException {
+    String text =
+        format == Format.CSV
+            ? """
+              Site;Onset;Age (y);Name;Country
+              a:b;4-Mar-2026;999;Ann;NA
+              a;2026/3/5;42;Bob;n/a
+              N/A;2026-03-06;1;Eve;DE
+              """
+            : """
+              {"site":"a:b","onset":"4-Mar-2026","Age (y)":999,"name":{"first":"Ann"},"country":"NA"}
+              {"site":"a","onset":"2026/3/5","Age (y)":"42","name":"Bob","country":"n/a"}
+              {"site":"N/A","onset":"2026-03-06"}
+              """;
+    assertThat(
+            readRows(
+                format,
+                text.getBytes(UTF_8),
+                "--key",
+                "site",
+                "--key",
+                "onset",
+                "-t",
+                "onset=date",
+                "--rename",
+                "Age (y)=age",
+                "-t",
+                "age=number",
+                "--skip",
+                "name",
+                "--missing",
+                "N/A",
+                "--missing",
+                "age=999"))
+        .satisfiesExactly(
+            row ->
+                assertThat(row)
+                    .isEqualTo(
+                        """
+                {"key":"a\\\\:b:2026-03-04","fields":{"country":"NA","onset":"2026-03-04","site":"a:b"}}"""),
+            row ->
+                assertThat(row)
+                    .isEqualTo(
+                        """
+                {"key":"a:2026-03-05","fields":{"age":42,"onset":"2026-03-05","site":"a"}}"""),
+            row -> assertThat(row).containsIgnoringCase("site").contains("empty"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--skip b", "--rename b=c", "--missing b=NA", "-t b=date"})
+  void optionForUnknownColumnIsRefused(String option) {
+    assertThatThrownBy(() -> readRows(Format.CSV, "key,a\n1,2".getBytes(UTF_8), option.split(" ")))
+        .hasMessageContaining("names b, but the columns are [key, a]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sex,dose,town\nf,\"1,5\",\nf,\"1,5\",\n",
+        "Cases, March\n\nsex,dose,town\nf,\"1,5\",\n,,\nf,\"1,5\",\n",
+        "Cases,,\n,,\nsex,dose,town\nf,\"1,5\",\nsex,dose,town\nf,\"1,5\",\n",
+        "sep=;\nSEX;DOSE;TOWN\nf;1,5;\nf;1,5;\n",
+        "Cases, March;;\nsex;dose;town\nf;1,5;\nf;1,5;\n"
+      })
+  void generatedKeysCountOnlyRowsWithData(String text) throws IOException {
+    String expected =
+        """
+        {"key":"m-%d","fields":{"dose":"1,5","sex":"f"}}""";
+    assertThat(readRows(Format.CSV, text.getBytes(UTF_8), "--generate-keys", "m-"))
+        .containsExactly(expected.formatted(1), expected.formatted(2));
+  }
+
   /** Returns each row as its record in JSON, or as its line number and error. */
-  private static List<String> readRows(Format format, byte[] bytes, String... types)
+  private static List<String> readRows(Format format, byte[] bytes, String... arguments)
       throws IOException {
-    var options = new ImportOptions("t", format, UTF_8, null, List.of(types), false, false);
+    ListMultimap<String, String> values = ArrayListMultimap.create();
+    for (int index = 0; index < arguments.length; index += 2) {
+      values.put(arguments[index], arguments[index + 1]);
+    }
+    var rules =
+        new ColumnRules(
+            new ColumnOptions(
+                values.get("--key"),
+                Iterables.getFirst(values.get("--generate-keys"), null),
+                values.get("-t"),
+                values.get("--rename"),
+                values.get("--skip"),
+                values.get("--missing"),
+                null));
     var input = new TextInput(new ByteArrayInputStream(bytes), UTF_8);
     RowReader reader =
         format == Format.CSV
-            ? new CsvReader(input, options, _ -> {})
-            : new JsonLinesReader(input, options);
+            ? new CsvReader(input, rules, _ -> {})
+            : new JsonLinesReader(input, rules);
     List<String> rows = new ArrayList<>();
     for (Row.Unparsed next; (next = reader.readRow(0)) != null; ) {
       Row row = next.parse();
       rows.add(
           row.record() == null
               ? row.lineNumber() + ": " + row.error()
-              : RecordJson.format(row.record().key(), row.record().content()));
+              : RecordJson.format(row.record().key(), row.record().content(), null));
     }
     return rows;
   }

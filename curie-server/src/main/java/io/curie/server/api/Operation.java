@@ -18,6 +18,7 @@ enum Operation {
   UPDATE(Role.WRITE),
   DELETE(Role.WRITE),
   BULK(Role.WRITE),
+  RESTORE(Role.ADMIN),
   ERASE(Role.ADMIN),
   PUT_TABLE(Role.ADMIN),
   PUT_INDEX(Role.ADMIN),
@@ -36,12 +37,13 @@ enum Operation {
   static Operation of(Request request) {
     return switch (request) {
       case Request.Get _ -> GET;
-      case Request.UpdateRecord _ -> UPDATE;
+      case Request.UpdateRecord write -> isRestore(write) ? RESTORE : UPDATE;
       case Request.Query _ -> QUERY;
       case Request.Count _ -> COUNT;
       case Request.DeleteRecord _ -> DELETE;
       case Request.MultiGet _ -> MULTI_GET;
-      case Request.Bulk _ -> BULK;
+      case Request.Bulk bulk ->
+          bulk.operations().stream().anyMatch(Operation::isRestore) ? RESTORE : BULK;
       case Request.Scan _ -> SCAN;
       case Request.ListConflicts _ -> CONFLICTS;
       case Request.ReadChanges _ -> CHANGES;
@@ -58,6 +60,10 @@ enum Operation {
           DESCRIBE;
       case Request.After after -> of(after.request());
     };
+  }
+
+  private static boolean isRestore(Request.RecordWrite write) {
+    return write instanceof Request.UpdateRecord request && request.update().isRestore();
   }
 
   /** {@code table} is null for a request about the whole cluster. */

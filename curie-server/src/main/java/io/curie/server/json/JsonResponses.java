@@ -180,6 +180,12 @@ public final class JsonResponses {
     }
     json.writeEndObject();
     json.writeBooleanField("deleted_concurrently", rest.deletedConcurrently());
+    if (rest.survivingEdit() != null) {
+      json.writeObjectFieldStart("surviving_edit");
+      json.writeStringField("site", rest.survivingEdit().site());
+      json.writeStringField("time", JsonValues.formatTime(rest.survivingEdit().timeMillis()));
+      json.writeEndObject();
+    }
     writeOpaque("context", record.context());
     writeOpaque("version", record.version());
   }

@@ -52,6 +52,9 @@ record WriteCommandFactory(ContextAuthenticator contextAuthenticator) {
 
   /** Saving a form and resolving a conflict follow the same rules in every table. */
   private static Protection chooseProtection(Catalog.Table table, Update update) {
+    if (update.isRestore()) {
+      return Protection.RESTORE;
+    }
     if (table.requiresContext()) {
       return update.overwrite() ? Protection.TYPES : Protection.VALUES;
     }

@@ -1,0 +1,68 @@
+package io.curie.cli;
+
+import io.curie.cli.transfer.ColumnOptions;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code import} that map columns to keys and fields. */
+final class ImportColumns {
+  /** A comma before a space is part of a title, as in {@code Name, first}. */
+  private static final String SEPARATOR = ",(?! )";
+
+  @Option(
+      names = "--key",
+      paramLabel = "NAME",
+      split = SEPARATOR,
+      splitSynopsisLabel = ",",
+      description = "The column that holds the key (default: key). Several are joined by colons.")
+  private List<String> keyNames = new ArrayList<>();
+
+  @Option(
+      names = "--generate-keys",
+      paramLabel = "PREFIX",
+      description =
+          "Give the rows the keys PREFIX1, PREFIX2, and so on. Each file needs its own prefix.")
+  private @Nullable String keyPrefix;
+
+  @Option(
+      names = {"-t", "--type"},
+      paramLabel = "NAME=TYPE",
+      description = "Declare a column's type, and the spelling of its field.")
+  private List<String> typeDeclarations = new ArrayList<>();
+
+  @Option(
+      names = "--rename",
+      paramLabel = "NAME=FIELD",
+      description = "Store a column in this field.")
+  private List<String> renames = new ArrayList<>();
+
+  @Option(
+      names = "--skip",
+      paramLabel = "NAME",
+      split = SEPARATOR,
+      splitSynopsisLabel = ",",
+      description = "Ignore these columns.")
+  private List<String> skippedNames = new ArrayList<>();
+
+  @Option(
+      names = "--missing",
+      paramLabel = "[NAME=]TEXT",
+      split = SEPARATOR,
+      splitSynopsisLabel = ",",
+      description =
+          "Read this text, such as NA, as an empty cell, in all columns or the named one.")
+  private List<String> missingMarkers = new ArrayList<>();
+
+  @Option(
+      names = "--first-year",
+      paramLabel = "YEAR",
+      description = "The first of the 100 years that a two-digit year can mean.")
+  private @Nullable Integer firstYear;
+
+  ColumnOptions toOptions() {
+    return new ColumnOptions(
+        keyNames, keyPrefix, typeDeclarations, renames, skippedNames, missingMarkers, firstYear);
+  }
+}

@@ -1,0 +1,35 @@
+package io.curie.cli.transfer;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the columns of a file become keys and fields, as the user wrote it.
+ *
+ * @param keyNames the columns that form the key; empty for the default
+ * @param keyPrefix if keys are generated, the text before the row's number
+ * @param typeDeclarations each of the form {@code NAME=TYPE}
+ * @param renames each of the form {@code NAME=FIELD}
+ * @param missingMarkers each of the form {@code TEXT} or {@code NAME=TEXT}
+ * @param firstYear the first of the 100 years that a two-digit year can mean
+ */
+public record ColumnOptions(
+    List<String> keyNames,
+    @Nullable String keyPrefix,
+    List<String> typeDeclarations,
+    List<String> renames,
+    List<String> skippedNames,
+    List<String> missingMarkers,
+    @Nullable Integer firstYear) {
+  public static final ColumnOptions DEFAULT =
+      new ColumnOptions(List.of(), null, List.of(), List.of(), List.of(), List.of(), null);
+
+  public ColumnOptions {
+    if (keyPrefix != null && !keyNames.isEmpty()) {
+      throw new IllegalArgumentException("--key cannot be combined with --generate-keys");
+    }
+    if (firstYear != null && (firstYear < 1000 || firstYear > 9900)) {
+      throw new IllegalArgumentException("--first-year must be 1000 to 9900, but is " + firstYear);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.curie.cli.transfer;
+
+import static io.curie.cli.transfer.ColumnNames.getMatchKey;
+
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Validated {@link ColumnOptions}, for lookup by any spelling of a name. Thread-safe. */
+final class ColumnRules {
+  /** The column or member in which a rejected row keeps its generated key. */
+  static final String GENERATED_KEY_NAME = "_key";
+
+  /**
+   * What the options say about one column.
+   *
+   * @param declaredName the column's name as {@code --type} spells it
+   * @param missingMarkers compares without regard to letter case
+   */
+  record Rule(
+      boolean isSkipped,
+      @Nullable FieldPath renamedPath,
+      @Nullable String declaredName,
+      @Nullable ColumnType type,
+      Set<String> missingMarkers) {}
+
+  private record Declaration(String name, ColumnType type) {}
+
+  private final ColumnOptions options;
+  private final Map<String, Declaration> declarations = new HashMap<>();
+  private final Map<String, FieldPath> renamedPaths = new HashMap<>();
+  private final Set<String> skippedNames = new HashSet<>();
+  private final List<String> commonMarkers = new ArrayList<>();
+  private final Map<String, List<String>> markersByName = new HashMap<>();
+  private final Map<String, String> optionsByName = new LinkedHashMap<>();
+
+  ColumnRules(ColumnOptions options) {
+    this.options = options;
+    options.keyNames().forEach(name -> registerName("--key", name));
+    for (String declaration : options.typeDeclarations()) {
+      String[] parts = declaration.split("=", 2);
+      ColumnType type = parts.length < 2 ? null : findType(parts[1]);
+      if (type == null) {
+        throw new IllegalArgumentException(
+            "--type is %s, but must be NAME=TYPE with one of the types %s"
+                .formatted(declaration, ColumnType.NAMES));
+      }
+      if (declarations.put(registerName("--type", parts[0]), new Declaration(parts[0], type))
+          != null) {
+        throw new IllegalArgumentException("--type declares " + parts[0] + " twice");
+      }
+    }
+    for (String rename : options.renames()) {
+      int index = rename.lastIndexOf('=');
+      if (index < 1 || index == rename.length() - 1) {
+        throw new IllegalArgumentException("--rename is " + rename + ", but must be NAME=FIELD");
+      }
+      String name = rename.substring(0, index);
+      if (renamedPaths.put(
+              registerName("--rename", name), FieldPath.parse(rename.substring(index + 1)))
+          != null) {
+        throw new IllegalArgumentException("--rename names " + name + " twice");
+      }
+    }
+    for (String name : options.skippedNames()) {
+      // An export without a baseline is told to skip it, too.
+      skippedNames.add(name.equals(RowBaseline.NAME) ? name : registerName("--skip", name));
+    }
+    for (String marker : options.missingMarkers()) {
+      String[] parts = marker.split("=", 2);
+      if (parts.length < 2) {
+        commonMarkers.add(marker.strip());
+      } else {
+        markersByName
+            .computeIfAbsent(registerName("--missing", parts[0]), _ -> new ArrayList<>())
+            .add(parts[1].strip());
+      }
+    }
+  }
+
+  /** Returns the names of the key's columns; none if keys are generated. */
+  List<String> getKeyNames() {
+    return hasDefaultKey() ? List.of(RecordJson.KEY) : options.keyNames();
+  }
+
+  boolean hasDefaultKey() {
+    return options.keyNames().isEmpty() && options.keyPrefix() == null;
+  }
+
+  /** Returns whether any option changes the name or value of a field. */
+  boolean changesFields() {
+    return !(declarations.isEmpty()
+        && renamedPaths.isEmpty()
+        && skippedNames.isEmpty()
+        && options.missingMarkers().isEmpty());
+  }
+
+  /** Returns each name that the options mention, with the first option that does. */
+  Map<String, String> getOptionsByName() {
+    return optionsByName;
+  }
+
+  /** Returns the type that {@code declaration} names, or null if it names none. */
+  @Nullable ColumnType findType(String declaration) {
+    return ColumnType.find(declaration, options.firstYear());
+  }
+
+  /** Returns the rule for the column {@code name}. Options may also use its new name. */
+  Rule getRule(String name) {
+    String oldName = getMatchKey(name);
+    FieldPath renamedPath = renamedPaths.get(oldName);
+    String newName = renamedPath == null ? oldName : getMatchKey(renamedPath.toString());
+    Declaration declaration =
+        declarations.get(declarations.containsKey(oldName) ? oldName : newName);
+    Set<String> markers = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    markers.addAll(commonMarkers);
+    markers.addAll(markersByName.getOrDefault(oldName, List.of()));
+    markers.addAll(markersByName.getOrDefault(newName, List.of()));
+    return new Rule(
+        skippedNames.contains(oldName),
+        renamedPath,
+        declaration == null ? null : declaration.name(),
+        declaration == null ? null : declaration.type(),
+        markers);
+  }
+
+  /** Returns the key of the row {@code rowNumber}, which counts the rows with data from 1. */
+  String generateKey(long rowNumber) {
+    return options.keyPrefix() + rowNumber;
+  }
+
+  /**
+   * Joins the values of several key columns. Escapes keep the keys of different values distinct.
+   */
+  static String joinKeyParts(List<Value> parts) {
+    return parts.stream()
+        .map(
+            part ->
+                part instanceof Value.StringValue text
+                    ? text.value()
+                    : RecordJson.formatValue(part))
+        .map(text -> text.replace("\\", "\\\\").replace(":", "\\:"))
+        .collect(Collectors.joining(":"));
+  }
+
+  /** Notes that {@code option} mentions {@code name}, and returns its match key. */
+  private String registerName(String option, String name) {
+    optionsByName.putIfAbsent(name, option);
+    return getMatchKey(name);
+  }
+}

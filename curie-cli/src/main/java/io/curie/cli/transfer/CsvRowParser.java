@@ -1,0 +1,173 @@
+package io.curie.cli.transfer;
+
+import io.curie.cli.transfer.CsvHeader.Column;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the cells of a CSV row to a record. Thread-safe. */
+final class CsvRowParser {
+  private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?");
+
+  private final CsvHeader header;
+  private final ColumnRules rules;
+  private final MemberMapper extraMapper;
+  private final boolean isExport;
+  private final boolean usesBaseline;
+
+  CsvRowParser(CsvHeader header, ColumnRules rules) {
+    this.header = header;
+    this.rules = rules;
+    extraMapper = new MemberMapper(rules);
+    isExport = header.isExport();
+    usesBaseline = isExport && !rules.getRule(RowBaseline.NAME).isSkipped();
+  }
+
+  /** Parses the row {@code rowNumber}, which counts the rows with data from 1. */
+  KeyedContent parseRecord(List<String> cells, long rowNumber) {
+    checkShape(cells);
+    String key = parseKey(cells, rowNumber);
+    SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>();
+    for (Column column : header.getFieldColumns()) {
+      TypedValue value = parseCell(column, cells);
+      if (value != null) {
+        RecordContent.addLeaves(column.path(), value, fields);
+      }
+    }
+    fields.values().removeIf(ColumnType::isEmptySet);
+    boolean isDeletedConcurrently = false;
+    String extraCell = getReservedCell(CsvHeader.EXTRA_NAME, cells);
+    if (!extraCell.isEmpty()) {
+      RecordContent extra = parseExtra(extraCell);
+      extra.fields().forEach((path, values) -> addExtraField(path, values, fields));
+      isDeletedConcurrently = extra.deletedConcurrently();
+    }
+    FieldPaths.checkNesting(fields);
+    return new KeyedContent(
+        key,
+        new RecordContent(fields, isDeletedConcurrently),
+        parseBaseline(cells),
+        /* isFromCsv= */ true,
+        header::explainAbsence);
+  }
+
+  /** Returns the generated key of a row, which a file of rejected rows has in a column. */
+  String getGeneratedKey(List<String> cells, long rowNumber) {
+    return header.getReservedIndex(ColumnRules.GENERATED_KEY_NAME) < 0
+        ? rules.generateKey(rowNumber)
+        : getReservedCell(ColumnRules.GENERATED_KEY_NAME, cells);
+  }
+
+  private String parseKey(List<String> cells, long rowNumber) {
+    List<Column> keyColumns = header.getKeyColumns();
+    List<Column> labelColumns = keyColumns.isEmpty() ? header.getFieldColumns() : keyColumns;
+    int labelIndex = labelColumns.isEmpty() ? 0 : labelColumns.getFirst().index();
+    if (!isExport && TOTAL.matcher(CsvText.stripPadding(cells.get(labelIndex))).matches()) {
+      throw createCellError(
+          labelIndex,
+          "this looks like a row of totals; remove it, or if it is a record, add an empty column "
+              + CsvHeader.EXTRA_NAME);
+    }
+    List<Value> parts = new ArrayList<>();
+    for (Column column : keyColumns) {
+      TypedValue part = parseCell(column, cells);
+      if (part == null) {
+        throw createCellError(column.index(), "the key is empty; fill it in, or remove the row");
+      }
+      parts.add(part.value());
+    }
+    return switch (parts.size()) {
+      case 0 -> getGeneratedKey(cells, rowNumber);
+      case 1 -> parts.getFirst().asString();
+      default -> ColumnRules.joinKeyParts(parts);
+    };
+  }
+
+  /** Returns null if the cell has no value. An export's cells are exact, padding included. */
+  private @Nullable TypedValue parseCell(Column column, List<String> cells) {
+    String cell = cells.get(column.index());
+    String text = isExport ? cell : CsvText.stripPadding(cell);
+    try {
+      return text.isEmpty() || column.missingMarkers().contains(text)
+          ? null
+          : column.type().parser().apply(text);
+    } catch (CurieException e) {
+      throw createCellError(column.index(), e.getMessage());
+    }
+  }
+
+  private @Nullable RowBaseline parseBaseline(List<String> cells) {
+    if (!usesBaseline) {
+      return null;
+    }
+    String cell = getReservedCell(RowBaseline.NAME, cells);
+    return cell.isEmpty() ? RowBaseline.MISSING : RowBaseline.parse(cell);
+  }
+
+  private String getReservedCell(String name, List<String> cells) {
+    int index = header.getReservedIndex(name);
+    return index < 0 || index >= cells.size() ? "" : CsvText.stripPadding(cells.get(index));
+  }
+
+  private void checkShape(List<String> cells) {
+    int titledCount = header.getTitles().size();
+    while (titledCount > 0 && !header.isTitled(titledCount - 1)) {
+      titledCount--;
+    }
+    if (cells.size() < titledCount) {
+      throw CurieException.invalidRequest(
+          "the row has %d cells, but the header has %d; add separators for empty cells, or remove the row"
+              .formatted(cells.size(), titledCount));
+    }
+    for (int index = 0; index < cells.size(); index++) {
+      if (!header.isTitled(index) && !CsvText.stripPadding(cells.get(index)).isEmpty()) {
+        throw CurieException.invalidRequest(
+            "cell %d has no column name; name the column, or quote values that contain the separator"
+                .formatted(index + 1));
+      }
+    }
+  }
+
+  private RecordContent parseExtra(String cell) {
+    try {
+      return extraMapper.mapFields(RecordJson.parse(RecordJson.parseValue(cell)), _ -> {});
+    } catch (CurieException e) {
+      throw createCellError(header.getReservedIndex(CsvHeader.EXTRA_NAME), e.getMessage());
+    }
+  }
+
+  /** A conflict's displayed value is both in its column and in the extra column. */
+  private void addExtraField(
+      FieldPath path, List<TypedValue> values, Map<FieldPath, List<TypedValue>> fields) {
+    List<TypedValue> inColumn = fields.put(path, values);
+    if (inColumn == null
+        ? wasEmptied(path, values)
+        : !inColumn.getFirst().equals(values.getFirst())) {
+      throw createCellError(
+          header.getReservedIndex(CsvHeader.EXTRA_NAME),
+          "its value of "
+              + path
+              + " differs from that column; to change the field, remove it here");
+    }
+  }
+
+  /** Returns whether an export would have filled the cell of {@code path}, which is empty. */
+  private boolean wasEmptied(FieldPath path, List<TypedValue> values) {
+    Column column = header.findColumn(path);
+    return column != null && !CsvLayout.formatCell(values, column.type().name()).isEmpty();
+  }
+
+  private CurieException createCellError(int index, String message) {
+    return CurieException.invalidRequest(
+        "column " + header.getTitles().get(index) + ": " + message);
+  }
+}

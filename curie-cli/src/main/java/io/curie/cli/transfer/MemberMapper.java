@@ -1,0 +1,112 @@
+package io.curie.cli.transfer;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies {@link ColumnRules} to the members of JSON objects. Thread-safe. */
+final class MemberMapper {
+  private static final int MAX_CACHED_PATH_COUNT = 10_000;
+
+  /** The {@code target} is null if the member is skipped. */
+  private record Mapping(
+      @Nullable FieldPath target, @Nullable ColumnType type, Set<String> missingMarkers) {}
+
+  private final ColumnRules rules;
+  private final LoadingCache<FieldPath, Mapping> mappings;
+
+  MemberMapper(ColumnRules rules) {
+    this.rules = rules;
+    mappings =
+        CacheBuilder.newBuilder()
+            .maximumSize(MAX_CACHED_PATH_COUNT)
+            .build(CacheLoader.from(this::createMapping));
+  }
+
+  boolean isSkippedOrRenamed(FieldPath path) {
+    return rules.changesFields() && !path.equals(mappings.getUnchecked(path).target());
+  }
+
+  /** Returns {@code value} in the declared type of {@code path}, or null if it marks no value. */
+  @Nullable TypedValue convertValue(FieldPath path, TypedValue value) {
+    if (isMissing(path, value.value())) {
+      return null;
+    }
+    ColumnType type = mappings.getUnchecked(path).type();
+    try {
+      return type == null ? value : type.convert(value.value());
+    } catch (CurieException e) {
+      throw CurieException.invalidRequest("field " + path + ": " + e.getMessage());
+    }
+  }
+
+  boolean isMissing(FieldPath path, Value value) {
+    Set<String> markers =
+        rules.changesFields() ? mappings.getUnchecked(path).missingMarkers() : Set.of();
+    return !markers.isEmpty()
+        && markers.contains(
+            value instanceof Value.StringValue text
+                ? CsvText.stripPadding(text.value())
+                : RecordJson.formatValue(value));
+  }
+
+  /**
+   * Skips, renames and converts the fields. Those with a missing marker go to {@code onMissing}.
+   */
+  RecordContent mapFields(RecordContent content, Consumer<FieldPath> onMissing) {
+    if (!rules.changesFields()) {
+      return content;
+    }
+    SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>();
+    content
+        .fields()
+        .forEach(
+            (path, values) -> {
+              FieldPath target = mappings.getUnchecked(path).target();
+              if (target == null) {
+                return;
+              }
+              TypedValue value =
+                  values.size() == 1 ? convertValue(path, values.getFirst()) : values.getFirst();
+              if (value == null) {
+                onMissing.accept(target);
+              } else if (fields.put(target, values.size() == 1 ? List.of(value) : values) != null) {
+                throw CurieException.invalidRequest(
+                    "--rename gives two members the name " + target);
+              }
+            });
+    fields.values().removeIf(ColumnType::isEmptySet);
+    FieldPaths.checkNesting(fields);
+    return new RecordContent(fields, content.deletedConcurrently());
+  }
+
+  /** Skipping or renaming an object applies to its members. */
+  private Mapping createMapping(FieldPath path) {
+    FieldPath target = path;
+    for (FieldPath prefix : FieldPaths.listPrefixes(path)) {
+      ColumnRules.Rule rule = rules.getRule(prefix.toString());
+      if (rule.isSkipped()) {
+        return new Mapping(null, null, Set.of());
+      }
+      if (rule.renamedPath() != null) {
+        List<String> segments = new ArrayList<>(rule.renamedPath().segments());
+        segments.addAll(path.segments().subList(prefix.segments().size(), path.segments().size()));
+        target = new FieldPath(segments);
+      }
+    }
+    ColumnRules.Rule rule = rules.getRule(path.toString());
+    return new Mapping(target, rule.type(), rule.missingMarkers());
+  }
+}

@@ -1,0 +1,193 @@
+package io.curie.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Value;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Digests of the values that a row had when it was exported: the common ancestor in {@link
+ * RowMerge}. They are keyed by the cluster's fingerprint, so a file does not disclose the values of
+ * a column that was removed from it. Immutable.
+ *
+ * <pre>
+ * baseline = "b" base64url(48-bit digest* 48-bit checksum), the digests in ascending order
+ * </pre>
+ */
+final class RowBaseline {
+  /** The column or member that holds a baseline. */
+  static final String NAME = "_base";
+
+  /** Stands for the baseline of a row that has the form of an export, but none of its own. */
+  static final RowBaseline MISSING = new RowBaseline(new long[0]);
+
+  /** Keeps a spreadsheet from reading the text as a number or formula. */
+  private static final String PREFIX = "b";
+
+  private static final int DIGEST_BYTES = 6;
+  private static final HashFunction UNKEYED_HASH = Hashing.sipHash24();
+
+  /** Occurs among the digests if the export was limited to some fields. */
+  private static final long SELECTION_MARKER = 0;
+
+  /** One table of one cluster. */
+  record Origin(long secret) {
+    Origin(String clusterFingerprint, String table) {
+      this(Hashing.sha256().hashString(clusterFingerprint + "/" + table, UTF_8).asLong());
+    }
+  }
+
+  /** Tests the values of the record that the row was exported from. */
+  final class Ancestor {
+    private final Digester digester;
+
+    private Ancestor(Digester digester) {
+      this.digester = digester;
+    }
+
+    boolean hasValues(FieldPath path, List<TypedValue> values) {
+      return contains(digester.digestValues(path, values));
+    }
+
+    boolean hasElement(FieldPath path, Value element) {
+      return contains(digester.digestElement(path, element));
+    }
+  }
+
+  /** Each record has its own hash function, so equal values in two rows have different digests. */
+  private static final class Digester {
+    private final HashFunction keyedHash;
+
+    Digester(Origin origin, String key) {
+      keyedHash = Hashing.sipHash24(origin.secret(), UNKEYED_HASH.hashString(key, UTF_8).asLong());
+    }
+
+    private long digestOrigin() {
+      return computeDigest(keyedHash, new ByteWriter(0));
+    }
+
+    private long digestValues(FieldPath path, List<TypedValue> values) {
+      ByteWriter writer = encodePath(path);
+      for (TypedValue value : values) {
+        value.value().encode(writer.writeByte(value.type().name().charAt(0)));
+      }
+      return computeDigest(keyedHash, writer);
+    }
+
+    private long digestElement(FieldPath path, Value element) {
+      ByteWriter writer = encodePath(path).writeByte(0);
+      element.encode(writer);
+      return computeDigest(keyedHash, writer);
+    }
+  }
+
+  private final long[] digests;
+
+  private RowBaseline(long[] digests) {
+    this.digests = digests;
+  }
+
+  /** Returns the baseline of {@code content}, which holds {@code selection}, or all if null. */
+  static RowBaseline create(
+      Origin origin, String key, RecordContent content, @Nullable List<FieldPath> selection) {
+    var digester = new Digester(origin, key);
+    LongStream.Builder digests = LongStream.builder().add(digester.digestOrigin());
+    content
+        .fields()
+        .forEach(
+            (path, values) -> {
+              digests.add(digester.digestValues(path, values));
+              if (values.getFirst().type() == TypedValue.Type.SET) {
+                for (Value element : values.getFirst().value().asList()) {
+                  digests.add(digester.digestElement(path, element));
+                }
+              }
+            });
+    if (selection != null) {
+      digests.add(SELECTION_MARKER);
+      selection.forEach(path -> digests.add(computeDigest(UNKEYED_HASH, encodePath(path))));
+    }
+    return new RowBaseline(digests.build().sorted().toArray());
+  }
+
+  /** Reads what {@link #format} wrote. */
+  static RowBaseline parse(String text) {
+    ByteBuffer bytes;
+    try {
+      bytes =
+          ByteBuffer.wrap(
+              Base64.getUrlDecoder()
+                  .decode(text.startsWith(PREFIX) ? text.substring(PREFIX.length()) : ""));
+    } catch (IllegalArgumentException e) {
+      bytes = ByteBuffer.allocate(0);
+    }
+    var digests = new long[Math.max(0, bytes.remaining() / DIGEST_BYTES - 1)];
+    for (int index = 0; index < digests.length; index++) {
+      digests[index] =
+          (long) bytes.getChar() << Integer.SIZE | Integer.toUnsignedLong(bytes.getInt());
+    }
+    var baseline = new RowBaseline(digests);
+    if (!baseline.format().equals(text)) {
+      throw CurieException.invalidRequest(
+          NAME + " was changed or truncated; copy it from the export, or export the record again");
+    }
+    return baseline;
+  }
+
+  String format() {
+    ByteBuffer bytes = ByteBuffer.allocate(DIGEST_BYTES * (digests.length + 1));
+    for (long digest : digests) {
+      putDigest(digest, bytes);
+    }
+    putDigest(UNKEYED_HASH.hashBytes(bytes.array(), 0, bytes.position()).asLong(), bytes);
+    return PREFIX + Base64.getUrlEncoder().encodeToString(bytes.array());
+  }
+
+  boolean isMissing() {
+    return digests.length == 0;
+  }
+
+  /** Returns null unless the row was exported from the record {@code key} of {@code origin}. */
+  @Nullable Ancestor findAncestor(Origin origin, String key) {
+    var digester = new Digester(origin, key);
+    return contains(digester.digestOrigin()) ? new Ancestor(digester) : null;
+  }
+
+  /** Returns whether the export would have included a value at {@code path}. */
+  boolean isSelected(FieldPath path) {
+    return !contains(SELECTION_MARKER)
+        || FieldPaths.listPrefixes(path).stream()
+            .anyMatch(prefix -> contains(computeDigest(UNKEYED_HASH, encodePath(prefix))));
+  }
+
+  private boolean contains(long digest) {
+    return Arrays.binarySearch(digests, digest) >= 0;
+  }
+
+  private static ByteWriter encodePath(FieldPath path) {
+    var writer = new ByteWriter(128);
+    path.encode(writer);
+    return writer;
+  }
+
+  private static long computeDigest(HashFunction hash, ByteWriter message) {
+    return hash.hashBytes(message.array(), 0, message.size()).asLong()
+        >>> (Long.SIZE - Byte.SIZE * DIGEST_BYTES);
+  }
+
+  private static void putDigest(long digest, ByteBuffer bytes) {
+    bytes.putChar((char) (digest >>> Integer.SIZE)).putInt((int) digest);
+  }
+}

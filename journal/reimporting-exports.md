@@ -1,0 +1,45 @@
+# Importing an edited export
+
+## Problem
+
+A clerk exports a table, corrects one name, and imports the file a day later. In 0.1.0 that needed `--overwrite`, which reverted every edit made
+in between and exited with 0. The import read each record and wrote with that *fresh* context, so `require_context` did not stop it. An emptied
+cell meant "no value given", so no file could remove a wrong `outcome`.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Export the context, and write all cells with it | No edit is lost, but each untouched stale cell becomes a conflict, and a removed field returns. |
+| Export the context, and save the row as a form | Writes only the edits. But a form adds a counter's difference, so a resumed or repeated import counts twice. A dry run cannot see inside a context, and a context is invalid once the cluster's secret changes. |
+| Export every value twice | Doubles the file, and a search and replace changes both copies. |
+| **Export a digest of each value and set element; merge three ways in the command** | Chosen. The plan depends only on the row and the current record, so a repeat plans nothing. It is written with the fresh context, which protects edits that race with it. |
+
+A digest has 48 bits, which is 8 characters. An edit is missed if its digest equals one of the row's n others: n / 2^48. A checksum detects a cell that a
+spreadsheet truncated. Digests are keyed by cluster, table and key. So a row copied to another key, table or cluster is an ordinary new row, and a file
+from which a sensitive column was removed does not let its reader test guesses.
+
+The merge compares values, not writes: a field that was changed and changed back counts as unchanged. A counter that changed on both sides rejects its row,
+because "base + both differences" cannot be told from "already imported".
+
+## Wrong guesses
+
+- The first digests were keyed by table only. In a test export, two rows visibly shared the digest of their postcode, which would group the rows by a removed column.
+- Writing edits without `--overwrite` looked strictly safer. But a spreadsheet "edits" `02134` to `2134` and `2026-03-04` to `3/4/2026` in every row, which 0.1.0
+  had rejected by default. Such a cell is now compared with the stored text and rejected.
+- Clearing on empty cells does not make an undo work. A field that no record had in the backup has no column. `--replace` therefore removes every other field, and
+  an export limited by `--fields` records that limit in its digests.
+
+## Ambiguous input
+
+| Input | 0.1.0 | Now | Rejected |
+| --- | --- | --- | --- |
+| An empty cell over a value, with `--overwrite` | Kept | Needs `--empty` | Clearing by default would destroy data for users of sparse update files. |
+| `03.04.2026` | 3 April | Needs a pattern | Inferring the order from other rows takes two passes, and fails on a pipe or on the first 12 days of a month. |
+| `3/4/58` | 2058 | Needs `--first-year` | A window that ends today is wrong for a due date and for a centenarian. |
+| `No. of contacts` | Nested | `no_of_contacts` | A literal dot would need an escape in every query. |
+| No key column | Refused | A prefix and the row's number | A hash of the row merges equal rows of a de-identified list, and a random key duplicates rows on a resume. |
+
+With generated keys and no typed column, a second header row of units is imported as a record. Nothing tells it from data.
