@@ -1,4 +1,4 @@
-/** Drives the console in Chromium against two real sites. The tests are steps of one scenario. */
+/** Drives the console in Chromium against three sites with TLS, in steps of one scenario. */
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
@@ -20,6 +20,8 @@ const pageErrors = [];
 let browser;
 /** @type {import("playwright-core").Page} */
 let page;
+let screenshotCount = 0;
+let contextBeforeHeal = "";
 
 /** @type {(site: number, key: string, update: string) => Promise<string>} */
 const updateRecord = (site, key, update) =>
@@ -41,6 +43,12 @@ const waitForText = (text) => page.getByText(text, { exact: true }).first().wait
 /** @param {RegExp} name */
 const waitForRow = (name) => page.getByRole("row", { name }).waitFor();
 
+/** @param {RegExp} text */
+const waitForHeader = (text) => page.locator("#site-summary").filter({ hasText: text }).waitFor();
+
+/** @type {(key: string) => Promise<import("../../main/resources/console/api.js").CurieRecord>} */
+const readRecord = async (key) => JSON.parse(await getRecord(0, key)).records[0];
+
 /** @param {string} token */
 async function signIn(token) {
   await page.getByLabel("Token").fill(token);
@@ -54,10 +62,19 @@ async function signIn(token) {
  */
 async function keepValue(path, site) {
   await clickButton(`Keep the ${path} from ${site}`);
-  await page.getByText(`Conflict in ${path}`).waitFor({ state: "detached" });
+  await page.getByText(`Conflict in ${path}`, { exact: true }).waitFor({ state: "detached" });
+  await waitForText("Field");
+  assert.equal(await page.getByText(`Conflict in ${path}`, { exact: true }).count(), 0);
 }
 
+/** Also saves a screenshot, if SCREENSHOT_DIRECTORY is set. */
 async function assertAccessible() {
+  if (process.env.SCREENSHOT_DIRECTORY) {
+    await page.screenshot({
+      path: `${process.env.SCREENSHOT_DIRECTORY}/${++screenshotCount}.png`,
+      caret: "initial",
+    });
+  }
   await page.evaluate(axe.source);
   for (const colorScheme of /** @type {const} */ (["dark", "light"])) {
     await page.emulateMedia({ colorScheme });
@@ -71,7 +88,7 @@ async function assertAccessible() {
 }
 
 before(async () => {
-  await cluster.run("dev up --sites 2 --round-trip-ms 10 --heap-mib 256 --cache-mib 32");
+  await cluster.run("dev up --tls --sites 3 --round-trip-ms 10 --heap-mib 256 --cache-mib 32");
   await cluster.send(0, "PUT", TABLE, "{}");
   await cluster.send(0, "PUT", `${TABLE}/indexes/by_area`, '{"fields": ["postcode", "age"]}');
   const operations = Array.from({ length: 60 }, (_, age) => ({
@@ -79,14 +96,20 @@ before(async () => {
     set: { postcode: "02134", age },
   }));
   await cluster.send(0, "POST", `${TABLE}/bulk`, JSON.stringify({ operations }));
-  await waitUntil(async () => {
-    assert.match(await cluster.send(1, "POST", `${TABLE}/indexes/by_area/count`), /"count":60/);
-  });
+  for (const site of [1, 2]) {
+    await waitUntil(async () => {
+      assert.match(
+        await cluster.send(site, "POST", `${TABLE}/indexes/by_area/count`),
+        /"count":60/,
+      );
+    });
+  }
 
   const executablePath =
     process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   browser = await chromium.launch({ executablePath });
-  page = await browser.newPage();
+  // DevCluster.send verifies the same certificate against the cluster's authority.
+  page = await browser.newPage({ ignoreHTTPSErrors: true });
   page.on("request", (request) => requestedUrls.push(request.url()));
   page.on("pageerror", (error) => pageErrors.push(error.message));
   page.on("console", (message) => {
@@ -110,6 +133,8 @@ test("a wrong token is refused, and the right one opens the overview", async () 
   await signIn(cluster.describe().token);
   await waitForRow(/^site1 up/);
   await waitForText("3 of 3");
+  await waitForHeader(/healthy$/);
+  assert.match(page.url(), /^https:/);
   await waitUntil(async () => {
     await getRecord(0, "case-0");
     assert.ok(await page.getByText(/^p99 [\d.]+ ms$/).isVisible());
@@ -139,9 +164,55 @@ test("records are found by scan, key and index", async () => {
   await assertAccessible();
 });
 
+test("reload and Back restore the search and the selected record", async () => {
+  await page.reload();
+  await waitForText("Matches: 3");
+  await openPage("Overview");
+  await waitForText("3 of 3");
+  await page.goBack();
+  await waitForText("Matches: 3");
+  await waitForRow(/^age 58$/);
+  assert.equal(await page.getByLabel("postcode").inputValue(), "02134");
+  await page.goBack();
+  await page.goBack();
+  await waitForRow(/^age 7$/);
+});
+
+test("right-to-left text does not reorder an array", async () => {
+  const names = ["\u05d0\u05d1", "\u2069\u202e\u05d2\u05d3", "\u0639\u0644\u064a", "4"];
+  await updateRecord(0, "case-7", JSON.stringify({ set: { names } }));
+  await clickButton("Search");
+  await waitForRow(/^names/);
+  const offsets = await page
+    .getByRole("row", { name: /^names/ })
+    .locator("bdi")
+    .evaluateAll((strings) => strings.map((string) => string.getBoundingClientRect().left));
+  assert.equal(offsets.length, names.length);
+  assert.deepEqual(
+    offsets,
+    offsets.toSorted((left, right) => left - right),
+  );
+  await assertAccessible();
+});
+
 test("the overview shows a split and its heal", async () => {
   await openPage("Overview");
   await cluster.run("dev cut 0 1");
+  await waitForHeader(/^site0link to site1 down$/);
+  await cluster.run("dev cut 2");
+  await waitForHeader(/^site0cut off$/);
+  await assertAccessible();
+  for (const site of [0, 1, 2]) {
+    await updateRecord(
+      site,
+      "three-way",
+      JSON.stringify({ set: { lab: `lab${site}`, ward: `ward${site}` } }),
+    );
+  }
+  await updateRecord(1, "nested", '{"set": {"visit": {"ward": "B"}}}');
+  await updateRecord(0, "nested", '{"set": {"visit": {"ward": "A", "bed": 1}}}');
+  await updateRecord(0, "nested", '{"increment": {"visit.days": 2}, "add": {"visit.tags": ["a"]}}');
+  await updateRecord(2, "nested", '{"set": {"visit.bed": 2}}');
   await updateRecord(
     0,
     MARKUP_KEY,
@@ -152,24 +223,78 @@ test("the overview shows a split and its heal", async () => {
     MARKUP_KEY,
     '{"set": {"note": "plain", "id": 9223372036854775806, "a\\\\.b": 1}}',
   );
-  await updateRecord(0, "mixed", '{"increment": {"visits": 2}, "add": {"signs": ["fever"]}}');
+  await updateRecord(
+    0,
+    "mixed",
+    '{"increment": {"visits": 2}, "add": {"signs": ["cough", "fever"]}}',
+  );
   await updateRecord(1, "mixed", '{"set": {"visits": "many", "signs": "none"}}');
   await updateRecord(0, "case-3", '{"set": {"status": "open"}}');
+  contextBeforeHeal = (await readRecord("case-3")).context;
   await updateRecord(1, "case-3", '{"set": {"status": "closed"}}');
   for (const key of ["case-1", "case-2"]) {
-    await cluster.send(0, "DELETE", `${TABLE}/records/${key}`);
+    await cluster.send(0, "DELETE", `${TABLE}/records/${key}?overwrite=true`);
     await updateRecord(1, key, '{"set": {"status": "closed"}}');
   }
   await waitForRow(/^site1 down/);
   await cluster.run("dev heal");
   await waitForRow(/^site1 up/);
   await waitUntil(async () => {
-    assert.equal(JSON.parse(await cluster.send(0, "GET", `${TABLE}/conflicts`)).keys.length, 5);
+    assert.equal(JSON.parse(await cluster.send(0, "GET", `${TABLE}/conflicts`)).keys.length, 7);
+    assert.equal((await readRecord("three-way")).conflicts.ward.length, 3);
+    assert.equal(Object.keys((await readRecord("nested")).conflicts).length, 2);
   });
 });
 
-test("a chosen value is shown and written exactly, and markup stays text", async () => {
+test("a token with role read is offered no write", async () => {
   await openPage("Conflicts");
+  await clickButton("Sign out");
+  await signIn(await cluster.run("token create auditor --role read"));
+  for (const key of ["case-1", "three-way"]) {
+    await clickButton(key);
+    await waitForText(/needs a token with role write/);
+    assert.equal(await page.locator(".record button").count(), 0);
+  }
+  await assertAccessible();
+  await clickButton("Sign out");
+  await signIn(cluster.describe().token);
+});
+
+test("a failed read leaves no button of the previous record", async () => {
+  await clickButton("three-way");
+  await waitForText("Conflict in lab");
+  await page.route("**/multi-get", (route) => route.abort(), { times: 1 });
+  await clickButton("nested");
+  await waitForText("This record could not be read.");
+  assert.equal(await page.locator(".record button").count(), 0);
+});
+
+test("a double click resolves one three-way conflict, and not the next", async () => {
+  await clickButton("three-way");
+  await waitForText("Conflict in lab");
+  await assertAccessible();
+  await clickButton("Keep the lab from site1");
+  await page.getByText("Conflict in lab").waitFor({ state: "detached" });
+  await page.getByRole("button", { name: "Keep the ward from site1" }).hover();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await keepValue("ward", "site0");
+  await waitForText("6 keys");
+  assert.deepEqual((await readRecord("three-way")).fields, { lab: "lab1", ward: "ward0" });
+});
+
+test("a kept object keeps its sets, counters and inner conflict", async () => {
+  await clickButton("nested");
+  await keepValue("visit", "site0");
+  await updateRecord(0, "nested", '{"increment": {"visit.days": 1}, "add": {"visit.tags": ["b"]}}');
+  await keepValue("visit.bed", "site0");
+  await waitForText("5 keys");
+  assert.deepEqual((await readRecord("nested")).fields, {
+    visit: { bed: 1, days: 3, tags: ["a", "b"], ward: "A" },
+  });
+});
+
+test("a chosen value is shown and kept exactly, and markup stays text", async () => {
   await clickButton(MARKUP_KEY);
   for (const text of [`"${MARKUP}"`, "9223372036854775807", "9223372036854775806", "1.00"]) {
     await waitForText(text);
@@ -195,9 +320,10 @@ test("a chosen value is shown and written exactly, and markup stays text", async
   });
 });
 
-test("a kept counter and a kept set keep their types", async () => {
+test("a kept counter and a kept set keep their types, and a removed element stays removed", async () => {
   await clickButton("mixed");
   await keepValue("visits", "site0");
+  await updateRecord(0, "mixed", '{"remove": {"signs": ["cough"]}}');
   await keepValue("signs", "site0");
   await waitForText("3 keys");
   await updateRecord(0, "mixed", '{"increment": {"visits": 1}, "add": {"signs": ["rash"]}}');
@@ -208,7 +334,8 @@ test("a kept counter and a kept set keep their types", async () => {
 test("a choice does not replace a value that the page has not shown", async () => {
   await clickButton("case-3");
   await waitForRow(/^"open" site0/);
-  await updateRecord(0, "case-3", '{"set": {"status": "reopened"}}');
+  const update = { set: { status: "reopened" }, context: contextBeforeHeal };
+  await updateRecord(0, "case-3", JSON.stringify(update));
   await clickButton("Keep the status from site1");
   await waitForRow(/^"reopened" site0/);
   await page
@@ -224,10 +351,37 @@ test("a concurrently deleted record is kept or deleted", async () => {
   await clickButton("Keep the record");
   await waitForText("1 key");
   await clickButton("case-2");
+  await waitForText(/the edit from site1 at \d{4}-/);
   await clickButton("Delete the record");
+  await assertAccessible();
+  await clickButton("Cancel");
+  assert.notEqual(await readRecord("case-2"), null);
+  await clickButton("Delete the record");
+  await clickButton("Delete");
   await waitForText("0 keys");
   assert.match(await getRecord(0, "case-1"), /"deleted_concurrently":false/);
   assert.equal(await getRecord(0, "case-2"), '{"records":[null]}');
+});
+
+test("the list shows a new conflict, and a value that was replaced cannot be kept", async () => {
+  const { context } = await readRecord("case-4");
+  await updateRecord(0, "case-4", JSON.stringify({ set: { lab: "negative" }, context }));
+  await updateRecord(1, "case-4", JSON.stringify({ set: { lab: "positive" }, context }));
+  await clickButton("case-4");
+  await waitForText("Conflict in lab");
+  const record = await readRecord("case-4");
+  const discardedIds = record.conflicts.lab
+    .filter(({ site }) => site === "site1")
+    .map(({ id }) => id);
+  await updateRecord(
+    0,
+    "case-4",
+    JSON.stringify({ discard: { lab: discardedIds }, context: record.context }),
+  );
+  await keepValue("lab", "site1");
+  await waitForText(/^That value was changed meanwhile/);
+  await waitForRow(/^lab "negative"$/);
+  await waitForText("0 keys");
 });
 
 test("a limited token gets a clear error, and its revocation signs the user out", async () => {
@@ -236,18 +390,24 @@ test("a limited token gets a clear error, and its revocation signs the user out"
   await signIn(token);
   await waitForText(/\(forbidden\)$/);
   await cluster.run("token revoke dashboard");
-  await page.getByLabel("Token").waitFor();
+  await waitForText(/^You were signed out/);
   assert.equal(await page.evaluate("sessionStorage.length"), 0);
 });
 
 test("the overview shows a failed node, and says when it is out of date", async () => {
   await signIn(cluster.describe().token);
   await openPage("Overview");
+  await cluster.run("dev kill --site 2 --node 1");
+  await waitForRow(/^site2 up node 1 down/);
+  await waitForHeader(/^site0site2 degraded$/);
+  await assertAccessible();
   await cluster.run("dev kill --site 0 --node 2");
   await waitForRow(/^2 down/);
   await waitForText("degraded");
   await cluster.run("dev kill --site 0 --node 0");
   await waitForText(/^The status is out of date/);
+  await waitForHeader(/^no status$/);
+  await assertAccessible();
 });
 
 test("no request left the node or had a token or key in its URL, and no script failed", () => {

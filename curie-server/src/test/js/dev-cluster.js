@@ -1,19 +1,22 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { request } from "node:https";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { join, resolve } from "node:path";
+import { text as readText } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 const LAUNCHER = fileURLToPath(new URL("../../../../bin/curie", import.meta.url));
 
-/** A local cluster of real processes in a temporary directory. */
+/** A local cluster of real processes with TLS, in a temporary directory. */
 export class DevCluster {
   #directory = mkdtempSync(join(tmpdir(), "curie-console-"));
 
-  /** @returns {{token: string, sites: {nodes: {http: string}[]}[]}} */
+  /** @returns {{token: string, ca_certificate: string, sites: {nodes: {http: string}[]}[]}} */
   describe() {
     return JSON.parse(readFileSync(join(this.#directory, "cluster.json"), "utf8"));
   }
@@ -37,11 +40,18 @@ export class DevCluster {
    * @param {string} [body]
    */
   async send(site, method, path, body) {
-    const { token, sites } = this.describe();
-    const headers = { Authorization: `Bearer ${token}` };
-    const response = await fetch(sites[site].nodes[0].http + path, { method, headers, body });
-    const text = await response.text();
-    assert.equal(response.status, 200, `${method} ${path}: ${text}`);
+    const { token, ca_certificate: caFile, sites } = this.describe();
+    const options = {
+      method,
+      headers: { Authorization: `Bearer ${token}` },
+      ca: readFileSync(resolve(this.#directory, caFile)),
+    };
+    const [response] = await once(
+      request(sites[site].nodes[0].http + path, options).end(body),
+      "response",
+    );
+    const text = await readText(response);
+    assert.equal(response.statusCode, 200, `${method} ${path}: ${text}`);
     return text.trim();
   }
 }

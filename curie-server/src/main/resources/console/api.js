@@ -7,23 +7,29 @@ import { parseExactJson } from "./exact-json.js";
  *   disk_full: boolean, replica_count: number, leader_count: number | null}} NodeStatus
  * @typedef {{state: string, bytes?: number, percent?: number, remaining_s?: number | null}} CatchUp
  * @typedef {{site: string, link: string, lag_ms: number | null, sending_catch_up: boolean,
- *   catch_up: CatchUp | null}} PeerStatus
+ *   catch_up: CatchUp | null, down_nodes: number[] | null}} PeerStatus
  * @typedef {{site: string, state: string, coordinator: number | null, nodes: NodeStatus[],
- *   peers: PeerStatus[],
+ *   peers: PeerStatus[], awaiting_first_sync: boolean | null, token_role: string,
  *   partitions: {count: number, available_count: number | null, moving_count: number,
  *     backlog_bytes: number | null},
  *   scrub: {replica_mismatch_count: number, index_mismatch_count: number} | null}} Status
- * @typedef {{value: unknown, site: string, time: string}} ConflictValue
+ * @typedef {{value: unknown, site: string, time: string, id: string}} ConflictValue
  * @typedef {{key: string, fields: Record<string, unknown>,
  *   conflicts: Record<string, ConflictValue[]>, deleted_concurrently: boolean,
- *   context: string}} CurieRecord
+ *   surviving_edit?: {site: string, time: string}, context: string}} CurieRecord
  * @typedef {{name: string, fields: string[], state: string}} Index
- * @typedef {{keys: string[], cursor: string | null}} KeyPage
+ * @typedef {{keys: string[], cursor: string | null, indexing?: boolean}} KeyPage
  */
 
 const TOKEN_KEY = "curie-token";
 const TIMEOUT_MILLIS = 15_000;
 const PAGE_SIZE = 50;
+
+/** A node answers a status request within a second, even without its coordinator. */
+const POLL_TIMEOUT_MILLIS = 3000;
+
+/** @type {string | null} the token's role in the latest status */
+let tokenRole = null;
 
 export class ApiError extends Error {
   /** @param {{code: string, message: string}} error */
@@ -42,8 +48,9 @@ export function saveToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
-export function clearToken() {
-  sessionStorage.removeItem(TOKEN_KEY);
+/** Removes the token and all searches. */
+export function clearSession() {
+  sessionStorage.clear();
 }
 
 /**
@@ -53,7 +60,7 @@ export function clearToken() {
  */
 async function fetchText(path, options = {}) {
   const signal = AbortSignal.timeout(TIMEOUT_MILLIS);
-  const response = await fetch(path, { ...options, signal }).catch(() => {
+  const response = await fetch(path, { signal, ...options }).catch(() => {
     throw new Error(`${location.host} did not respond`);
   });
   const text = await response.text();
@@ -67,8 +74,9 @@ async function fetchText(path, options = {}) {
  * Sends a GET, or a POST if there is a `body`.
  * @param {string} path
  * @param {object} [body]
+ * @param {RequestInit} options
  */
-function fetchAuthorized(path, body) {
+function fetchAuthorized(path, body, options = {}) {
   const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
   if (!/^[!-~]+$/.test(token)) {
     throw new ApiError({ code: "unauthenticated", message: "the token is malformed" });
@@ -76,7 +84,7 @@ function fetchAuthorized(path, body) {
   const headers = { Authorization: `Bearer ${token}` };
   return fetchText(
     path,
-    body ? { method: "POST", headers, body: JSON.stringify(body) } : { headers },
+    body ? { method: "POST", headers, body: JSON.stringify(body) } : { ...options, headers },
   );
 }
 
@@ -95,12 +103,19 @@ function formatPageQuery(cursor) {
 }
 
 export function fetchMetrics() {
-  return fetchText("/metrics");
+  return fetchText("/metrics", { signal: AbortSignal.timeout(POLL_TIMEOUT_MILLIS) });
 }
 
 /** @returns {Promise<Status>} */
 export async function fetchStatus() {
-  return JSON.parse(await fetchAuthorized("/v1/status"));
+  const signal = AbortSignal.timeout(POLL_TIMEOUT_MILLIS);
+  const status = JSON.parse(await fetchAuthorized("/v1/status", undefined, { signal }));
+  tokenRole = status.token_role;
+  return status;
+}
+
+export async function canWrite() {
+  return ["write", "admin"].includes(tokenRole ?? (await fetchStatus()).token_role);
 }
 
 export async function listTables() {

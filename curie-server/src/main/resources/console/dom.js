@@ -95,7 +95,7 @@ export function createLabel(text, control) {
 
 /**
  * @param {Child} label
- * @param {() => Promise<void>} action
+ * @param {() => Promise<unknown>} action
  */
 export function createButton(label, action) {
   const button = createElement("button", { type: "button" }, label);
@@ -104,8 +104,51 @@ export function createButton(label, action) {
 }
 
 /**
+ * Keeps the second click of a double click from a button that the first one put under the pointer.
+ * @param {HTMLElement} container
+ */
+export function ignoreRepeatedClicks(container) {
+  const filterClick = (/** @type {MouseEvent} */ event) => {
+    if (event.detail > 1) {
+      event.preventDefault();
+      event.stopPropagation();
+    }
+  };
+  container.addEventListener("click", filterClick, { capture: true });
+}
+
+/**
+ * Asks `question` in a modal dialog whose default is Cancel.
+ * @param {string} actionLabel
+ * @param {Child[]} question
+ * @returns {Promise<boolean>}
+ */
+export function confirmAction(actionLabel, ...question) {
+  const dialog = createElement(
+    "dialog",
+    { class: "card", "aria-label": actionLabel },
+    createElement("p", {}, ...question),
+    createElement(
+      "form",
+      { method: "dialog", class: "controls" },
+      createElement("button", {}, "Cancel"),
+      createElement("button", { value: "confirmed", class: "bad" }, actionLabel),
+    ),
+  );
+  ignoreRepeatedClicks(dialog);
+  getElement("#page").append(dialog);
+  dialog.showModal();
+  return new Promise((resolve) => {
+    dialog.addEventListener("close", () => {
+      dialog.remove();
+      resolve(dialog.returnValue === "confirmed");
+    });
+  });
+}
+
+/**
  * Runs a user's action, and shows its failure at the top of the page.
- * @param {() => Promise<void>} action
+ * @param {() => Promise<unknown>} action
  */
 export async function runAction(action) {
   const banner = getElement("#error");

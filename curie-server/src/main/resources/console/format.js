@@ -12,6 +12,8 @@ const CLASSES_BY_STATE = {
   healthy: "good",
   up: "good",
   degraded: "warning",
+  catching_up: "warning",
+  retired: "muted",
   one_way: "warning",
   unknown: "muted",
 };
@@ -52,7 +54,14 @@ export function getStateClass(state) {
   return CLASSES_BY_STATE[state] ?? "bad";
 }
 
-/** @param {string} state of a site, node or link */
-export function createBadge(state) {
-  return createElement("span", { class: `badge ${getStateClass(state)}` }, formatState(state));
+/**
+ * @param {string} state of a site, node or link
+ * @param {string} prefix
+ */
+export function createBadge(state, prefix = "") {
+  return createElement(
+    "span",
+    { class: `badge ${getStateClass(state)}` },
+    prefix + formatState(state),
+  );
 }

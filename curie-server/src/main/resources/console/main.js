@@ -1,14 +1,16 @@
 /** Signs the user in, switches between the pages and polls the status. */
 
-import { ApiError, clearToken, fetchMetrics, fetchStatus, hasToken, saveToken } from "./api.js";
+import { ApiError, clearSession, fetchMetrics, fetchStatus, hasToken, saveToken } from "./api.js";
 import { createElement, getElement, runAction, setContent } from "./dom.js";
 import { isExactJsonSupported } from "./exact-json.js";
 import { createBadge } from "./format.js";
 import { Overview } from "./overview.js";
+import { createSiteSummary } from "./site-summary.js";
 import { createConflictsPage, createRecordsPage } from "./table-pages.js";
 import { Traffic } from "./traffic.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
+const SIGN_OUT_REASON_KEY = "curie-sign-out-reason";
 
 const overview = new Overview();
 const traffic = new Traffic();
@@ -36,17 +38,16 @@ async function pollStatus() {
     const [status, metrics] = await Promise.all([fetchStatus(), fetchMetrics()]);
     traffic.addScrape(metrics, performance.now());
     overview.update(status, traffic.samples);
-    setContent(
-      getElement("#site-summary"),
-      createElement("span", {}, `${status.site} `, createBadge(status.state)),
-    );
+    setContent(getElement("#site-summary"), createSiteSummary(status));
     banner.replaceChildren();
   } catch (error) {
     if (error instanceof ApiError && error.code === "unauthenticated") {
-      signOut();
+      signOut("You were signed out, because your token has expired or was revoked.");
       return;
     }
     const reason = error instanceof Error ? error.message : error;
+    overview.markStale();
+    setContent(getElement("#site-summary"), createBadge("no_status"));
     setContent(banner, new Text(`The status is out of date: ${reason}`));
   }
   setTimeout(pollStatus, POLL_INTERVAL_MILLIS);
@@ -56,7 +57,7 @@ function startSession() {
   getElement("#sign-in").hidden = true;
   getElement("nav").hidden = false;
   getElement("#sign-out").hidden = false;
-  addEventListener("hashchange", () => runAction(showPage));
+  addEventListener("popstate", () => runAction(showPage));
   runAction(showPage);
   pollStatus();
 }
@@ -68,19 +69,23 @@ async function signIn() {
   try {
     await fetchStatus();
   } catch (error) {
-    clearToken();
+    clearSession();
     throw error;
   }
   startSession();
 }
 
-/** Reloading drops every record that the page holds. */
-function signOut() {
-  clearToken();
+/**
+ * Reloading drops every record that the page holds.
+ * @param {string} reason shown above the sign-in form
+ */
+function signOut(reason) {
+  clearSession();
+  sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
   location.reload();
 }
 
-getElement("#sign-out").addEventListener("click", signOut);
+getElement("#sign-out").addEventListener("click", () => signOut(""));
 getElement("#sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   runAction(signIn);
@@ -91,6 +96,8 @@ if (!isExactJsonSupported) {
 } else if (hasToken()) {
   startSession();
 } else {
+  getElement("#error").textContent = sessionStorage.getItem(SIGN_OUT_REASON_KEY);
+  clearSession();
   getElement("#sign-in").hidden = false;
   getElement("#token").focus();
 }

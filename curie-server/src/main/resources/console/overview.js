@@ -38,11 +38,17 @@ export class Overview {
     ),
   );
 
+  /** Removes the colors of the states until the next update. */
+  markStale() {
+    this.element.classList.add("stale");
+  }
+
   /**
    * @param {Status} status
    * @param {import("./traffic.js").Sample[]} samples
    */
   update(status, samples) {
+    this.element.classList.remove("stale");
     setContent(this.#summary, createSummary(status));
     setContent(this.#map, createSiteMap(status));
     setContent(this.#links, createLinkTable(status));
@@ -71,14 +77,25 @@ function createSummary({ nodes, peers, partitions, scrub }) {
 /** @param {Status} status */
 function createLinkTable({ peers }) {
   return createTable(
-    ["Site", "Link", "Lag", "Catch-up"],
+    ["Site", "Link", "Nodes", "Lag", "Catch-up"],
     peers.map((peer) => [
       peer.site,
       createBadge(peer.link),
+      describeDownNodes(peer.down_nodes),
       formatDuration(peer.lag_ms),
       describeCatchUp(peer),
     ]),
   );
+}
+
+/** @param {number[] | null} nodeIds */
+function describeDownNodes(nodeIds) {
+  if (nodeIds === null) {
+    return UNKNOWN;
+  }
+  return nodeIds.length === 0
+    ? createBadge("up", "all ")
+    : createBadge("down", `${nodeIds.length === 1 ? "node" : "nodes"} ${nodeIds.join(", ")} `);
 }
 
 /** @param {import("./api.js").PeerStatus} peer */

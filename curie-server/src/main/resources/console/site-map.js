@@ -23,7 +23,11 @@ export function createSiteMap(status) {
         { x: x / 2, y: y / 2 },
         peer.link === "up" ? lag : `${formatState(peer.link)}, ${lag}`,
       ),
-      ...createSiteBox(peer.site, x, y),
+      createSvgElement(
+        "g",
+        peer.down_nodes?.length ? { class: "warning" } : {},
+        ...createSiteBox(peer.site, x, y),
+      ),
     );
   });
   return createSvgElement(

@@ -11,11 +11,9 @@ import {
 import { createCard, createElement, createLabel, runAction } from "./dom.js";
 import { parseExactJson } from "./exact-json.js";
 import { KeyBrowser } from "./key-browser.js";
+import { getViewState, pushViewState, replaceViewState } from "./view-state.js";
 
 /** @typedef {import("./api.js").Index} Index */
-
-/** The user's last choice, which both pages share. */
-let selectedTable = "";
 
 export function createConflictsPage() {
   return createTablePage(async (table, _controls, results) => {
@@ -23,10 +21,10 @@ export function createConflictsPage() {
       table,
       "Unresolved conflicts",
       (cursor) => listConflicts(table, cursor),
-      { removesResolvedKeys: true },
+      { isLive: true },
     );
     results.replaceChildren(browser.element);
-    await browser.loadPage();
+    await browser.load();
   });
 }
 
@@ -51,24 +49,28 @@ export function createRecordsPage() {
     );
     /** @type {() => Index | undefined} */
     const getIndex = () => indexes[indexSelect.selectedIndex - 1];
-    const showFilters = () =>
+    const showFilters = (/** @type {string[]} */ texts) =>
       filters.replaceChildren(
-        ...(getIndex()?.fields ?? ["Key"]).map((name) => createFilter(name, getIndex())),
+        ...(getIndex()?.fields ?? ["Key"]).map((name, position) =>
+          createFilter(name, getIndex(), texts[position] ?? ""),
+        ),
       );
+    const getTexts = () => [...filters.querySelectorAll("input")].map((input) => input.value);
     const search = () => {
-      const texts = [...filters.querySelectorAll("input")].map((input) => input.value);
       const index = getIndex();
-      return index
-        ? searchIndex(table, index, texts, results)
-        : searchKey(table, texts[0], results);
+      return index ? searchIndex(table, index, getTexts(), results) : listRecords(table, results);
     };
-    indexSelect.addEventListener("change", showFilters);
+    indexSelect.addEventListener("change", () => showFilters([]));
     form.addEventListener("submit", (event) => {
       event.preventDefault();
+      const [index, texts] = [getIndex()?.name, getTexts()];
+      pushViewState({ table, index, texts, key: index ? undefined : texts[0] });
       runAction(search);
     });
     controls.replaceChildren(form);
-    showFilters();
+    const state = getViewState();
+    indexSelect.selectedIndex = 1 + indexes.findIndex(({ name }) => name === state.index);
+    showFilters(getIndex()?.name === state.index ? (state.texts ?? []) : []);
     await search();
   });
 }
@@ -83,12 +85,11 @@ async function createTablePage(showTable) {
     return createCard("No tables", "Create one with curie table create.");
   }
   const select = createElement("select", {}, ...tables.map((table) => new Option(table)));
-  select.selectedIndex = Math.max(0, tables.indexOf(selectedTable));
+  select.selectedIndex = Math.max(0, tables.indexOf(getViewState().table));
   const label = createLabel("Table", select);
   const toolbar = createElement("div", { class: "card controls" }, label);
   const page = createElement("div", { class: "stack" }, toolbar);
   const showSelectedTable = () => {
-    selectedTable = select.value;
     // New containers keep a late response for the previous table out of the page.
     const controls = createElement("div", { class: "controls" });
     const results = createElement("div");
@@ -96,9 +97,14 @@ async function createTablePage(showTable) {
     toolbar.nextSibling?.remove();
     label.after(controls);
     toolbar.after(results);
-    runAction(() => showTable(selectedTable, controls, results));
+    runAction(() => showTable(select.value, controls, results));
   };
-  select.addEventListener("change", showSelectedTable);
+  select.addEventListener("change", () => {
+    pushViewState({ table: select.value });
+    showSelectedTable();
+  });
+  const state = getViewState();
+  replaceViewState(state.table === select.value ? state : { table: select.value });
   showSelectedTable();
   return page;
 }
@@ -106,22 +112,21 @@ async function createTablePage(showTable) {
 /**
  * @param {string} name
  * @param {Index | undefined} index
+ * @param {string} value
  */
-function createFilter(name, index) {
+function createFilter(name, index, value) {
   const placeholder = index ? "text, or =JSON" : "all records";
-  return createLabel(name, createElement("input", { placeholder, autocomplete: "off" }));
+  return createLabel(name, createElement("input", { placeholder, value, autocomplete: "off" }));
 }
 
 /**
- * Shows the record `key`, or lists all records if `key` is empty.
  * @param {string} table
- * @param {string} key
  * @param {Element} results
  */
-async function searchKey(table, key, results) {
+async function listRecords(table, results) {
   const browser = new KeyBrowser(table, "All records", (cursor) => scanKeys(table, cursor));
   results.replaceChildren(browser.element);
-  await Promise.all([browser.loadPage(), key && browser.selectKey(key)]);
+  await browser.load();
 }
 
 /**
@@ -143,7 +148,7 @@ async function searchIndex(table, index, texts, results) {
     queryKeys(table, index.name, where, cursor),
   );
   placeholder.replaceWith(browser.element);
-  await browser.loadPage();
+  await browser.load();
 }
 
 /**
