@@ -337,6 +337,7 @@ final class TransferTest {
     Path file =
         Files.writeString(directory.resolve("generated." + format), lines.replace('/', '\n'));
     String command = "import generated-" + format + " --generate-keys r -t n=number ";
+    execute(command + file + " --dry-run --skip mistyped").assertFailure(2, "names mistyped");
     execute(command + file).assertFailure(2, "not a number");
     Path rejects = Path.of(file + ".rejected." + format);
     Files.writeString(rejects, Files.readString(rejects).replace("\"one\"", "2"));

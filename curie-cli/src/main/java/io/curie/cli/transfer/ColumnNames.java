@@ -7,6 +7,9 @@ import java.util.regex.Pattern;
 
 /** Interprets the titles that people give to columns. */
 final class ColumnNames {
+  /** Options name an untitled column by this prefix and its number. */
+  static final String UNTITLED_PREFIX = "column";
+
   private static final Pattern SPACES = Pattern.compile("[\\s\\h]+");
 
   /** A dot between digits, as in {@code PM2.5}, is neither punctuation nor a separator. */

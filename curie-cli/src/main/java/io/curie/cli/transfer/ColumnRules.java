@@ -33,6 +33,9 @@ final class ColumnRules {
       @Nullable ColumnType type,
       Set<String> missingMarkers) {}
 
+  /** The parts of a title such as {@code age:number}. */
+  record Title(String name, @Nullable ColumnType type) {}
+
   private record Declaration(String name, ColumnType type) {}
 
   private final ColumnOptions options;
@@ -109,8 +112,14 @@ final class ColumnRules {
     return optionsByName;
   }
 
-  /** Returns the type that {@code declaration} names, or null if it names none. */
-  @Nullable ColumnType findType(String declaration) {
+  Title parseTitle(String title) {
+    int colonIndex =
+        title.lastIndexOf(':', title.endsWith(")") ? title.lastIndexOf('(') : title.length());
+    ColumnType type = colonIndex < 0 ? null : findType(title.substring(colonIndex + 1));
+    return new Title(type == null ? title : title.substring(0, colonIndex), type);
+  }
+
+  private @Nullable ColumnType findType(String declaration) {
     return ColumnType.find(declaration, options.firstYear());
   }
 

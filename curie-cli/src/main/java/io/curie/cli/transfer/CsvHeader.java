@@ -133,20 +133,19 @@ final class CsvHeader {
   }
 
   private void addColumn(int index) {
-    String title = titles.get(index);
-    int colonIndex =
-        title.lastIndexOf(':', title.endsWith(")") ? title.lastIndexOf('(') : title.length());
-    ColumnType titleType = colonIndex < 0 ? null : rules.findType(title.substring(colonIndex + 1));
-    String name = titleType == null ? title : title.substring(0, colonIndex);
+    ColumnRules.Title title = rules.parseTitle(titles.get(index));
+    ColumnType titleType = title.type();
+    String name = title.name();
     ColumnRules.Rule rule = rules.getRule(name);
     matchKeys.add(getMatchKey(name));
     List<String> keyNames = rules.getKeyNames();
-    if (keyNames.size() == 1 && ColumnNames.isSameName(title, keyNames.getFirst())) {
+    if (keyNames.size() == 1
+        && ColumnNames.isSameName(name, keyNames.getFirst())
+        && (titleType == null || !isExport())) {
       var column = new Column(index, FieldPath.of(name), ColumnType.STRING, rule.missingMarkers());
-      if (columnsByName.put(getMatchKey(title), column) != null) {
+      if (columnsByName.put(getMatchKey(name), column) != null) {
         throw createDuplicateError(index);
       }
-      matchKeys.add(getMatchKey(title));
     } else if (rule.isSkipped()) {
       skipColumn(name, titleType != null, rule);
     } else {

@@ -18,6 +18,7 @@ final class CsvReader implements RowReader {
   private final int skippedLineCount;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
+  private final List<String> headerCells;
   private final CsvHeader header;
   private final CsvRowParser rowParser;
   private long rowCount;
@@ -31,7 +32,14 @@ final class CsvReader implements RowReader {
     }
     parser = headerLine.format().parse(input.getReader());
     records = parser.iterator();
-    List<String> titles = Objects.requireNonNull(readCells(headerLine.number()));
+    headerCells = Objects.requireNonNull(readCells(headerLine.number()));
+    List<String> titles = new ArrayList<>(headerCells);
+    for (int index = 0; index < titles.size(); index++) {
+      String name = ColumnNames.UNTITLED_PREFIX + (index + 1);
+      if (titles.get(index).isBlank() && rules.getOptionsByName().containsKey(name)) {
+        titles.set(index, name);
+      }
+    }
     try {
       header = new CsvHeader(titles, rules);
     } catch (IllegalArgumentException e) {
@@ -50,7 +58,7 @@ final class CsvReader implements RowReader {
         return null;
       }
       if (cells.stream().allMatch(cell -> CsvText.stripPadding(cell).isEmpty())
-          || cells.equals(header.getTitles())) {
+          || cells.equals(headerCells)) {
         continue;
       }
       long rowNumber = ++rowCount;

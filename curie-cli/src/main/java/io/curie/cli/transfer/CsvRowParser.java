@@ -92,10 +92,13 @@ final class CsvRowParser {
     };
   }
 
-  /** Returns null if the cell has no value. An export's cells are exact, padding included. */
+  /** Returns null if the cell has no value. An exported row's cells are exact, padding included. */
   private @Nullable TypedValue parseCell(Column column, List<String> cells) {
     String cell = cells.get(column.index());
-    String text = isExport ? cell : CsvText.stripPadding(cell);
+    boolean isAddedRow =
+        header.getReservedIndex(RowBaseline.NAME) >= 0
+            && getReservedCell(RowBaseline.NAME, cells).isEmpty();
+    String text = isExport && !isAddedRow ? cell : CsvText.stripPadding(cell);
     try {
       return text.isEmpty() || column.missingMarkers().contains(text)
           ? null
@@ -131,7 +134,7 @@ final class CsvRowParser {
     for (int index = 0; index < cells.size(); index++) {
       if (!header.isTitled(index) && !CsvText.stripPadding(cells.get(index)).isEmpty()) {
         throw CurieException.invalidRequest(
-            "cell %d has no column name; name the column, or quote values that contain the separator"
+            "cell %d has no column name; name the column, set --skip column%1$d, or quote values that contain the separator"
                 .formatted(index + 1));
       }
     }

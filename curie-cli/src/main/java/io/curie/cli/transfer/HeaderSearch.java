@@ -33,8 +33,12 @@ final class HeaderSearch {
   /** Returns the header without consuming {@code input}. */
   static Line findHeader(TextInput input, ColumnRules rules) throws IOException {
     List<String> texts = peekLines(input.getReader());
-    Collection<String> names =
-        rules.getKeyNames().isEmpty() ? rules.getOptionsByName().keySet() : rules.getKeyNames();
+    List<String> names =
+        new ArrayList<>(
+            rules.getKeyNames().isEmpty()
+                ? rules.getOptionsByName().keySet()
+                : rules.getKeyNames());
+    names.removeIf(name -> name.matches(ColumnNames.UNTITLED_PREFIX + "[0-9]+"));
     List<Line> candidates = new ArrayList<>();
     for (String separator : SEPARATORS) {
       CSVFormat format =
@@ -48,7 +52,7 @@ final class HeaderSearch {
         lines.add(new Line(lines.size() + 1, format, splitLine(text, format)));
       }
       lines.stream()
-          .filter(names.isEmpty() ? createWidthTest(lines) : createNameTest(names))
+          .filter(names.isEmpty() ? createWidthTest(lines) : createNameTest(names, rules))
           .findFirst()
           .ifPresent(candidates::add);
     }
@@ -83,11 +87,14 @@ final class HeaderSearch {
             .count();
   }
 
-  private static Predicate<Line> createNameTest(Collection<String> names) {
+  private static Predicate<Line> createNameTest(Collection<String> names, ColumnRules rules) {
     Set<String> matchKeys =
         names.stream().map(ColumnNames::getMatchKey).collect(Collectors.toSet());
     return line ->
-        line.cells().stream().map(ColumnNames::getMatchKey).anyMatch(matchKeys::contains);
+        line.cells().stream()
+            .map(cell -> rules.parseTitle(cell).name())
+            .map(ColumnNames::getMatchKey)
+            .anyMatch(matchKeys::contains);
   }
 
   /**

@@ -81,6 +81,12 @@ public final class Importer {
         checkpointFile.save(start, rejects);
         var run = new Run(input, reader, rejects, start, saved != null);
         run.writeRows(batchCount);
+        reader
+            .listUnusedNames()
+            .forEach(
+                name ->
+                    progress.printRemark(
+                        "an option names " + name + ", but no row has that member"));
         rejects.sync();
         checkpointFile.delete();
         return run.counts;

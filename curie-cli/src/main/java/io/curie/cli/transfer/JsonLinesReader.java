@@ -67,6 +67,11 @@ final class JsonLinesReader implements RowReader {
   }
 
   @Override
+  public List<String> listUnusedNames() {
+    return mapper.listUnusedNames();
+  }
+
+  @Override
   public String formatRejectsHeader() {
     return "";
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,13 +27,21 @@ final class MemberMapper {
 
   private final ColumnRules rules;
   private final LoadingCache<FieldPath, Mapping> mappings;
+  private final Set<String> unusedNames = new ConcurrentSkipListSet<>();
 
   MemberMapper(ColumnRules rules) {
+    unusedNames.addAll(rules.getOptionsByName().keySet());
+    rules.getKeyNames().forEach(unusedNames::remove);
     this.rules = rules;
     mappings =
         CacheBuilder.newBuilder()
             .maximumSize(MAX_CACHED_PATH_COUNT)
             .build(CacheLoader.from(this::createMapping));
+  }
+
+  /** Returns the names in the options that no member has had so far. */
+  List<String> listUnusedNames() {
+    return List.copyOf(unusedNames);
   }
 
   boolean isSkippedOrRenamed(FieldPath path) {
@@ -97,6 +106,7 @@ final class MemberMapper {
     FieldPath target = path;
     for (FieldPath prefix : FieldPaths.listPrefixes(path)) {
       ColumnRules.Rule rule = rules.getRule(prefix.toString());
+      markUsed(prefix);
       if (rule.isSkipped()) {
         return new Mapping(null, null, Set.of());
       }
@@ -107,6 +117,11 @@ final class MemberMapper {
       }
     }
     ColumnRules.Rule rule = rules.getRule(path.toString());
+    markUsed(target);
     return new Mapping(target, rule.type(), rule.missingMarkers());
+  }
+
+  private void markUsed(FieldPath path) {
+    unusedNames.removeIf(name -> ColumnNames.isSameName(name, path.toString()));
   }
 }

@@ -151,7 +151,7 @@ final class RowMerge {
                 + path
                 + (policy.mode() == Mode.RESTORE
                     ? ""
-                    : "; correct the key, edit an export, or set --overwrite"));
+                    : "; correct the key, edit a new export, or set --overwrite to replace it unread"));
       }
     }
     writtenFields.putAll(field);

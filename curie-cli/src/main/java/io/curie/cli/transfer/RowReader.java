@@ -1,6 +1,7 @@
 package io.curie.cli.transfer;
 
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of one file, and formats rejected ones so that it can read them again. */
@@ -15,6 +16,11 @@ interface RowReader {
    * @throws IllegalArgumentException if the rest of the file cannot be split into rows
    */
   Row.@Nullable Unparsed readRow(long afterLineNumber) throws IOException;
+
+  /** Returns the names in the options that none of the parsed rows had. */
+  default List<String> listUnusedNames() {
+    return List.of();
+  }
 
   /** Returns the text that precedes the first rejected row. */
   String formatRejectsHeader();

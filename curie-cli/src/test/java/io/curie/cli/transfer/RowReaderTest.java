@@ -246,6 +246,16 @@ final class RowReaderTest {
         .containsExactly(expected.formatted(1), expected.formatted(2));
   }
 
+  @Test
+  void untitledColumnIsNamedByItsNumber() throws IOException {
+    byte[] bytes = ",id:string,sex\n7,k,f".getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, bytes, "--key", "id").getFirst()).contains("--skip column1");
+    assertThat(readRows(Format.CSV, bytes, "--key", "id", "--skip", "column1"))
+        .containsExactly("{\"key\":\"k\",\"fields\":{\"sex\":\"f\"}}");
+    assertThat(readRows(Format.CSV, bytes, "--key", "column1", "--skip", "id"))
+        .containsExactly("{\"key\":\"7\",\"fields\":{\"sex\":\"f\"}}");
+  }
+
   /** Returns each row as its record in JSON, or as its line number and error. */
   private static List<String> readRows(Format format, byte[] bytes, String... arguments)
       throws IOException {
