@@ -1,0 +1,9 @@
+# Open problems
+
+## Disks and misconfigured nodes
+
+- With one replica full and lagging and another down, a new leader serves reads but never becomes ready. Writes then fail with
+  `no_quorum` instead of `disk_full`, and the status may show `no_coordinator`, which hides the full disk.
+- In that state, reads stop if the healthy node [restarts with uncommitted entries](damaged-replicas.md#a-full-follower-blocked-reads).
+- After a power loss, the [end mark](log-tail.md#what-remains) is up to 200 ms behind.
+- [Two processes of one node](bad-nodes.md#what-remains) that start together can each be accepted by another peer.
