@@ -8,6 +8,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,8 @@ final class StatusCollector implements MultiCollector {
             "Partitions that receive a full sync from the peer site",
             peers,
             peerLabels,
-            item -> findNumber(item, "catch_up.full_sync_count", 1)),
+            item ->
+                Objects.requireNonNullElse(findNumber(item, "catch_up.full_sync_count", 1), 0.0)),
         createGauge(
             "replication_link_up",
             "Whether the link works in both directions",
