@@ -30,9 +30,9 @@ final class ConflictResolver {
     this.delta = delta;
   }
 
-  static void discardValues(FieldEdit.Discard discard, EntryReader reader, DeltaBuilder delta) {
+  static void discardValues(FieldEdit.Discard discard, HiddenObjects hiddenObjects, DeltaBuilder delta) {
     byte[] path = EntryKey.encodePath(discard.path());
-    List<Entry> entries = Field.removeHidden(reader.list(path), Field.findHiddenDots(reader, path));
+    List<Entry> entries = hiddenObjects.listVisibleEntries(path);
     if (!entries.isEmpty()) {
       new ConflictResolver(delta)
           .discardValues(new Field(entries, path.length), new HashSet<>(discard.ids()));
@@ -64,7 +64,7 @@ final class ConflictResolver {
               field.entries(), entry -> entry.getKindAt(field.pathLength()) == EntryKey.CHILD));
     }
     if (discarded.getFirst().getId().equals(groups.getFirst().getFirst().getId())) {
-      kept.stream().filter(this::isObserved).findFirst().ifPresent(this::renewValue);
+      kept.stream().filter(this::isObserved).findFirst().map(value -> value.getKind() == EntryKey.MARKER ? ConcurrentObjects.of(field).addShared(value) : value).ifPresent(this::renewValue);
     }
     clearRemovedEntries();
   }

@@ -138,7 +138,7 @@ public final class CrdtRecord {
    *
    * @param fields the fields that the read returns, or null for all
    */
-  public ReadContext getContext(VersionVector sequences, @Nullable List<FieldPath> fields) {
+  public ReadContext getContext(VersionVector sequences, @Nullable Projection fields) {
     Summary summary = getSummary();
     List<Entry> counterEntries =
         summary.totalCount() == 0
@@ -172,7 +172,7 @@ public final class CrdtRecord {
    * @param fields the fields to include, or null for all
    * @param siteNames the name of each site, by its index
    */
-  public byte[] render(@Nullable List<FieldPath> fields, List<String> siteNames) {
+  public byte[] render(@Nullable Projection fields, List<String> siteNames) {
     EntryReader entries = openReader();
     var renderer = new Renderer(fields == null ? getSizeBytes() : 0, hasConflicts());
     if (fields == null) {

@@ -1,4 +1,7 @@
 package io.curie.crdt;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.nio.ByteBuffer;
 
 import io.curie.protocol.FieldPath;
 import java.util.ArrayList;
@@ -19,8 +22,7 @@ import java.util.Set;
 record Field(List<Entry> entries, int pathLength) {
   private static final Comparator<Entry> BY_STAMP =
       (left, right) -> left.stamp().compareTo(right.stamp());
-  private static final Comparator<Entry> BY_DESCENDING_STAMP =
-      (left, right) -> right.stamp().compareTo(left.stamp());
+  
 
   /** Returns the displayed kind; a map without a marker has the kind CHILD. */
   int getKind() {
@@ -42,14 +44,16 @@ record Field(List<Entry> entries, int pathLength) {
         : Collections.max(Entries.filter(entries, entry -> !entry.isFloor()), BY_STAMP).stamp();
   }
 
-  /** Returns the first of {@link #listValues}. */
+  /** Returns the whole of the value that is first in display order. */
   Field getDisplayedValue() {
     if (isSingleValued()) {
       return this;
     }
-    return getKind() == EntryKey.REGISTER
-        ? new Field(List.of(Collections.max(entries, BY_STAMP)), pathLength)
-        : listValues().getFirst();
+    return switch (getKind()) {
+      case EntryKey.REGISTER -> new Field(List.of(Collections.max(entries, BY_STAMP)), pathLength);
+      case EntryKey.ELEMENT, EntryKey.COUNTER -> new Field(selectKind(getKind()), pathLength);
+      default -> ConcurrentObjects.of(this).getDisplayedValue();
+    };
   }
 
   /** Returns whether a displayed descendant of this single-valued map has several values. */
@@ -65,22 +69,35 @@ record Field(List<Entry> entries, int pathLength) {
     return false;
   }
 
-  /** Returns {@link #listValues} without those that equal an earlier one. */
+  /** Returns the first of each group of {@link #groupValues}. */
   List<Field> listDistinctValues() {
     return groupValues().stream().map(List::getFirst).toList();
   }
 
-  /** Returns {@link #listValues} in groups of equal values. */
+  /**
+   * Returns one single-valued field per concurrent value, in groups of equal values and in display
+   * order: maps, the set, the counter, then registers, and within a type the highest stamp first.
+   * A whole-object write has only its own entries here; see {@link ConcurrentObjects}.
+   */
   List<List<Field>> groupValues() {
-    List<List<Field>> groups = new ArrayList<>();
-    for (Field value : listValues()) {
-      groups.stream()
-          .filter(group -> value.hasSameValue(group.getFirst()))
-          .findFirst()
-          .ifPresentOrElse(
-              group -> group.add(value), () -> groups.add(new ArrayList<>(List.of(value))));
+    Map<Object, List<Field>> groups = new LinkedHashMap<>();
+    if (isMap()) {
+      var maps = ConcurrentObjects.of(this);
+      var digest = MapDigest.relativeTo(maps.shared());
+      maps.objects().forEach(object -> addToGroup(groups, digest.hashWith(object), object.entries));
+      if (maps.objects().isEmpty()) {
+        addToGroup(groups, EntryKey.CHILD, maps.shared().entries);
+      }
     }
-    return groups;
+    addToGroup(groups, EntryKey.ELEMENT, selectKind(EntryKey.ELEMENT));
+    addToGroup(groups, EntryKey.COUNTER, selectKind(EntryKey.COUNTER));
+    List<Entry> registers = selectKind(EntryKey.REGISTER);
+    registers.sort(BY_STAMP.reversed());
+    for (Entry register : registers) {
+      int valueOffset = register.offset() + register.keyLength();
+      addToGroup(groups, ByteBuffer.wrap(register.bytes(), valueOffset, register.valueLength()), List.of(register));
+    }
+    return List.copyOf(groups.values());
   }
 
   /** Returns the name of a single value among those of its field, which all sites agree on. */
@@ -92,14 +109,7 @@ record Field(List<Entry> entries, int pathLength) {
     return HexFormat.of().toHexDigits(Summary.hashId(dot.actor(), dot.sequence(), 0));
   }
 
-  private boolean hasSameValue(Field other) {
-    if (getKind() != other.getKind()) {
-      return false;
-    }
-    return getKind() == EntryKey.REGISTER
-        ? entries.getFirst().hasSameValue(other.entries.getFirst())
-        : Arrays.equals(Renderer.encodeValue(this), Renderer.encodeValue(other));
-  }
+  
 
   boolean isSingleValued() {
     if (entries.size() == 1) {
@@ -114,36 +124,7 @@ record Field(List<Entry> entries, int pathLength) {
     };
   }
 
-  /**
-   * Returns one single-valued field per concurrent value, in display order: maps, the set, the
-   * counter, then registers, and within a type the highest stamp first. Each whole-object write is
-   * one map, which also has the leaves that were written individually.
-   */
-  private List<Field> listValues() {
-    List<Field> values = new ArrayList<>();
-    if (getKind() != EntryKey.REGISTER) {
-      addContainerValues(values);
-    }
-    List<Entry> registers = selectKinds(EntryKey.REGISTER, EntryKey.REGISTER);
-    registers.sort(BY_DESCENDING_STAMP);
-    registers.forEach(register -> addValue(values, List.of(register)));
-    return values;
-  }
-
-  private void addContainerValues(List<Field> values) {
-    List<Entry> markers = selectKinds(EntryKey.MARKER, EntryKey.MARKER);
-    List<Entry> mapEntries = selectKinds(EntryKey.MARKER, EntryKey.CHILD);
-    markers.sort(BY_DESCENDING_STAMP);
-    for (Entry marker : markers) {
-      Set<Dot> otherDots = getOtherDots(markers, marker);
-      addValue(values, removeHidden(mapEntries, otherDots));
-    }
-    if (markers.isEmpty()) {
-      addValue(values, mapEntries);
-    }
-    addValue(values, selectKinds(EntryKey.ELEMENT, EntryKey.ELEMENT));
-    addValue(values, selectKinds(EntryKey.COUNTER, EntryKey.COUNTER));
-  }
+  
 
   /** Returns the members of a single-valued map. */
   List<Field> listChildren() {
@@ -164,53 +145,28 @@ record Field(List<Entry> entries, int pathLength) {
     return children;
   }
 
-  /** Returns the whole-object writes to ancestors of {@code path} that are not displayed. */
-  static Set<Dot> findHiddenDots(EntryReader reader, byte[] path) {
-    if (EntryKey.skipName(path, 0) == path.length) {
-      return Set.of();
-    }
-    Set<Dot> hiddenDots = new HashSet<>();
-    for (int length = EntryKey.skipName(path, 0);
-        length < path.length;
-        length = EntryKey.skipName(path, length)) {
-      byte[] markerKey = EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.MARKER);
-      List<Entry> markers = removeHidden(reader.list(markerKey), hiddenDots);
-      if (markers.size() > 1) {
-        hiddenDots.addAll(getOtherDots(markers, Collections.max(markers, BY_STAMP)));
-      }
-    }
-    return hiddenDots;
-  }
+  
 
   /** Sets and counters, floors included, belong to every object of a conflict. */
+  static boolean canHide(Entry entry) {
+    return entry.getKind() != EntryKey.ELEMENT && entry.getKind() != EntryKey.COUNTER;
+  }
+
   static boolean isHidden(Entry entry, Set<Dot> hiddenDots) {
-    return !hiddenDots.isEmpty()
-        && hiddenDots.contains(entry.getDot())
-        && entry.getKind() != EntryKey.ELEMENT
-        && entry.getKind() != EntryKey.COUNTER;
+    return hiddenDots.contains(entry.getDot()) && canHide(entry);
   }
 
   static List<Entry> removeHidden(List<Entry> entries, Set<Dot> hiddenDots) {
     return Entries.filter(entries, entry -> !isHidden(entry, hiddenDots));
   }
 
-  private static Set<Dot> getOtherDots(List<Entry> markers, Entry selected) {
-    Set<Dot> dots = new HashSet<>();
-    markers.forEach(marker -> dots.add(marker.getDot()));
-    dots.remove(selected.getDot());
-    return dots;
+  private List<Entry> selectKind(int kind) {
+    return Entries.filter(entries, entry -> entry.getKindAt(pathLength) == kind);
   }
 
-  private List<Entry> selectKinds(int firstKind, int lastKind) {
-    return Entries.filter(
-        entries,
-        entry ->
-            entry.getKindAt(pathLength) >= firstKind && entry.getKindAt(pathLength) <= lastKind);
-  }
-
-  private void addValue(List<Field> values, List<Entry> valueEntries) {
+  private void addToGroup(Map<Object, List<Field>> groups, Object key, List<Entry> valueEntries) {
     if (!valueEntries.isEmpty()) {
-      values.add(new Field(valueEntries, pathLength));
+      groups.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(new Field(valueEntries, pathLength));
     }
   }
 }

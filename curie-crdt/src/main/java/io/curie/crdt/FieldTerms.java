@@ -30,7 +30,7 @@ final class FieldTerms {
       return terms;
     }
 
-    Set<Dot> hiddenDots = Field.findHiddenDots(reader, path);
+    Set<Dot> hiddenDots = new HiddenObjects(reader).findDots(path);
     Entry first =
         reader.scan(path, entry -> entry.startsWith(path) && Field.isHidden(entry, hiddenDots));
     if (first == null

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * mutation must never change.
  */
 final class MutationEvaluator {
-  /** Bounds the work of an update that repeats a long path for each of many elements. */
-  static final long MAX_EXPANDED_PATH_BYTES = 4L * Limits.MAX_BODY_BYTES;
+  /** Gateways refuse a smaller update already, but a log of version 0.1.0 can hold one. */
+  private static final long MAX_EXPANDED_PATH_BYTES = 4L * Limits.MAX_BODY_BYTES;
 
   /** The value of an existence entry that {@link Entry#confirmsFields}. */
   private static final byte[] CONFIRMS_FIELDS = {1};
@@ -113,14 +113,15 @@ final class MutationEvaluator {
     var assigner =
         new ValueAssigner(
             new Baseline(record, context, mutation.edits()), reader, delta, followsRead);
-    for (FieldEdit edit : mutation.edits()) {
+    var hiddenObjects = new HiddenObjects(reader);
+for (FieldEdit edit : mutation.edits()) {
       switch (edit) {
         case FieldEdit.Unset _ -> delta.replace(EntryKey.encodePath(edit.path()));
         case FieldEdit.SetValue set -> setValue(assigner, edit, TypedValue.plain(set.value()));
         case FieldEdit.Put put when !put.isConcurrent() -> setValue(assigner, edit, put.value());
         case FieldEdit.Put put -> delta.addTypedValue(EntryKey.encodePath(put.path()), put.value());
         case FieldEdit.FormInput input -> assigner.saveInput(resolvePath(edit), input.value());
-        case FieldEdit.Discard discard -> ConflictResolver.discardValues(discard, reader, delta);
+        case FieldEdit.Discard discard -> ConflictResolver.discardValues(discard, hiddenObjects, delta);
         case FieldEdit.EditElements elements -> editElements(resolvePath(edit), elements);
         case FieldEdit.Increment increment -> {
           byte[] path = resolvePath(edit);

@@ -43,11 +43,11 @@ final class ObservedValues {
    * Returns what a read of {@code fields}, or of all if that is null, displays. Beyond {@link
    * #MAX_COUNT} fingerprints it omits the set elements, and returns null if that is not enough.
    */
-  static @Nullable ObservedValues ofRead(CrdtRecord record, @Nullable List<FieldPath> fields) {
+  static @Nullable ObservedValues ofRead(CrdtRecord record, @Nullable Projection fields) {
     EntryReader reader = record.openReader();
     var collector = new Collector(MAX_COUNT, record.hasConflicts());
     if (fields != null) {
-      collector.addMembers(new Field(Renderer.selectFields(reader, fields), 0));
+      collector.addMembers(new Field(fields.selectEntries(reader), 0));
     } else {
       collector.addAllFields(reader, record.hasOrphanFloors());
     }

@@ -1,4 +1,5 @@
 package io.curie.crdt;
+import io.curie.protocol.Limits;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -12,10 +13,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts a record's entries to one encoded {@link io.curie.protocol.RecordBody}. */
 final class Renderer {
-  private final RecordBodyWriter writer;
+  /**
+   * A displayed field with several distinct values.
+   *
+   * @param isNested whether it is inside the displayed value of another conflict
+   */
+  private record Conflict(Field field, List<Field> values, boolean isNested) {}
 
-  /** The distinct values of each displayed field that has several. */
-  private final List<List<Field>> conflicts = new ArrayList<>();
+  private final RecordBodyWriter writer;
+  private final List<Conflict> conflicts = new ArrayList<>();
+
+  /**
+   * Each object of a conflict repeats the shared leaves, and each nested conflict repeats a part of
+   * its ancestor. Beyond this size, an object omits what an earlier value in the list has.
+   */
+  private long repeatableBytes = Limits.MAX_RECORD_BYTES;
+
+  private int conflictDepth;
 
   private boolean collectsConflicts;
 
@@ -24,13 +38,6 @@ final class Renderer {
     collectsConflicts = hasConflicts;
   }
 
-  /** Returns bytes that are equal for single-valued fields that display the same value. */
-  static byte[] encodeValue(Field value) {
-    var renderer = new Renderer(0, false);
-    renderer.writer.writeName("");
-    renderer.writeValue(value);
-    return renderer.finish(null, List.of());
-  }
 
   /** Copies the plain entries, and decodes only the runs between them. */
   void writeAllFields(EntryReader reader, boolean hasOrphanFloors) {
@@ -50,8 +57,7 @@ final class Renderer {
     writeRun(run, hasOrphanFloors);
   }
 
-  void writeFields(EntryReader reader, List<FieldPath> paths) {
-    writeMembers(new Field(selectFields(reader, paths), 0));
+  void writeFields(EntryReader reader, Projection projection) { writeMembers(new Field(projection.selectEntries(reader), 0));
   }
 
   /** The {@code survivingEdit} is null unless the record was deleted concurrently. */
@@ -59,9 +65,7 @@ final class Renderer {
     writer.endFields();
     collectsConflicts = false;
     List<String> candidateIds = new ArrayList<>();
-    for (List<Field> values : conflicts) {
-      writer.beginConflict(values.getFirst().getPath());
-      for (Field value : values) {
+    for (Conflict conflict : conflicts) { writer.beginConflict(conflict.field.getPath()); for (Field value : listCandidates(conflict)) {
         candidateIds.add(value.getId());
         Stamp stamp = value.getStamp();
         writer.beginCandidate(
@@ -78,21 +82,26 @@ final class Renderer {
         true, candidateIds, new RecordBody.SurvivingEdit(site, survivingEdit.timestampMillis()));
   }
 
-  /** Returns the displayed entries of {@code paths} and their descendants. */
-  static List<Entry> selectFields(EntryReader reader, List<FieldPath> paths) {
-    List<byte[]> prefixes = new ArrayList<>(paths.size());
-    paths.forEach(path -> prefixes.add(EntryKey.encodePath(path)));
-    prefixes.sort(Arrays::compareUnsigned);
-    List<Entry> selected = new ArrayList<>();
-    for (byte[] prefix : prefixes) {
-      Entry first = reader.findFirst(prefix);
-      // An ancestor or a duplicate of this path may already have selected its entries.
-      if (first != null && (selected.isEmpty() || selected.getLast().compareTo(first) < 0)) {
-        selected.addAll(
-            Field.removeHidden(reader.list(prefix), Field.findHiddenDots(reader, prefix)));
-      }
+  private List<Field> listCandidates(Conflict conflict) {
+    if (conflict.field.getKind() != EntryKey.MARKER) {
+      return conflict.values;
     }
-    return selected;
+    var maps = ConcurrentObjects.of(conflict.field);
+    Field displayed = maps.getDisplayedValue();
+    long objectCount = conflict.values.stream().filter(Field::isMap).count();
+    long repeatedBytes =
+        (objectCount - 1) * Segments.getLength(maps.shared().entries())
+            + (conflict.isNested ? Segments.getLength(displayed.entries()) : 0);
+
+    List<Field> candidates = new ArrayList<>(conflict.values);
+    candidates.set(0, displayed);
+    if (repeatedBytes <= repeatableBytes) {
+      repeatableBytes -= repeatedBytes;
+      candidates.subList(1, (int) objectCount).replaceAll(maps::addShared);
+    } else if (conflict.isNested) {
+      candidates.set(0, new Field(displayed.entries().subList(0, 1), displayed.pathLength()));
+    }
+    return candidates;
   }
 
   /** Writes the fields of {@code run}, and returns an empty list for the next run. */
@@ -112,15 +121,17 @@ final class Renderer {
         segment.getBytes(), valueOffset, segment.getEndOffset(index) - valueOffset);
   }
 
-  private Field selectDisplayedValue(Field field) {
-    if (!collectsConflicts || field.isSingleValued()) {
-      return field.getDisplayedValue();
+  private void writeDisplayedValue(Field field) {
+    int outerDepth = conflictDepth;
+    if (collectsConflicts && !field.isSingleValued()) {
+      List<Field> values = field.listDistinctValues();
+      if (values.size() > 1) {
+        conflicts.add(new Conflict(field, values, conflictDepth > 0));
+        conflictDepth++;
+      }
     }
-    List<Field> values = field.listDistinctValues();
-    if (values.size() > 1) {
-      conflicts.add(values);
-    }
-    return values.getFirst();
+    writeValue(field.getDisplayedValue());
+    conflictDepth = outerDepth;
   }
 
   private void writeMembers(Field map) {
@@ -131,7 +142,7 @@ final class Renderer {
           new ByteReader(first.bytes(), first.offset() + nameStart, child.pathLength() - nameStart);
       int nameLength = name.readVarInt();
       writer.writeName(first.bytes(), name.position(), nameLength);
-      writeValue(selectDisplayedValue(child));
+      writeDisplayedValue(child);
     }
   }
 

@@ -274,7 +274,7 @@ final class ValueAssigner {
   /** Unchanged values add nothing to the delta, so its size limit does not bound their work. */
   private void countExpandedPaths(byte[] path, int count) {
     expandedPathBytes += (long) path.length * count;
-    if (expandedPathBytes > MutationEvaluator.MAX_EXPANDED_PATH_BYTES) {
+    if (expandedPathBytes > Limits.MAX_EXPANDED_UPDATE_BYTES) {
       throw CurieException.tooLarge("field names are too long for their members and elements");
     }
   }

@@ -114,7 +114,7 @@ final class RecordPropertyTest {
         .isEqualTo(expected.deletedConcurrently() || !expected.conflicts().isEmpty());
     List<FieldPath> filter =
         List.of(history.mutations.createPath(), history.mutations.createPath());
-    assertThat(RecordBody.fromBytes(record.render(filter, Replica.SITE_NAMES)))
+    assertThat(RecordBody.fromBytes(record.render(Projection.of(filter), Replica.SITE_NAMES)))
         .isEqualTo(filterBody(replica.read(), filter));
   }
 

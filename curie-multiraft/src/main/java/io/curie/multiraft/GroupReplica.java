@@ -1,4 +1,5 @@
 package io.curie.multiraft;
+import io.curie.runtime.memory.MemoryLimit;
 
 import static java.util.Objects.requireNonNull;
 
@@ -26,10 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects one {@link Raft} replica to its state machine, proposers and readers. */
 final class GroupReplica<R> implements Group<R>, RaftHost {
-  /** Each replica may hold this much, so that a stalled group does not stop the others. */
-  private static final long GUARANTEED_UNAPPLIED_BYTES = 64 << 10;
-
-  private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
+  
 
   private record Proposal<R>(long index, long term, ProposalListener<R> listener) {}
 
@@ -48,7 +46,8 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   private final Environment environment;
   private final ShardLog log;
   private final Peers peers;
-  private final LongSupplier shardUnappliedBytes;
+  private final MemoryLimit unappliedLimit;
+private final LongSupplier shardUnappliedBytes;
   private final Consumer<GroupReplica<?>> changeListener;
   private final Deque<Proposal<R>> proposals = new ArrayDeque<>();
   private final Clock clock;
@@ -82,6 +81,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     this.log = log;
     this.peers = peers;
     this.shardUnappliedBytes = shardUnappliedBytes;
+unappliedLimit = environment.tuning().getMemory().getUnappliedLimit();
     this.changeListener = changeListener;
     clock = environment.clock();
     grantor = new CreditGrantor(work, this::sendGrant);
@@ -279,9 +279,8 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   @Override
   public boolean hasLogCapacity(int entryBytes) {
     long unappliedBytes = getUnappliedBytes();
-    return unappliedBytes + entryBytes <= GUARANTEED_UNAPPLIED_BYTES
-        || (unappliedBytes <= MAX_UNAPPLIED_BYTES
-            && shardUnappliedBytes.getAsLong() <= environment.tuning().getUnappliedBytes());
+ // The first test spares most writes the sum over all groups.
+ return unappliedBytes + entryBytes <= unappliedLimit.guaranteedBytes() || unappliedLimit.admits(unappliedBytes, shardUnappliedBytes.getAsLong(), entryBytes);
   }
 
   long getUnappliedBytes() {

@@ -23,6 +23,20 @@ public final class Limits {
   /** Fields and set elements in one update, which every replica evaluates in a single step. */
   public static final int MAX_UPDATE_ENTRY_COUNT = 200_000;
 
+  /** Limits what one update becomes on each replica: its values as objects, and its entries. */
+  public static final int MAX_EXPANDED_UPDATE_BYTES = 32 << 20;
+
+  public static final int MAX_EXPANDED_BULK_BYTES = 256 << 20;
+
+  /** Limits the {@code where} and {@code fields} of a read, which each shard that it asks receives. */
+  public static final int MAX_EXPANDED_SELECTION_BYTES = 2 << 20;
+
+  /** Limits the whole records that one shard loads for a multi-get, which it reads in one step. */
+  public static final int MAX_MULTI_GET_STORED_BYTES = 64 << 20;
+
+  /** Each write updates all indexes of its table in one step. */
+  public static final int MAX_TABLE_INDEX_COUNT = 64;
+
   public static final int MAX_GROUP_COUNT = 100_000;
   public static final int DEFAULT_PAGE_SIZE = 100;
   public static final int MAX_NAME_LENGTH = 64;

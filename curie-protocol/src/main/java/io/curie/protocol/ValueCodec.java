@@ -96,7 +96,12 @@ public final class ValueCodec {
           skipTagged(next, reader);
         }
       }
-      case OBJECT -> locateMembers(reader);
+      case OBJECT -> {
+        for (int size = reader.readVarInt(); size != END; size = reader.readVarInt()) {
+          reader.skip(size - 1);
+          skipTagged(reader.readByte(), reader);
+        }
+      }
       default -> {}
     }
   }

@@ -60,9 +60,7 @@ public record Tuning(
         scrubPeriod);
   }
 
-  public long getUnappliedBytes() {
-    return getMemory().getUnappliedLimit().capacityBytes();
-  }
+  
 
   public MemoryBudget getMemory() {
     return new MemoryBudget(heapBytes);

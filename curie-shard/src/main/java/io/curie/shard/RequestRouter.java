@@ -1,4 +1,6 @@
 package io.curie.shard;
+import io.curie.shard.admission.AdmissionControl;
+import io.curie.shard.admission.RequestSize;
 
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
@@ -207,9 +209,11 @@ public final class RequestRouter {
   }
 
   private void admit(Request request, Consumer<Response> callback) {
-    long sizeBytes = RequestSizes.estimateBytes(request.unwrap());
-    if (!admission.tryAcquire(sizeBytes)) {
-      callback.accept(OVERLOADED);
+    var size = RequestSize.of(request.unwrap());
+    long sizeBytes = size.getInFlightBytes();
+    Failure violation = size.findViolation();
+    if (violation != null || !admission.tryAcquire(sizeBytes)) {
+      callback.accept(violation == null ? OVERLOADED : violation);
       return;
     }
     long startNanos = environment.clock().getMonotonicNanos();

@@ -1,4 +1,5 @@
 package io.curie.shard;
+import io.curie.shard.admission.AdmissionControl;
 
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,6 @@
 package io.curie.server.http;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.ByteBuf;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.curie.protocol.ErrorCode;
@@ -25,19 +27,24 @@ final class HttpReplies {
 
   static FullHttpResponse create(
       HttpResponseStatus status, CharSequence contentType, byte[] content) {
+    return create(status, contentType, Unpooled.wrappedBuffer(content));
+  }
+
+  private static FullHttpResponse create(HttpResponseStatus status, CharSequence contentType, ByteBuf content) {
     var reply =
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(content));
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content);
     reply
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-        .setInt(HttpHeaderNames.CONTENT_LENGTH, content.length)
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes())
         .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     return reply;
   }
 
   static FullHttpResponse create(Response response) {
-    var content = new ByteArrayOutputStream();
-    try (JsonGenerator json = JsonValues.createGenerator(content)) {
+    // Escapes can make JSON six times as large as its records, so this grows without copying.
+ ByteBuf content = Unpooled.compositeBuffer(Integer.MAX_VALUE);
+    try (JsonGenerator json = JsonValues.createGenerator(new ByteBufOutputStream(content))) {
       JsonResponses.write(response, json);
       json.writeRaw('\n');
     } catch (IOException e) {
@@ -45,7 +52,7 @@ final class HttpReplies {
     }
     var status = HttpResponseStatus.valueOf(JsonResponses.getHttpStatus(response));
     FullHttpResponse reply =
-        create(status, HttpHeaderValues.APPLICATION_JSON, content.toByteArray());
+        create(status, HttpHeaderValues.APPLICATION_JSON, content);
     if (response instanceof Response.Found found) {
       reply.headers().set(HttpHeaderNames.ETAG, ConditionalHeaders.formatEntityTag(found.record()));
     } else if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {

@@ -1,4 +1,5 @@
 package io.curie.shard.record;
+import io.curie.shard.admission.RequestSize;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
@@ -22,6 +23,10 @@ import java.util.function.Consumer;
  *
  * <p>After a transient failure the key's later operations are not attempted, because the failed one
  * may still be applied, by the log or by the client's retry of the bulk.
+ *
+ * <p>Other clients' writes queue behind the operations in flight, so those are bounded by their
+ * expanded size. An operation's cost also depends on its record and indexes, which only the
+ * completion rate shows.
  */
 final class BulkWrite {
   /** Starts the operation at {@code index}. */
@@ -29,7 +34,12 @@ final class BulkWrite {
     void write(int index, Consumer<WriteResult> callback);
   }
 
-  private static final int MAX_CONCURRENT_OPERATION_COUNT = 1024;
+  private static final int MIN_WINDOW_OPERATION_COUNT = 32;
+  private static final int MAX_WINDOW_OPERATION_COUNT = 1024;
+
+  /** The window holds the operations that complete in this time, at the bulk's rate so far. */
+  private static final long WINDOW_NANOS = Duration.ofMillis(500).toNanos();
+
   private static final int NO_SUCCESSOR = 0;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -37,7 +47,8 @@ final class BulkWrite {
   private final Request.Bulk bulk;
   private final OperationWriter writer;
   private final Consumer<Response> callback;
-  private final long deadlineNanos;
+  private final long startNanos;
+ private final long deadlineNanos;
   private final Runnable startTrigger;
   private final WriteResult[] results;
 
@@ -50,6 +61,8 @@ final class BulkWrite {
   private final Map<Integer, Failure> failuresByPartition = new HashMap<>();
 
   private int runningCount;
+private long runningBytes;
+private int completedCount;
 
   BulkWrite(
       SiteClient siteClient,
@@ -60,7 +73,8 @@ final class BulkWrite {
     this.bulk = bulk;
     this.writer = writer;
     this.callback = callback;
-    deadlineNanos = siteClient.getDeadlineNanos(TIMEOUT);
+    startNanos = siteClient.environment().clock().getMonotonicNanos();
+ deadlineNanos = siteClient.getDeadlineNanos(TIMEOUT);
     startTrigger = siteClient.environment().scheduler().createTrigger(this::startOperations);
     results = new WriteResult[bulk.operations().size()];
     successors = new int[results.length];
@@ -80,7 +94,8 @@ final class BulkWrite {
       callback.accept(createResponse());
       return;
     }
-    while (runningCount < MAX_CONCURRENT_OPERATION_COUNT && !readyIndexes.isEmpty()) {
+    int windowCount = getWindowOperationCount();
+ while (runningCount < windowCount && runningBytes < RequestSize.BULK_WINDOW_BYTES && !readyIndexes.isEmpty()) {
       int index = readyIndexes.remove();
       runningCount++;
       Failure failure =
@@ -90,13 +105,31 @@ final class BulkWrite {
       } else if (siteClient.hasPassed(deadlineNanos)) {
         onResult(index, new Failure(ErrorCode.OVERLOADED, "the bulk timed out before this write"));
       } else {
-        writer.write(index, result -> onResult(index, result));
+        startOperation(index);
       }
     }
   }
 
-  private void onResult(int index, WriteResult result) {
-    runningCount--;
+  private int getWindowOperationCount() {
+    long elapsedNanos = siteClient.environment().clock().getMonotonicNanos() - startNanos;
+    return Math.clamp(completedCount * WINDOW_NANOS / Math.max(1, elapsedNanos), MIN_WINDOW_OPERATION_COUNT, MAX_WINDOW_OPERATION_COUNT);
+  }
+
+  private void startOperation(int index) {
+    var size = RequestSize.of(bulk.operations().get(index));
+    Failure violation = size.findViolation();
+    if (violation != null) {
+      onResult(index, violation);
+      return;
+    }
+    runningBytes += size.getExpandedBytes();
+    writer.write(index, result -> {
+          runningBytes -= size.getExpandedBytes();
+          onResult(index, result);
+        });
+  }
+
+  private void onResult(int index, WriteResult result) { runningCount--; completedCount++;
     results[index] = result;
     if (result instanceof Failure failure && LeaderWrite.isTransient(failure.code())) {
       skipSuccessors(index, failure.code());

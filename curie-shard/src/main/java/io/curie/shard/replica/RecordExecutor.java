@@ -1,4 +1,6 @@
 package io.curie.shard.replica;
+import io.curie.protocol.Limits;
+import io.curie.crdt.Projection;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
@@ -76,7 +78,7 @@ public final class RecordExecutor {
             callback.accept(createUnreadable(request.key()));
             return;
           }
-          RecordData data = renderer.render(replica, key, replica.getRecord(key), request.fields());
+          RecordData data = renderer.renderProjection(replica, key, replica.getRecord(key), Projection.of(request.fields()));
           callback.accept(
               data == null ? new ReplicaReply.Failed(NOT_FOUND) : new ReplicaReply.Found(data));
         });
@@ -112,11 +114,17 @@ public final class RecordExecutor {
 
   private ReplicaReply render(ReplicaRequest.ReadRecords request, IntFunction<Partition> replicas) {
     List<StampedRecord> records = new ArrayList<>(request.keys().size());
-    long sizeBytes = 0;
+    Projection projection = Projection.of(request.fields());
+long storedBytes = 0;
+long sizeBytes = 0;
     for (PartitionKey key : request.keys()) {
       Partition replica = replicas.apply(key.partition());
       CrdtRecord record = replica.getRecord(key.key());
-      RecordData data = renderer.render(replica, key.key(), record, request.fields());
+      storedBytes += record.getSizeBytes();
+      if (storedBytes > Limits.MAX_MULTI_GET_STORED_BYTES) {
+        return new ReplicaReply.Failed(ErrorCode.TOO_LARGE, "the records have more than " + Limits.MAX_MULTI_GET_STORED_BYTES + " bytes, including the fields that are not selected; ask for fewer keys");
+      }
+      RecordData data = renderer.renderProjection(replica, key.key(), record, projection);
       records.add(new StampedRecord(data, RecordStamp.of(replica, record)));
       sizeBytes += ReplicaReply.estimateRowBytes(data);
       if (sizeBytes > limits.maxResponseBytes()) {

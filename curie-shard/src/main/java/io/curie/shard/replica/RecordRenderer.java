@@ -1,4 +1,5 @@
 package io.curie.shard.replica;
+import io.curie.crdt.Projection;
 
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.CrdtRecord;
@@ -12,13 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** Turns stored records into what clients receive. */
 public record RecordRenderer(
     List<String> siteNames, ContextAuthenticator contextAuthenticator, Tokens tokens) {
-  /** Returns {@code fields} of {@code record}, or all if none is named; null if it is absent. */
-  public @Nullable RecordData render(
-      Partition partition, RecordKey key, CrdtRecord record, @Nullable List<FieldPath> fields) {
+  public @Nullable RecordData render(Partition partition, RecordKey key, CrdtRecord record, @Nullable List<FieldPath> fields) {
+    return renderProjection(partition, key, record, Projection.of(fields));
+  }
+
+  /** Returns {@code record}, or its {@code projection} unless that is null; null if it is absent. */ public @Nullable RecordData renderProjection(
+      Partition partition, RecordKey key, CrdtRecord record, @Nullable Projection projection) {
     if (!record.isPresent()) {
       return null;
     }
-    List<FieldPath> projection = fields == null || fields.isEmpty() ? null : fields;
     return new RecordData(
         key.getKey(),
         record.render(projection, siteNames),

@@ -1,4 +1,4 @@
-package io.curie.shard;
+package io.curie.shard.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

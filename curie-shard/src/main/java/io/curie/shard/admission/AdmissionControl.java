@@ -1,4 +1,4 @@
-package io.curie.shard;
+package io.curie.shard.admission;
 
 import io.curie.runtime.memory.MemoryLimit;
 import java.time.Duration;
@@ -10,9 +10,9 @@ import java.time.Duration;
  * few slow requests. While it exceeds the target the count limit shrinks, and otherwise it grows
  * back.
  */
-final class AdmissionControl {
+public final class AdmissionControl {
   static final int MIN_COUNT_LIMIT = 256;
-  static final int MAX_COUNT_LIMIT = 16_384;
+  public static final int MAX_COUNT_LIMIT = 16_384;
 
   private static final long TARGET_LATENCY_NANOS = Duration.ofMillis(100).toNanos();
   private static final long INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
@@ -28,12 +28,12 @@ final class AdmissionControl {
   private long leastLatencyNanos = Long.MAX_VALUE;
   private int sampleCount;
 
-  AdmissionControl(MemoryLimit memoryLimit) {
+  public AdmissionControl(MemoryLimit memoryLimit) {
     this.memoryLimit = memoryLimit;
   }
 
   /** Admits a request that holds about {@code requestBytes}, unless the gateway is overloaded. */
-  boolean tryAcquire(long requestBytes) {
+  public boolean tryAcquire(long requestBytes) {
     if (count >= countLimit || !memoryLimit.admits(0, bytes, requestBytes)) {
       return false;
     }
@@ -42,13 +42,13 @@ final class AdmissionControl {
     return true;
   }
 
-  void release(long requestBytes) {
+  public void release(long requestBytes) {
     count--;
     bytes -= requestBytes;
   }
 
   /** Records the latency of a successful request whose work does not depend on its arguments. */
-  void recordLatency(long startNanos, long endNanos) {
+  public void recordLatency(long startNanos, long endNanos) {
     if (endNanos >= intervalEndNanos) {
       boolean hasStandingQueue =
           sampleCount >= MIN_SAMPLE_COUNT && leastLatencyNanos > TARGET_LATENCY_NANOS;

@@ -1,0 +1,54 @@
+package io.curie.crdt;
+
+import com.google.common.collect.Sets;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the whole-object writes of one record that are not displayed. It reads the markers of each
+ * ancestor once, however many paths are looked up. Not thread-safe.
+ */
+final class HiddenObjects {
+  private final EntryReader reader;
+  private final Map<ByteBuffer, Set<Dot>> dotsByMarkerKey = new HashMap<>();
+
+  HiddenObjects(EntryReader reader) {
+    this.reader = reader;
+  }
+
+  /** Returns the entries of the field at {@code path}, without those of hidden ancestors. */
+  List<Entry> listVisibleEntries(byte[] path) {
+    return Field.removeHidden(reader.list(path), findDots(path));
+  }
+
+  /** Returns the writes to ancestors of {@code path} that are not displayed. */
+  Set<Dot> findDots(byte[] path) {
+    Set<Dot> dots = Set.of();
+    for (int length = EntryKey.skipName(path, 0);
+        length < path.length;
+        length = EntryKey.skipName(path, length)) {
+      byte[] markerKey = EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.MARKER);
+      Set<Dot> outerDots = dots;
+      dots = dotsByMarkerKey.computeIfAbsent(ByteBuffer.wrap(markerKey), _ -> addDots(outerDots, markerKey));
+    }
+    return dots;
+  }
+
+  private Set<Dot> addDots(Set<Dot> outerDots, byte[] markerKey) {
+    List<Entry> markers = Field.removeHidden(reader.list(markerKey), outerDots);
+    if (markers.size() <= 1) {
+      return outerDots;
+    }
+    Set<Dot> dots = new HashSet<>();
+    markers.forEach(marker -> dots.add(marker.getDot()));
+    dots.remove(Collections.max(markers, Comparator.comparing(Entry::stamp)).getDot());
+    return Sets.union(dots, outerDots);
+  }
+}

@@ -1,0 +1,5 @@
+/** Decides whether a gateway takes a request: by its expanded size, and by the load. */
+@NullMarked
+package io.curie.shard.admission;
+
+import org.jspecify.annotations.NullMarked;
