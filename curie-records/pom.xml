@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.curie</groupId>
+      <artifactId>curie-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.curie</groupId>
       <artifactId>curie-storage</artifactId>
       <version>${project.version}</version>
     </dependency>

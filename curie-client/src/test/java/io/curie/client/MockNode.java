@@ -5,6 +5,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Frames;
 import io.curie.protocol.Hello;
+import io.curie.protocol.Limits;
 import io.curie.protocol.Response;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -100,7 +101,7 @@ final class MockNode implements AutoCloseable {
             new MockSite.Exchange(
                 this,
                 hello.shardIndex(),
-                Frames.readRequest(frame),
+                Frames.readRequest(frame, Limits.MAX_TOKEN_COUNT),
                 response -> writeResponse(socket, requestId, response)));
       }
     } catch (IOException | InterruptedException e) {

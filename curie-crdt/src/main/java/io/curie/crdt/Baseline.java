@@ -39,7 +39,8 @@ final class Baseline {
     if (values == null) {
       List<FieldPath> paths =
           edits.stream().filter(Mutation::isAssignment).map(FieldEdit::path).toList();
-      List<Entry> observed = Entries.filter(new Projection(paths).selectEntries(reader), this::isObserved);
+      List<Entry> observed =
+          Entries.filter(new Projection(paths).selectEntries(reader), this::isObserved);
       values = ObservedValues.ofEntries(Entries.removeOrphanFloors(observed, _ -> true));
     }
     return values;

@@ -27,7 +27,8 @@ record ConcurrentObjects(List<Field> objects, Field shared) {
         objects.add(new Field(new ArrayList<>(2), field.pathLength()));
         objectsByDot.put(entry.getDot(), objects.getLast());
       }
-      Field owner = Field.canHide(entry) ? objectsByDot.getOrDefault(entry.getDot(), shared) : shared;
+      Field owner =
+          Field.canHide(entry) ? objectsByDot.getOrDefault(entry.getDot(), shared) : shared;
       owner.entries().add(entry);
     }
     objects.sort((left, right) -> right.getStamp().compareTo(left.getStamp()));

@@ -30,7 +30,8 @@ final class ConflictResolver {
     this.delta = delta;
   }
 
-  static void discardValues(FieldEdit.Discard discard, HiddenObjects hiddenObjects, DeltaBuilder delta) {
+  static void discardValues(
+      FieldEdit.Discard discard, HiddenObjects hiddenObjects, DeltaBuilder delta) {
     byte[] path = EntryKey.encodePath(discard.path());
     List<Entry> entries = hiddenObjects.listVisibleEntries(path);
     if (!entries.isEmpty()) {
@@ -64,7 +65,15 @@ final class ConflictResolver {
               field.entries(), entry -> entry.getKindAt(field.pathLength()) == EntryKey.CHILD));
     }
     if (discarded.getFirst().getId().equals(groups.getFirst().getFirst().getId())) {
-      kept.stream().filter(this::isObserved).findFirst().map(value -> value.getKind() == EntryKey.MARKER ? ConcurrentObjects.of(field).addShared(value) : value).ifPresent(this::renewValue);
+      kept.stream()
+          .filter(this::isObserved)
+          .findFirst()
+          .map(
+              value ->
+                  value.getKind() == EntryKey.MARKER
+                      ? ConcurrentObjects.of(field).addShared(value)
+                      : value)
+          .ifPresent(this::renewValue);
     }
     clearRemovedEntries();
   }

@@ -10,7 +10,6 @@ import static io.curie.crdt.RecordFlags.IS_SEGMENTED;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
-import io.curie.protocol.FieldPath;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;

@@ -1,16 +1,14 @@
 package io.curie.crdt;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.nio.ByteBuffer;
 
 import io.curie.protocol.FieldPath;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -22,7 +20,6 @@ import java.util.Set;
 record Field(List<Entry> entries, int pathLength) {
   private static final Comparator<Entry> BY_STAMP =
       (left, right) -> left.stamp().compareTo(right.stamp());
-  
 
   /** Returns the displayed kind; a map without a marker has the kind CHILD. */
   int getKind() {
@@ -76,8 +73,8 @@ record Field(List<Entry> entries, int pathLength) {
 
   /**
    * Returns one single-valued field per concurrent value, in groups of equal values and in display
-   * order: maps, the set, the counter, then registers, and within a type the highest stamp first.
-   * A whole-object write has only its own entries here; see {@link ConcurrentObjects}.
+   * order: maps, the set, the counter, then registers, and within a type the highest stamp first. A
+   * whole-object write has only its own entries here; see {@link ConcurrentObjects}.
    */
   List<List<Field>> groupValues() {
     Map<Object, List<Field>> groups = new LinkedHashMap<>();
@@ -95,7 +92,10 @@ record Field(List<Entry> entries, int pathLength) {
     registers.sort(BY_STAMP.reversed());
     for (Entry register : registers) {
       int valueOffset = register.offset() + register.keyLength();
-      addToGroup(groups, ByteBuffer.wrap(register.bytes(), valueOffset, register.valueLength()), List.of(register));
+      addToGroup(
+          groups,
+          ByteBuffer.wrap(register.bytes(), valueOffset, register.valueLength()),
+          List.of(register));
     }
     return List.copyOf(groups.values());
   }
@@ -109,8 +109,6 @@ record Field(List<Entry> entries, int pathLength) {
     return HexFormat.of().toHexDigits(Summary.hashId(dot.actor(), dot.sequence(), 0));
   }
 
-  
-
   boolean isSingleValued() {
     if (entries.size() == 1) {
       return true;
@@ -123,8 +121,6 @@ record Field(List<Entry> entries, int pathLength) {
       default -> lastKind == getKind();
     };
   }
-
-  
 
   /** Returns the members of a single-valued map. */
   List<Field> listChildren() {
@@ -144,8 +140,6 @@ record Field(List<Entry> entries, int pathLength) {
     }
     return children;
   }
-
-  
 
   /** Sets and counters, floors included, belong to every object of a conflict. */
   static boolean canHide(Entry entry) {

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import io.curie.protocol.ByteReader;
 import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
 import java.math.BigDecimal;
@@ -7,6 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * Extracts the encoded scalars by which one field is indexed: the displayed value of a register or
@@ -18,7 +22,7 @@ final class FieldTerms {
 
   private FieldTerms() {}
 
-  /** Returns the first {@code limit} distinct terms in {@code range}, in ascending order. */
+  /** Returns up to {@code limit} distinct terms in {@code range}, in ascending order. */
   static List<byte[]> list(EntryReader reader, byte[] path, TermRange range, int limit) {
     List<byte[]> terms = new ArrayList<>(1);
     Entry register = reader.findTopLevelRegister(path);
@@ -48,11 +52,16 @@ final class FieldTerms {
       return terms;
     }
     List<Entry> entries = Field.removeHidden(reader.list(prefix), hiddenDots);
-    for (byte[] term : listSortedTerms(new Field(entries, path.length).getDisplayedValue())) {
-      if (range.contains(term) && !addDistinct(terms, term, limit)) {
-        break;
-      }
-    }
+    SortedSet<byte[]> distinct = new TreeSet<>(Arrays::compareUnsigned);
+    visitTerms(
+        new Field(entries, path.length).getDisplayedValue(),
+        term -> {
+          if (range.contains(term)) {
+            distinct.add(term);
+          }
+          return distinct.size() < limit;
+        });
+    terms.addAll(distinct);
     return terms;
   }
 
@@ -60,22 +69,22 @@ final class FieldTerms {
     return entry.readKeySuffix().readRaw(entry.keyLength() - entry.pathLength() - 1);
   }
 
-  private static List<byte[]> listSortedTerms(Field value) {
+  /** Decodes one element of an array at a time, until {@code visitor} returns false. */
+  private static void visitTerms(Field value, Predicate<byte[]> visitor) {
     if (value.getKind() == EntryKey.COUNTER) {
-      return List.of(TermCodec.encodeNumber(new BigDecimal(Counters.getValue(value.entries()))));
+      var _ =
+          visitor.test(TermCodec.encodeNumber(new BigDecimal(Counters.getValue(value.entries()))));
+      return;
     }
-    Value register = Value.decode(value.entries().getFirst().readValue());
-    if (register.isScalar()) {
-      return List.of(TermCodec.encode(register));
-    }
-    List<byte[]> terms = new ArrayList<>();
-    for (Value element : register.asList()) {
-      if (element.isScalar()) {
-        terms.add(TermCodec.encode(element));
+    ByteReader reader = value.entries().getFirst().readValue();
+    int delimiterBytes = reader.array()[reader.position()] == ValueCodec.ARRAY ? 1 : 0;
+    reader.skip(delimiterBytes);
+    while (reader.remaining() > delimiterBytes) {
+      Value element = Value.decode(reader);
+      if (element.isScalar() && !visitor.test(TermCodec.encode(element))) {
+        return;
       }
     }
-    terms.sort(Arrays::compareUnsigned);
-    return terms;
   }
 
   /** Returns whether {@code terms} has room for another term. */

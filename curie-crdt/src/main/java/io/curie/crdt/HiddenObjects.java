@@ -36,7 +36,9 @@ final class HiddenObjects {
         length = EntryKey.skipName(path, length)) {
       byte[] markerKey = EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.MARKER);
       Set<Dot> outerDots = dots;
-      dots = dotsByMarkerKey.computeIfAbsent(ByteBuffer.wrap(markerKey), _ -> addDots(outerDots, markerKey));
+      dots =
+          dotsByMarkerKey.computeIfAbsent(
+              ByteBuffer.wrap(markerKey), _ -> addDots(outerDots, markerKey));
     }
     return dots;
   }

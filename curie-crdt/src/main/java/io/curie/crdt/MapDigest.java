@@ -27,7 +27,9 @@ final class MapDigest {
       digest = hashValue(displayed);
     }
 
-    /** Returns the digest of what this member displays together with the single value {@code own}. */
+    /**
+     * Returns the digest of what this member displays together with the single value {@code own}.
+     */
     long hashWith(Field own) {
       if (!own.isMap()) {
         boolean wins = displayed.getKind() == EntryKey.REGISTER && isLater(own);
@@ -113,6 +115,8 @@ final class MapDigest {
   }
 
   private static long hashBytes(Entry entry, int offset, int length) {
-    return Hashing.farmHashFingerprint64().hashBytes(entry.bytes(), entry.offset() + offset, length).asLong();
+    return Hashing.farmHashFingerprint64()
+        .hashBytes(entry.bytes(), entry.offset() + offset, length)
+        .asLong();
   }
 }

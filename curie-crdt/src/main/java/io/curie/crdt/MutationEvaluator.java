@@ -114,14 +114,15 @@ final class MutationEvaluator {
         new ValueAssigner(
             new Baseline(record, context, mutation.edits()), reader, delta, followsRead);
     var hiddenObjects = new HiddenObjects(reader);
-for (FieldEdit edit : mutation.edits()) {
+    for (FieldEdit edit : mutation.edits()) {
       switch (edit) {
         case FieldEdit.Unset _ -> delta.replace(EntryKey.encodePath(edit.path()));
         case FieldEdit.SetValue set -> setValue(assigner, edit, TypedValue.plain(set.value()));
         case FieldEdit.Put put when !put.isConcurrent() -> setValue(assigner, edit, put.value());
         case FieldEdit.Put put -> delta.addTypedValue(EntryKey.encodePath(put.path()), put.value());
         case FieldEdit.FormInput input -> assigner.saveInput(resolvePath(edit), input.value());
-        case FieldEdit.Discard discard -> ConflictResolver.discardValues(discard, hiddenObjects, delta);
+        case FieldEdit.Discard discard ->
+            ConflictResolver.discardValues(discard, hiddenObjects, delta);
         case FieldEdit.EditElements elements -> editElements(resolvePath(edit), elements);
         case FieldEdit.Increment increment -> {
           byte[] path = resolvePath(edit);

@@ -59,6 +59,7 @@ public final class Projection {
   }
 
   private static boolean startsWith(byte[] path, byte[] prefix) {
-    return prefix.length <= path.length && Arrays.equals(path, 0, prefix.length, prefix, 0, prefix.length);
+    return prefix.length <= path.length
+        && Arrays.equals(path, 0, prefix.length, prefix, 0, prefix.length);
   }
 }

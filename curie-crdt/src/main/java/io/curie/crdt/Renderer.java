@@ -1,13 +1,11 @@
 package io.curie.crdt;
-import io.curie.protocol.Limits;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.protocol.FieldPath;
+import io.curie.protocol.Limits;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordBodyWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +36,6 @@ final class Renderer {
     collectsConflicts = hasConflicts;
   }
 
-
   /** Copies the plain entries, and decodes only the runs between them. */
   void writeAllFields(EntryReader reader, boolean hasOrphanFloors) {
     List<Entry> run = new ArrayList<>();
@@ -57,7 +54,8 @@ final class Renderer {
     writeRun(run, hasOrphanFloors);
   }
 
-  void writeFields(EntryReader reader, Projection projection) { writeMembers(new Field(projection.selectEntries(reader), 0));
+  void writeFields(EntryReader reader, Projection projection) {
+    writeMembers(new Field(projection.selectEntries(reader), 0));
   }
 
   /** The {@code survivingEdit} is null unless the record was deleted concurrently. */
@@ -65,7 +63,9 @@ final class Renderer {
     writer.endFields();
     collectsConflicts = false;
     List<String> candidateIds = new ArrayList<>();
-    for (Conflict conflict : conflicts) { writer.beginConflict(conflict.field.getPath()); for (Field value : listCandidates(conflict)) {
+    for (Conflict conflict : conflicts) {
+      writer.beginConflict(conflict.field.getPath());
+      for (Field value : listCandidates(conflict)) {
         candidateIds.add(value.getId());
         Stamp stamp = value.getStamp();
         writer.beginCandidate(

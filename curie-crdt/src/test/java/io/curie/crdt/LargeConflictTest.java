@@ -10,6 +10,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordBody.Candidate;
 import io.curie.protocol.RecordContent;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.Collections;
@@ -55,11 +56,16 @@ final class LargeConflictTest {
 
     byte[] body = replica.record.render(null, Replica.SITE_NAMES);
     var copy = new Replica(1);
-    RecordContent.fromBody(body).toUpdates(null).forEach(update -> copy.write(Mutation.of(update), null));
+    for (var edits : RecordContent.fromBody(body).toEditSteps()) {
+      copy.write(Mutation.of(new Update(edits, false, null, Requirement.NONE)), null);
+    }
 
     assertThat(body.length).isLessThan(2 * Limits.MAX_RECORD_BYTES);
     assertThat(replica.read().conflicts().size()).isEqualTo(30);
-    assertThat(RecordContent.fromBody(copy.record.render(null, Replica.SITE_NAMES)).equals(RecordContent.fromBody(body))).isTrue();
+    assertThat(
+            RecordContent.fromBody(copy.record.render(null, Replica.SITE_NAMES))
+                .equals(RecordContent.fromBody(body)))
+        .isTrue();
   }
 
   /** All writes are concurrent, and have so few names and values that most of them collide. */
@@ -69,18 +75,33 @@ final class LargeConflictTest {
       var random = new Random(seed);
       CrdtRecord record = CrdtRecord.EMPTY;
       for (int sequence = 1; sequence <= 6 + seed % 8; sequence++) {
-        Update.Builder update = sequence <= 6 ? builder().set("visit", drawObject(random, 1)) : drawDottedWrite(random);
+        Update.Builder update =
+            sequence <= 6 ? builder().set("visit", drawObject(random, 1)) : drawDottedWrite(random);
         var dot = new Dot(replica.actor, sequence);
-        record = record.apply(CrdtRecord.EMPTY.evaluate(Mutation.of(update.build()), null, dot, random.nextInt(20)));
+        record =
+            record.apply(
+                CrdtRecord.EMPTY.evaluate(
+                    Mutation.of(update.build()), null, dot, random.nextInt(20)));
       }
       byte[] path = EntryKey.encodePath(VISIT);
       // Any leaf or nested marker may have been removed since.
-      var field = new Field(Entries.filter(record.openReader().list(path), entry -> entry.pathLength() == path.length || random.nextInt(8) > 0), path.length);
+      var field =
+          new Field(
+              Entries.filter(
+                  record.openReader().list(path),
+                  entry -> entry.pathLength() == path.length || random.nextInt(8) > 0),
+              path.length);
       var maps = ConcurrentObjects.of(field);
       Map<Object, List<String>> expected =
-          maps.objects().stream().collect(groupingBy(object -> display(maps.addShared(object)), LinkedHashMap::new, mapping(Field::getId, toList())));
+          maps.objects().stream()
+              .collect(
+                  groupingBy(
+                      object -> display(maps.addShared(object)),
+                      LinkedHashMap::new,
+                      mapping(Field::getId, toList())));
 
-      assertThat(field.groupValues().stream().map(group -> group.stream().map(Field::getId).toList()))
+      assertThat(
+              field.groupValues().stream().map(group -> group.stream().map(Field::getId).toList()))
           .as("seed=%d", seed)
           .containsExactlyElementsOf(expected.values());
     }
@@ -93,7 +114,10 @@ final class LargeConflictTest {
       replica.update(builder().set("visit", Map.of("id", id)), context);
     }
     replica.update(builder().set("visit.note", NOTE));
-    return replica.read().conflicts().get(VISIT).stream().map(Candidate::value).map(Value::asMap).toList();
+    return replica.read().conflicts().get(VISIT).stream()
+        .map(Candidate::value)
+        .map(Value::asMap)
+        .toList();
   }
 
   private static Update.Builder drawDottedWrite(Random random) {
@@ -124,7 +148,9 @@ final class LargeConflictTest {
   private static Object display(Field field) {
     Field value = field.getDisplayedValue();
     if (!value.isMap()) {
-      return value.getKind() == EntryKey.REGISTER ? Value.decode(value.entries().getFirst().readValue()) : value.entries();
+      return value.getKind() == EntryKey.REGISTER
+          ? Value.decode(value.entries().getFirst().readValue())
+          : value.entries();
     }
     Map<FieldPath, Object> members = new HashMap<>();
     value.listChildren().forEach(child -> members.put(child.getPath(), display(child)));

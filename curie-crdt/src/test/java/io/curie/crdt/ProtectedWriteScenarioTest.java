@@ -96,7 +96,8 @@ final class ProtectedWriteScenarioTest {
     siteA.update(builder().set("address", Map.of("city", "Rome", "flat", 1, "unread", 0)));
     ReadContext context =
         siteA.record.getContext(
-            siteA.sequences, Projection.of(FieldPath.parseAll(List.of("address.city", "address.flat"))));
+            siteA.sequences,
+            Projection.of(FieldPath.parseAll(List.of("address.city", "address.flat"))));
     siteA.update(builder().set("address.newer", 0));
     siteA.save(builder().form(Map.of("address", Map.of("city", "Rome"))), context);
     assertFields(siteA, Map.of("address", Map.of("city", "Rome", "newer", 0, "unread", 0)));

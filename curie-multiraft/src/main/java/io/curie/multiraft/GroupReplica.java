@@ -1,5 +1,4 @@
 package io.curie.multiraft;
-import io.curie.runtime.memory.MemoryLimit;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,6 +14,7 @@ import io.curie.raft.RaftLog;
 import io.curie.raft.RaftMessage;
 import io.curie.runtime.Clock;
 import io.curie.runtime.Environment;
+import io.curie.runtime.memory.MemoryLimit;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import java.util.ArrayDeque;
@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects one {@link Raft} replica to its state machine, proposers and readers. */
 final class GroupReplica<R> implements Group<R>, RaftHost {
-  
 
   private record Proposal<R>(long index, long term, ProposalListener<R> listener) {}
 
@@ -47,7 +46,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   private final ShardLog log;
   private final Peers peers;
   private final MemoryLimit unappliedLimit;
-private final LongSupplier shardUnappliedBytes;
+  private final LongSupplier shardUnappliedBytes;
   private final Consumer<GroupReplica<?>> changeListener;
   private final Deque<Proposal<R>> proposals = new ArrayDeque<>();
   private final Clock clock;
@@ -81,7 +80,7 @@ private final LongSupplier shardUnappliedBytes;
     this.log = log;
     this.peers = peers;
     this.shardUnappliedBytes = shardUnappliedBytes;
-unappliedLimit = environment.tuning().getMemory().getUnappliedLimit();
+    unappliedLimit = environment.tuning().getMemory().getUnappliedLimit();
     this.changeListener = changeListener;
     clock = environment.clock();
     grantor = new CreditGrantor(work, this::sendGrant);
@@ -279,8 +278,9 @@ unappliedLimit = environment.tuning().getMemory().getUnappliedLimit();
   @Override
   public boolean hasLogCapacity(int entryBytes) {
     long unappliedBytes = getUnappliedBytes();
- // The first test spares most writes the sum over all groups.
- return unappliedBytes + entryBytes <= unappliedLimit.guaranteedBytes() || unappliedLimit.admits(unappliedBytes, shardUnappliedBytes.getAsLong(), entryBytes);
+    // The first test spares most writes the sum over all groups.
+    return unappliedBytes + entryBytes <= unappliedLimit.guaranteedBytes()
+        || unappliedLimit.admits(unappliedBytes, shardUnappliedBytes.getAsLong(), entryBytes);
   }
 
   long getUnappliedBytes() {

@@ -52,8 +52,8 @@ public final class Frames {
    *
    * @throws CurieException if the request is malformed or invalid; the connection stays usable
    */
-  public static Request readRequest(ByteReader frame) {
-    frame.setMaxTokenCount(Limits.MAX_TOKEN_COUNT);
+  public static Request readRequest(ByteReader frame, int maxTokenCount) {
+    frame.setMaxTokenCount(maxTokenCount);
     try {
       Request request = Request.decode(frame);
       if (frame.hasRemaining()) {

@@ -28,7 +28,9 @@ public final class Limits {
 
   public static final int MAX_EXPANDED_BULK_BYTES = 256 << 20;
 
-  /** Limits the {@code where} and {@code fields} of a read, which each shard that it asks receives. */
+  /**
+   * Limits the {@code where} and {@code fields} of a read, which each shard that it asks receives.
+   */
   public static final int MAX_EXPANDED_SELECTION_BYTES = 2 << 20;
 
   /** Limits the whole records that one shard loads for a multi-get, which it reads in one step. */

@@ -90,7 +90,7 @@ final class CodecTest {
   @CsvSource({"nested after, '', 1500", "nested bulk, '', 04017401", "nested array, 140161, 06"})
   void rejectsDeepRecursionWithoutStackOverflow(String name, String prefix, String repeated) {
     byte[] bytes = HexFormat.of().parseHex(prefix + repeated.repeat(100_000));
-    assertThatThrownBy(() -> Frames.readRequest(new ByteReader(bytes)))
+    assertThatThrownBy(() -> Frames.readRequest(new ByteReader(bytes), Limits.MAX_TOKEN_COUNT))
         .as(name)
         .isInstanceOf(CurieException.class);
   }
@@ -102,7 +102,10 @@ final class CodecTest {
     "duplicate member, 1401610702610102610100"
   })
   void rejectsInvalidRequests(String name, String hex) {
-    assertThatThrownBy(() -> Frames.readRequest(new ByteReader(HexFormat.of().parseHex(hex))))
+    assertThatThrownBy(
+            () ->
+                Frames.readRequest(
+                    new ByteReader(HexFormat.of().parseHex(hex)), Limits.MAX_TOKEN_COUNT))
         .as(name)
         .isInstanceOfSatisfying(
             CurieException.class,
@@ -131,7 +134,8 @@ final class CodecTest {
     var writer = new ByteWriter();
     new Request.UpdateRecord("cases", "k", update, null).encode(writer);
 
-    assertThatThrownBy(() -> Frames.readRequest(new ByteReader(writer.toByteArray())))
+    assertThatThrownBy(
+            () -> Frames.readRequest(new ByteReader(writer.toByteArray()), Limits.MAX_TOKEN_COUNT))
         .isInstanceOf(CurieException.class)
         .hasMessageContaining("values and list items");
   }

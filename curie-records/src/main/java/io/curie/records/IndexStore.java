@@ -5,6 +5,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Where;
 import io.curie.records.WriteBackEntry.Tagged;
+import io.curie.runtime.memory.CacheBudget;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import io.curie.storage.ValueCache;
@@ -27,9 +28,6 @@ public final class IndexStore {
   /** Lower ids are reserved for each {@link RecordList}. */
   private static final int FIRST_INDEX_ID = 16;
 
-  /** Replaying this much of the posting logs after a restart takes about a second. */
-  private static final long MAX_BUFFER_BYTES = 64 << 20;
-
   private static final int MAX_BLOCK_BYTES = 4 << 10;
 
   /** A small buffer collects few changes per block, so its blocks are smaller. */
@@ -46,14 +44,11 @@ public final class IndexStore {
   private final List<IndexWriter> writers = new ArrayList<>();
   private int nextIndexId = FIRST_INDEX_ID;
 
-  /**
-   * Buffered changes get half of {@code memoryBytes}, up to a limit, and cached blocks the rest.
-   */
-  IndexStore(Store store, long memoryBytes, BitSet publishedPartitions) {
+  IndexStore(Store store, CacheBudget memory, BitSet publishedPartitions) {
     this.publishedPartitions = publishedPartitions;
     this.store = store;
-    bufferBytes = Math.min(memoryBytes / 2, MAX_BUFFER_BYTES);
-    blockCache = new ValueCache(memoryBytes - bufferBytes, MAX_BLOCK_BYTES / 4);
+    bufferBytes = memory.getPostingBufferBytes();
+    blockCache = new ValueCache(memory.getPostingBlockBytes(), MAX_BLOCK_BYTES / 4);
     termLog = new TermLog((int) Math.max(1, bufferBytes / BUFFER_BYTES_PER_TERM_LOG_ENTRY));
     byte[] state = store.get(StoreTable.METADATA, STATE_KEY);
     if (state != null) {

@@ -3,6 +3,7 @@ package io.curie.records;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
+import io.curie.runtime.memory.CacheBudget;
 import io.curie.storage.ReadAhead;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
@@ -32,15 +33,14 @@ public final class RecordStore {
 
   /** {@code cacheBytes} bounds the heap that cached records and indexes use together. */
   public RecordStore(Store store, long cacheBytes) {
-    long indexBytes = cacheBytes / 4;
+    var memory = new CacheBudget(cacheBytes);
     this.store = store;
     clearingReadAhead = new ReadAhead(store, StoreTable.RECORDS);
-    cache = new RecordCache(cacheBytes - indexBytes);
+    cache = new RecordCache(memory.getRecordBytes());
     generations = new Generations(store);
     rows = new RecordRows(store, cache, generations);
     derived =
-        new DerivedData(
-            store, new IndexStore(store, indexBytes, generations.getPublishedPartitions()));
+        new DerivedData(store, new IndexStore(store, memory, generations.getPublishedPartitions()));
     prepared = new PreparedRecords(rows, derived);
     writeBack = new WriteBack(rows, derived);
   }

@@ -60,8 +60,6 @@ public record Tuning(
         scrubPeriod);
   }
 
-  
-
   public MemoryBudget getMemory() {
     return new MemoryBudget(heapBytes);
   }

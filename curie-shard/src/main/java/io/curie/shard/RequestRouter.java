@@ -1,6 +1,4 @@
 package io.curie.shard;
-import io.curie.shard.admission.AdmissionControl;
-import io.curie.shard.admission.RequestSize;
 
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
@@ -23,6 +21,8 @@ import io.curie.runtime.memory.MemoryBudget;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
+import io.curie.shard.admission.AdmissionControl;
+import io.curie.shard.admission.RequestSize;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.catalog.cache.IndexBuilder;

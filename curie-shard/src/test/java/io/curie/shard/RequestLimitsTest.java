@@ -33,19 +33,26 @@ final class RequestLimitsTest {
     Value members = Value.from(NUMBERS.stream().collect(Collectors.toMap(String::valueOf, _ -> 1)));
     var set = new TypedValue(TypedValue.Type.SET, Value.from(NUMBERS));
     List<FieldPath> fields = Collections.nCopies(100, LONG_PATH);
-    Request.RecordWrite legalWrite = createWrite(new FieldEdit.EditElements(LONG_PATH, ELEMENTS.subList(0, 90), List.of()));
+    Request.RecordWrite legalWrite =
+        createWrite(new FieldEdit.EditElements(LONG_PATH, ELEMENTS.subList(0, 90), List.of()));
 
-    for (Request request : List.of(
+    for (Request request :
+        List.of(
             createWrite(new FieldEdit.EditElements(LONG_PATH, ELEMENTS, List.of())),
             createWrite(new FieldEdit.EditElements(LONG_PATH, List.of(), ELEMENTS)),
             createWrite(new FieldEdit.SetValue(LONG_PATH, members)),
-            createWrite(new FieldEdit.SetValue(LONG_PATH, Value.from(Collections.nCopies(1 << 20, true)))),
+            createWrite(
+                new FieldEdit.SetValue(LONG_PATH, Value.from(Collections.nCopies(1 << 20, true)))),
             createWrite(new FieldEdit.Put(LONG_PATH, set, true)),
             new Request.Bulk(TABLE, Collections.nCopies(100, legalWrite), null),
             new Request.Get(TABLE, "k", fields),
             new Request.MultiGet(TABLE, List.of("k"), fields),
             new Request.Scan(TABLE, 1, null, fields),
-            new Request.Count(TABLE, "by_a", Where.ALL.andIn("a", Collections.nCopies(10_000, "x".repeat(200))), null))) {
+            new Request.Count(
+                TABLE,
+                "by_a",
+                Where.ALL.andIn("a", Collections.nCopies(10_000, "x".repeat(200))),
+                null))) {
       assertThat(site.submit(0, request))
           .singleElement()
           .extracting(response -> ((Response.Failure) response).code())
@@ -56,11 +63,14 @@ final class RequestLimitsTest {
   @Test
   void oversizedOperationOfABulkFailsAlone() {
     var hugePath = FieldPath.of("x".repeat(1 << 20));
-    List<Request.RecordWrite> operations = List.of(
+    List<Request.RecordWrite> operations =
+        List.of(
             createWrite(new FieldEdit.EditElements(hugePath, ELEMENTS, List.of())),
             createWrite(new FieldEdit.Increment(LONG_PATH, 1)));
 
-    var results = site.execute(new Request.Bulk(TABLE, operations, null), Response.BulkResults.class).results();
+    var results =
+        site.execute(new Request.Bulk(TABLE, operations, null), Response.BulkResults.class)
+            .results();
 
     assertThat(((Response.Failure) results.get(0)).code()).isEqualTo(ErrorCode.TOO_LARGE);
     assertThat(results.get(1)).isInstanceOf(Response.Written.class);
@@ -69,11 +79,13 @@ final class RequestLimitsTest {
   @Test
   void multiGetIsLimitedByWhatItLoads() {
     List<String> keys = IntStream.range(0, 22).mapToObj(String::valueOf).toList();
-    keys.forEach(key -> site.update(key, Update.builder().set("a", 1).set("scan", "x".repeat(3 << 20))));
+    keys.forEach(
+        key -> site.update(key, Update.builder().set("a", 1).set("scan", "x".repeat(3 << 20))));
     List<FieldPath> fields = List.of(FieldPath.of("a"));
 
     site.execute(new Request.MultiGet(TABLE, keys.subList(0, 21), fields), Response.Records.class);
-    assertThat(site.executeFailing(new Request.MultiGet(TABLE, keys, fields))).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(site.executeFailing(new Request.MultiGet(TABLE, keys, fields)))
+        .isEqualTo(ErrorCode.TOO_LARGE);
   }
 
   @Test
@@ -81,10 +93,13 @@ final class RequestLimitsTest {
     IntStream.range(0, 64).forEach(index -> site.putIndex("index" + index, "a"));
 
     site.putIndex("index0", "b");
-    assertThat(site.executeFailing(new Request.PutIndex(TABLE, "extra", List.of(FieldPath.of("a"))))).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(
+            site.executeFailing(new Request.PutIndex(TABLE, "extra", List.of(FieldPath.of("a")))))
+        .isEqualTo(ErrorCode.TOO_LARGE);
   }
 
   private static Request.RecordWrite createWrite(FieldEdit edit) {
-    return new Request.UpdateRecord(TABLE, "k", new Update(List.of(edit), false, null, Requirement.NONE), null);
+    return new Request.UpdateRecord(
+        TABLE, "k", new Update(List.of(edit), false, null, Requirement.NONE), null);
   }
 }

@@ -1,5 +1,4 @@
 package io.curie.shard;
-import io.curie.shard.admission.AdmissionControl;
 
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.shard.admission.AdmissionControl;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.replica.Tokens;
 import java.time.Duration;

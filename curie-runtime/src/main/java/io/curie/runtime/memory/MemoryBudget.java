@@ -23,17 +23,14 @@ public record MemoryBudget(long heapBytes) {
     return new MemoryBudget(Runtime.getRuntime().maxMemory() / shardCount);
   }
 
-  public long getRecordCacheBytes() {
-    return getCacheBytes() * 3 / 4;
+  /** A small heap needs most of its space for the uses that have a minimum. */
+  public long getCacheBytes() {
+    return Math.max(heapBytes / 4, heapBytes - 128 * MIB) * 45 / 100;
   }
 
-  /** Replaying the maximum from the posting logs after a restart takes about a second. */
-  public long getPostingBufferBytes() {
-    return Math.min(getCacheBytes() / 8, 64 * MIB);
-  }
-
-  public long getPostingCacheBytes() {
-    return getCacheBytes() - getRecordCacheBytes() - getPostingBufferBytes();
+  /** Bounds the request that is being decoded to a quarter of the heap, at 64 bytes per token. */
+  public int getMaxTokenCount() {
+    return (int) getShare(4 * 64, Limits.MAX_TOKEN_COUNT / 2, Limits.MAX_TOKEN_COUNT);
   }
 
   /**
@@ -114,11 +111,6 @@ public record MemoryBudget(long heapBytes) {
   /** Bounds the messages that wait for the node's other shards. */
   public MemoryLimit getSiblingOutputLimit() {
     return MemoryLimit.of(getShare(32, 16 * MIB, 2 * MAX_QUEUE_BYTES), SMALL_BYTES);
-  }
-
-  /** A small heap needs most of its space for the uses that have a minimum. */
-  public long getCacheBytes() {
-    return Math.max(heapBytes / 4, heapBytes - 128 * MIB) * 45 / 100;
   }
 
   private long getShare(int divisor, long minBytes, long maxBytes) {

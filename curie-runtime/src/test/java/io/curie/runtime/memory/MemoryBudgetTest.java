@@ -14,9 +14,7 @@ final class MemoryBudgetTest {
     for (long heapBytes = 256 << 20; heapBytes <= 64L << 30; heapBytes += 16 << 20) {
       var memory = new MemoryBudget(heapBytes);
       long storageBytes =
-          memory.getRecordCacheBytes()
-              + memory.getPostingBufferBytes()
-              + memory.getPostingCacheBytes()
+          memory.getCacheBytes()
               + 3 * memory.getWriteBufferBytes()
               + memory.getRetainedLogBytes()
               + Tuning.forHeap(heapBytes, Duration.ZERO).getTermFilterBytes();

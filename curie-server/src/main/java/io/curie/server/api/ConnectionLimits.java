@@ -23,6 +23,7 @@ public final class ConnectionLimits {
   private final long transferTimeoutNanos;
   private final Set<Deadline> deadlines = new HashSet<>();
   private final Set<Output> outputs = new HashSet<>();
+  private final int maxTokenCount;
   private final MemoryPool inputMemory;
   private final MemoryPool outputMemory;
 
@@ -33,11 +34,16 @@ public final class ConnectionLimits {
    */
   public ConnectionLimits(ShardLoop loop, MemoryBudget memory, Duration transferTimeout) {
     this.loop = loop;
+    maxTokenCount = memory.getMaxTokenCount();
     inputMemory = new MemoryPool(memory.getClientInputLimit());
     outputMemory = new MemoryPool(memory.getClientOutputLimit());
     transferTimeoutNanos = transferTimeout.toNanos();
     loop.getScheduler().repeat(SWEEP_PERIOD, this::closeExpiredConnections);
     loop.getScheduler().repeat(SWEEP_PERIOD, this::closeStalledConnections);
+  }
+
+  public int getMaxTokenCount() {
+    return maxTokenCount;
   }
 
   /** Returns the account for the requests of one connection. */

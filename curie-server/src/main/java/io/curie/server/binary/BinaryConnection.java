@@ -132,7 +132,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
     int reservedBytes = getReservedBytes(frame.length);
     Request request = null;
     try {
-      request = Frames.readRequest(new ByteReader(frame));
+      request = Frames.readRequest(new ByteReader(frame), gateway.getLimits().getMaxTokenCount());
     } catch (CurieException e) {
       respond(requestId, Response.Failure.of(e));
       return;

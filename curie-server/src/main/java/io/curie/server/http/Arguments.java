@@ -31,12 +31,15 @@ final class Arguments {
   private final HttpHeaders headers;
   private final ConditionalHeaders conditionalHeaders;
   private final ByteBuffer body;
+  private final int maxTokenCount;
   private final Map<Integer, Response.Failure> invalidBulkOperations = new TreeMap<>();
 
-  Arguments(Route route, RequestTarget target, HttpHeaders headers, ByteBuffer body) {
+  Arguments(
+      Route route, RequestTarget target, HttpHeaders headers, ByteBuffer body, int maxTokenCount) {
     this.route = route;
     this.headers = headers;
     this.body = body;
+    this.maxTokenCount = maxTokenCount;
     conditionalHeaders = new ConditionalHeaders(headers);
     path = target.splitPath();
     query = target.parseQuery(route.queryParameters());
@@ -95,7 +98,7 @@ final class Arguments {
   }
 
   Value parseBody() {
-    return JsonValues.parse(body);
+    return JsonValues.parse(body, maxTokenCount);
   }
 
   Value parseOptionalBody() {

@@ -325,7 +325,13 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         return;
       }
       try {
-        var arguments = new Arguments(route, target, head.headers(), body.getContent());
+        var arguments =
+            new Arguments(
+                route,
+                target,
+                head.headers(),
+                body.getContent(),
+                gateway.getLimits().getMaxTokenCount());
         Request request = arguments.parseRequest();
         // From here the memory stays reserved until the response, even if the client disconnects.
         exchange = null;

@@ -1,12 +1,12 @@
 package io.curie.server.http;
-import io.netty.buffer.ByteBufOutputStream;
-import io.netty.buffer.ByteBuf;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.server.json.JsonResponses;
 import io.curie.server.json.JsonValues;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -14,7 +14,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -30,9 +29,9 @@ final class HttpReplies {
     return create(status, contentType, Unpooled.wrappedBuffer(content));
   }
 
-  private static FullHttpResponse create(HttpResponseStatus status, CharSequence contentType, ByteBuf content) {
-    var reply =
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content);
+  private static FullHttpResponse create(
+      HttpResponseStatus status, CharSequence contentType, ByteBuf content) {
+    var reply = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content);
     reply
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, contentType)
@@ -43,7 +42,7 @@ final class HttpReplies {
 
   static FullHttpResponse create(Response response) {
     // Escapes can make JSON six times as large as its records, so this grows without copying.
- ByteBuf content = Unpooled.compositeBuffer(Integer.MAX_VALUE);
+    ByteBuf content = Unpooled.compositeBuffer(Integer.MAX_VALUE);
     try (JsonGenerator json = JsonValues.createGenerator(new ByteBufOutputStream(content))) {
       JsonResponses.write(response, json);
       json.writeRaw('\n');
@@ -51,8 +50,7 @@ final class HttpReplies {
       throw new UncheckedIOException(e);
     }
     var status = HttpResponseStatus.valueOf(JsonResponses.getHttpStatus(response));
-    FullHttpResponse reply =
-        create(status, HttpHeaderValues.APPLICATION_JSON, content);
+    FullHttpResponse reply = create(status, HttpHeaderValues.APPLICATION_JSON, content);
     if (response instanceof Response.Found found) {
       reply.headers().set(HttpHeaderNames.ETAG, ConditionalHeaders.formatEntityTag(found.record()));
     } else if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {

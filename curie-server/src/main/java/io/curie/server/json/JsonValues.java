@@ -57,13 +57,18 @@ public final class JsonValues {
    * @throws CurieException if it is malformed, has a duplicate member or exceeds a limit
    */
   public static Value parse(ByteBuffer json) {
+    return parse(json, Limits.MAX_TOKEN_COUNT);
+  }
+
+  /** Like {@link #parse(ByteBuffer)}, with a lower limit on the tokens. */
+  public static Value parse(ByteBuffer json, int maxTokenCount) {
     CharBuffer text = decodeUtf8("body", json);
     int offset = text.hasRemaining() && text.get(0) == BYTE_ORDER_MARK ? 1 : 0;
     try (JsonParser parser = FACTORY.createParser(text.array(), offset, text.limit() - offset)) {
       if (parser.nextToken() == null) {
         throw CurieException.invalidRequest("body is empty");
       }
-      Value value = readValue(parser, 0);
+      Value value = readValue(parser, 0, maxTokenCount);
       if (parser.nextToken() != null) {
         throw createSyntaxError("has a second JSON value", parser.currentTokenLocation());
       }
@@ -71,7 +76,7 @@ public final class JsonValues {
     } catch (StreamConstraintsException e) {
       throw CurieException.tooLarge(
           "body has more than "
-              + Limits.MAX_TOKEN_COUNT
+              + maxTokenCount
               + " JSON tokens, or a number or member name that is too long");
     } catch (JsonProcessingException e) {
       throw createSyntaxError("is not valid JSON", e.getLocation());
@@ -89,10 +94,14 @@ public final class JsonValues {
     }
   }
 
-  private static Value readValue(JsonParser parser, int depth) throws IOException {
+  private static Value readValue(JsonParser parser, int depth, int maxTokenCount)
+      throws IOException {
+    if (parser.currentTokenCount() > maxTokenCount) {
+      throw CurieException.tooLarge("body has more than " + maxTokenCount + " JSON tokens");
+    }
     return switch (parser.currentToken()) {
-      case START_OBJECT -> readObject(parser, depth + 1);
-      case START_ARRAY -> readArray(parser, depth + 1);
+      case START_OBJECT -> readObject(parser, depth + 1, maxTokenCount);
+      case START_ARRAY -> readArray(parser, depth + 1, maxTokenCount);
       case VALUE_STRING -> Value.of(parser.getText());
       case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> new Value.NumberValue(parser.getText());
       case VALUE_TRUE -> Value.TRUE;
@@ -102,24 +111,26 @@ public final class JsonValues {
     };
   }
 
-  private static Value readObject(JsonParser parser, int depth) throws IOException {
+  private static Value readObject(JsonParser parser, int depth, int maxTokenCount)
+      throws IOException {
     Limits.checkNestingDepth(depth - MAX_ENVELOPE_DEPTH);
     Map<String, Value> members = new TreeMap<>(Utf8.CODE_POINT_ORDER);
     while (parser.nextToken() != JsonToken.END_OBJECT) {
       String name = parser.currentName();
       parser.nextToken();
-      if (members.put(name, readValue(parser, depth)) != null) {
+      if (members.put(name, readValue(parser, depth, maxTokenCount)) != null) {
         throw createSyntaxError("has a duplicate member", parser.currentTokenLocation());
       }
     }
     return new Value.ObjectValue(members);
   }
 
-  private static Value readArray(JsonParser parser, int depth) throws IOException {
+  private static Value readArray(JsonParser parser, int depth, int maxTokenCount)
+      throws IOException {
     Limits.checkNestingDepth(depth - MAX_ENVELOPE_DEPTH);
     List<Value> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      elements.add(readValue(parser, depth));
+      elements.add(readValue(parser, depth, maxTokenCount));
     }
     return new Value.ArrayValue(elements);
   }

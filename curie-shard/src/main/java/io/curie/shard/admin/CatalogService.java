@@ -99,8 +99,17 @@ public final class CatalogService {
         callback,
         catalog -> {
           IndexDefinition existing = catalog.findIndex(index.table(), index.name());
-          if (existing == null && catalog.getIndexes().stream().filter(other -> other.table().equals(index.table())).count() >= Limits.MAX_TABLE_INDEX_COUNT) {
-            throw CurieException.tooLarge("table " + index.table() + " already has " + Limits.MAX_TABLE_INDEX_COUNT + " indexes, which is the maximum");
+          if (existing == null
+              && catalog.getIndexes().stream()
+                      .filter(other -> other.table().equals(index.table()))
+                      .count()
+                  >= Limits.MAX_TABLE_INDEX_COUNT) {
+            throw CurieException.tooLarge(
+                "table "
+                    + index.table()
+                    + " already has "
+                    + Limits.MAX_TABLE_INDEX_COUNT
+                    + " indexes, which is the maximum");
           }
           applyChanges(index.equals(existing) ? List.of() : List.of(change), callback);
         });

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures what a request becomes, in time linear in its body, so that it can be refused before any
- * replica sees it. Each value becomes an object, and each field or set element becomes an entry that
- * repeats its full path.
+ * replica sees it. Each value becomes an object, and each field or set element becomes an entry
+ * that repeats its full path.
  */
 public final class RequestSize {
   /** The expanded size of the operations of one bulk that are in flight together. */

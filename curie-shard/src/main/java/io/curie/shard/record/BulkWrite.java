@@ -1,11 +1,11 @@
 package io.curie.shard.record;
-import io.curie.shard.admission.RequestSize;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Response.WriteResult;
+import io.curie.shard.admission.RequestSize;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
@@ -34,11 +34,14 @@ final class BulkWrite {
     void write(int index, Consumer<WriteResult> callback);
   }
 
-  private static final int MIN_WINDOW_OPERATION_COUNT = 32;
+  private static final int MIN_WINDOW_OPERATION_COUNT = 8;
   private static final int MAX_WINDOW_OPERATION_COUNT = 1024;
 
-  /** The window holds the operations that complete in this time, at the bulk's rate so far. */
-  private static final long WINDOW_NANOS = Duration.ofMillis(500).toNanos();
+  /**
+   * The window holds the operations that complete, at the bulk's rate so far, in this time plus
+   * twice the latency of its first result. The second term lets it grow on a slow disk.
+   */
+  private static final long WINDOW_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final int NO_SUCCESSOR = 0;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -48,7 +51,7 @@ final class BulkWrite {
   private final OperationWriter writer;
   private final Consumer<Response> callback;
   private final long startNanos;
- private final long deadlineNanos;
+  private final long deadlineNanos;
   private final Runnable startTrigger;
   private final WriteResult[] results;
 
@@ -61,8 +64,9 @@ final class BulkWrite {
   private final Map<Integer, Failure> failuresByPartition = new HashMap<>();
 
   private int runningCount;
-private long runningBytes;
-private int completedCount;
+  private long runningBytes;
+  private int completedCount;
+  private long firstLatencyNanos;
 
   BulkWrite(
       SiteClient siteClient,
@@ -74,7 +78,7 @@ private int completedCount;
     this.writer = writer;
     this.callback = callback;
     startNanos = siteClient.environment().clock().getMonotonicNanos();
- deadlineNanos = siteClient.getDeadlineNanos(TIMEOUT);
+    deadlineNanos = siteClient.getDeadlineNanos(TIMEOUT);
     startTrigger = siteClient.environment().scheduler().createTrigger(this::startOperations);
     results = new WriteResult[bulk.operations().size()];
     successors = new int[results.length];
@@ -95,7 +99,9 @@ private int completedCount;
       return;
     }
     int windowCount = getWindowOperationCount();
- while (runningCount < windowCount && runningBytes < RequestSize.BULK_WINDOW_BYTES && !readyIndexes.isEmpty()) {
+    while (runningCount < windowCount
+        && runningBytes < RequestSize.BULK_WINDOW_BYTES
+        && !readyIndexes.isEmpty()) {
       int index = readyIndexes.remove();
       runningCount++;
       Failure failure =
@@ -112,7 +118,13 @@ private int completedCount;
 
   private int getWindowOperationCount() {
     long elapsedNanos = siteClient.environment().clock().getMonotonicNanos() - startNanos;
-    return Math.clamp(completedCount * WINDOW_NANOS / Math.max(1, elapsedNanos), MIN_WINDOW_OPERATION_COUNT, MAX_WINDOW_OPERATION_COUNT);
+    if (firstLatencyNanos == 0 && completedCount > 0) {
+      firstLatencyNanos = elapsedNanos;
+    }
+    return Math.clamp(
+        completedCount * (WINDOW_NANOS + 2 * firstLatencyNanos) / Math.max(1, elapsedNanos),
+        MIN_WINDOW_OPERATION_COUNT,
+        MAX_WINDOW_OPERATION_COUNT);
   }
 
   private void startOperation(int index) {
@@ -123,13 +135,17 @@ private int completedCount;
       return;
     }
     runningBytes += size.getExpandedBytes();
-    writer.write(index, result -> {
+    writer.write(
+        index,
+        result -> {
           runningBytes -= size.getExpandedBytes();
           onResult(index, result);
         });
   }
 
-  private void onResult(int index, WriteResult result) { runningCount--; completedCount++;
+  private void onResult(int index, WriteResult result) {
+    runningCount--;
+    completedCount++;
     results[index] = result;
     if (result instanceof Failure failure && LeaderWrite.isTransient(failure.code())) {
       skipSuccessors(index, failure.code());

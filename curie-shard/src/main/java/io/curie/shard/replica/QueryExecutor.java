@@ -1,6 +1,7 @@
 package io.curie.shard.replica;
 
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Projection;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -71,7 +72,7 @@ public final class QueryExecutor {
     this.readBatcher = readBatcher;
     this.renderer = renderer;
     this.limits = limits;
-    taskMemory = new ReplyBudget(limits);
+    taskMemory = new ReplyBudget(limits, limits.memory().getIndexReadLimit());
     this.records = records;
     this.catalogs = catalogs;
     indexes = records.getIndexes();
@@ -209,21 +210,23 @@ public final class QueryExecutor {
   /** The rows of one reply. */
   private class Slice {
     final ReadPage request;
+    final @Nullable Projection projection;
     final List<Row> rows = new ArrayList<>();
     long remainingBytes;
 
     Slice(ReadPage request) {
       this.request = request;
+      projection = Projection.of(request.fields());
       remainingBytes = limits.getMaxSliceBytes(request.partitions());
     }
 
     void add(IndexHit hit, CrdtRecord record, Replicas replicas) {
       RecordData data =
           request.includesRecords()
-              ? renderer.render(replicas.get(hit.partition()), hit.key(), record, request.fields())
+              ? renderer.render(replicas.get(hit.partition()), hit.key(), record, projection)
               : null;
       rows.add(new Row(hit, data));
-      remainingBytes -= record.getSizeBytes();
+      remainingBytes -= Math.max(record.getSizeBytes(), ReplicaReply.estimateRowBytes(data));
     }
 
     boolean isFull() {

@@ -1,8 +1,7 @@
 package io.curie.shard.replica;
-import io.curie.protocol.Limits;
-import io.curie.crdt.Projection;
 
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Projection;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
@@ -10,6 +9,7 @@ import io.curie.partition.Partitions;
 import io.curie.partition.WriteResult;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Limits;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Failure;
 import io.curie.shard.rpc.RecordStamp;
@@ -78,7 +78,9 @@ public final class RecordExecutor {
             callback.accept(createUnreadable(request.key()));
             return;
           }
-          RecordData data = renderer.renderProjection(replica, key, replica.getRecord(key), Projection.of(request.fields()));
+          RecordData data =
+              renderer.render(
+                  replica, key, replica.getRecord(key), Projection.of(request.fields()));
           callback.accept(
               data == null ? new ReplicaReply.Failed(NOT_FOUND) : new ReplicaReply.Found(data));
         });
@@ -115,16 +117,20 @@ public final class RecordExecutor {
   private ReplicaReply render(ReplicaRequest.ReadRecords request, IntFunction<Partition> replicas) {
     List<StampedRecord> records = new ArrayList<>(request.keys().size());
     Projection projection = Projection.of(request.fields());
-long storedBytes = 0;
-long sizeBytes = 0;
+    long storedBytes = 0;
+    long sizeBytes = 0;
     for (PartitionKey key : request.keys()) {
       Partition replica = replicas.apply(key.partition());
       CrdtRecord record = replica.getRecord(key.key());
       storedBytes += record.getSizeBytes();
       if (storedBytes > Limits.MAX_MULTI_GET_STORED_BYTES) {
-        return new ReplicaReply.Failed(ErrorCode.TOO_LARGE, "the records have more than " + Limits.MAX_MULTI_GET_STORED_BYTES + " bytes, including the fields that are not selected; ask for fewer keys");
+        return new ReplicaReply.Failed(
+            ErrorCode.TOO_LARGE,
+            "the records have more than "
+                + Limits.MAX_MULTI_GET_STORED_BYTES
+                + " bytes, including the fields that are not selected; ask for fewer keys");
       }
-      RecordData data = renderer.renderProjection(replica, key.key(), record, projection);
+      RecordData data = renderer.render(replica, key.key(), record, projection);
       records.add(new StampedRecord(data, RecordStamp.of(replica, record)));
       sizeBytes += ReplicaReply.estimateRowBytes(data);
       if (sizeBytes > limits.maxResponseBytes()) {

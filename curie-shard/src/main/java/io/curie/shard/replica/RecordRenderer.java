@@ -1,11 +1,10 @@
 package io.curie.shard.replica;
-import io.curie.crdt.Projection;
 
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Projection;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
-import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordData;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** Turns stored records into what clients receive. */
 public record RecordRenderer(
     List<String> siteNames, ContextAuthenticator contextAuthenticator, Tokens tokens) {
-  public @Nullable RecordData render(Partition partition, RecordKey key, CrdtRecord record, @Nullable List<FieldPath> fields) {
-    return renderProjection(partition, key, record, Projection.of(fields));
-  }
 
-  /** Returns {@code record}, or its {@code projection} unless that is null; null if it is absent. */ public @Nullable RecordData renderProjection(
+  /**
+   * Returns {@code record}, or its {@code projection} unless that is null; null if it is absent.
+   */
+  public @Nullable RecordData render(
       Partition partition, RecordKey key, CrdtRecord record, @Nullable Projection projection) {
     if (!record.isPresent()) {
       return null;

@@ -15,10 +15,6 @@ public final class ReplyBudget {
   private final ReplyLimits limits;
   private final MemoryPool pool;
 
-  public ReplyBudget(ReplyLimits limits) {
-    this(limits, limits.memory().getIndexReadLimit());
-  }
-
   public ReplyBudget(ReplyLimits limits, MemoryLimit memoryLimit) {
     this.limits = limits;
     pool = new MemoryPool(memoryLimit);
