@@ -17,6 +17,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [idempotency-records](idempotency-records.md) | Generated idempotency keys are numbers that share a row |
 | | [failover](failover.md) | Serving again within a second of a kill or a pause |
 | | [damaged-replicas](damaged-replicas.md) | Detecting and refilling replicas that lost data |
+| | [bad-nodes](bad-nodes.md) | Swapped directories, copied or moved nodes, and idle clients |
 | | [catalog-and-tokens](catalog-and-tokens.md) | When a cached catalog may authorize, and how tokens merge |
 | | [site-bootstrap](site-bootstrap.md) | Creating a site without trusting an empty disk |
 | | [placement](placement.md) | Even replica placement with few peers per node |
@@ -31,6 +32,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [ending-incarnations](ending-incarnations.md) | Merging a damaged site's writes, and ending its incarnation |
 | | [peer-transport](peer-transport.md) | Noticing a silent cut, and its heal |
 | Storage | [shared-log](shared-log.md) | One write-ahead log for all groups of a shard |
+| | [log-tail](log-tail.md) | Telling a torn write from lost log data |
 | | [write-back-store](write-back-store.md) | A write buffer and checkpoints in front of RocksDB |
 | | [delta-chains](delta-chains.md) | Deltas behind the record, against blind appends, separate large values and RocksDB's settings |
 | | [paced-writes](paced-writes.md) | Flushes and compactions at the rate that just keeps up |

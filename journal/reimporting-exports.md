@@ -43,3 +43,18 @@ because "base + both differences" cannot be told from "already imported".
 | No key column | Refused | A prefix and the row's number | A hash of the row merges equal rows of a de-identified list, and a random key duplicates rows on a resume. |
 
 With generated keys and no typed column, a second header row of units is imported as a record. Nothing tells it from data.
+
+## Cost
+
+Seconds for the whole command, in three alternating runs, against `dev up --sites 1 --heap-mib 1024` of the same version. Rows have 8 columns.
+The 32-core machine had load averages of 65, 56 and 32, so only the last run was not oversubscribed. The new server also computes larger contexts;
+the two costs were not measured apart.
+
+| Command | 100 rows, 0.1.0 | Now | 300,000 rows, 0.1.0 | Now |
+| --- | --- | --- | --- | --- |
+| Import of CSV | 2.7, 2.5, 2.1 | 5.4, 4.3, 1.4 | 15.5, 11.0, 9.0 | 20.1, 10.1, 10.0 |
+| Export to JSON Lines | 2.2, 2.8, 1.6 | 3.1, 2.6, 1.1 | 6.3, 4.3, 3.0 | 10.5, 5.1, 3.4 |
+| Export to CSV | 2.1, 2.8, 1.5 | 3.7, 2.0, 1.4 | 6.8, 5.9, 3.8 | 11.4, 8.3, 4.1 |
+| Import of that export | 2.9, 2.8, 1.8 | 3.4, 2.5, 1.3 | 10.7, 9.3, 7.6 | 13.6, 8.0, 3.7 |
+
+`_base` grows the CSV file from 65 to 92 MB. An exported row is now read first, instead of after a failed create.

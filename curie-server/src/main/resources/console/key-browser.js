@@ -109,7 +109,7 @@ export class KeyBrowser {
   }
 
   /** @param {import("./api.js").KeyPage} page */
-  #appendPage({ keys, cursor, indexing }) {
+  #appendPage({ keys, cursor }) {
     for (const key of new Set(keys.filter((key) => !this.#buttonsByKey.has(key)))) {
       const button = createButton(createCode(key), () => this.#selectKey(key));
       button.ariaCurrent = key === this.#selectedKey ? "true" : null;
@@ -119,12 +119,8 @@ export class KeyBrowser {
     this.#cursor = cursor;
     this.#moreButton.hidden = cursor === null;
     const keyCount = this.#buttonsByKey.size;
-    const parts = [
-      `${keyCount} ${keyCount === 1 ? "key" : "keys"}`,
-      cursor === null ? "" : " so far",
-      indexing ? ". Some may be missing: the index is being updated." : "",
-    ];
-    setContent(this.#summary, new Text(parts.join("")));
+    const suffix = cursor === null ? "" : " so far";
+    setContent(this.#summary, new Text(`${keyCount} ${keyCount === 1 ? "key" : "keys"}${suffix}`));
   }
 
   /** @param {string} key */

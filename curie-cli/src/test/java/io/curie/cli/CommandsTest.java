@@ -66,6 +66,20 @@ final class CommandsTest extends TlsClusterFixture {
   }
 
   @Test
+  void deleteAcceptsContextOfManyCounters() {
+    var command = new StringBuilder("update counters k");
+    for (int index = 0; index < 3000; index++) {
+      command.append(" --increment c").append(index).append("=1");
+    }
+    execute("table create counters").assertSuccess();
+    execute(command.toString()).assertSuccess();
+    String context = execute("get counters k").parseJson().path("context").asText();
+
+    execute("delete counters k --context=" + context).assertSuccess();
+    execute("get counters k").assertFailure(3, "not_found");
+  }
+
+  @Test
   void queriesCountsAndLists() {
     execute("table create people").assertSuccess();
     for (int age : List.of(70, 9, 30)) {
