@@ -1,5 +1,13 @@
 package io.curie.bench.workload;
 
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.Map;
+import io.curie.records.RecordJoin;
+import io.curie.protocol.Update;
+import io.curie.crdt.VersionVector;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.Dot;
 import com.sun.management.OperatingSystemMXBean;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
@@ -23,7 +31,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 /**
  * Times the storage work of one replica under the registry workload. The arguments are a {@link
  * DeltaTrace}, its record count, an empty directory, and the heap in MiB whose shares the caches
- * and the write buffer get.
+ * and the write buffer get. With {@code heal} for the trace, it times three catch-ups instead.
  */
 final class ReplicaBenchmark {
   private static final int PARTITION_COUNT = 12;
@@ -71,7 +79,13 @@ final class ReplicaBenchmark {
         Store store = storage.openStore(Path.of(arguments[2]), tasks::add)) {
       var benchmark = new ReplicaBenchmark(store, tasks, heapBytes);
       benchmark.loadCases(Integer.parseInt(arguments[1]));
-      benchmark.replayTrace(Path.of(arguments[0]));
+      if (arguments[0].equals("heal")) {
+        for (int phase = 0; phase < PHASE_COUNT; phase++) {
+          benchmark.applyCatchUp(benchmark.editOnBothSides(phase, Integer.parseInt(arguments[1])));
+        }
+      } else {
+        benchmark.replayTrace(Path.of(arguments[0]));
+      }
     }
   }
 
@@ -111,16 +125,68 @@ final class ReplicaBenchmark {
     }
   }
 
+  /** Edits every third case from {@code firstId}, and returns the rows of concurrent edits. */
+  private Map<RecordKey, RecordJoin> editOnBothSides(int firstId, int recordCount)
+      throws InterruptedException {
+    var random = new SplittableRandom(firstId);
+    Map<RecordKey, RecordJoin> rows = new TreeMap<>();
+    for (int id = firstId; id < recordCount; id += PHASE_COUNT) {
+      RecordKey key = DeltaTrace.createKey(Registry.getKey(id));
+      CrdtRecord base = records.get(getPartition(key), key);
+      VersionVector known = base.getFrontier();
+      Delta local = createEdit(base, new Dot(0, recordCount + id + 1L), random);
+      CrdtRecord remote = base.apply(createEdit(base, new Dot(1, recordCount + id + 1L), random));
+      rows.put(key, new RecordJoin(known, remote.diff(known).toBytes(), remote.getFrontier()));
+      runBatch(List.of(new Operation(key, local.toBytes())));
+    }
+    printPhase("edit");
+    return rows;
+  }
+
+  private static Delta createEdit(CrdtRecord record, Dot dot, SplittableRandom random) {
+    Update update =
+        Update.builder()
+            .set("status", "status-" + random.nextInt(4))
+            .set("text" + dot.actor(), Text.generate(280, random))
+            .build();
+    return record.evaluate(Mutation.of(update), null, dot, random.nextInt(1000));
+  }
+
+  private void applyCatchUp(Map<RecordKey, RecordJoin> rows) throws InterruptedException {
+    for (Map.Entry<RecordKey, RecordJoin> row : rows.entrySet()) {
+      RecordKey key = row.getKey();
+      runTimed(() -> records.getPrepared().join(getPartition(key), key, row.getValue()));
+    }
+    System.out.printf("join shard %5.2f us/write%n", shardNanos / 1e3 / rows.size());
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      int partition = index;
+      records.getPrepared().publish(partition);
+      while (records.getWriteBack().isPending(partition)) {
+        runTimed(() -> records.getWriteBack().writeNext(partition, 24));
+      }
+    }
+    writeCount = rows.size();
+    printPhase("heal");
+  }
+
+  private static int getPartition(RecordKey key) {
+    return Math.floorMod(key.hashCode() * 0x9E3779B1 >> 8, PARTITION_COUNT);
+  }
+
   private void runBatch(List<Operation> batch) throws InterruptedException {
+    runTimed(() -> batch.forEach(this::runOperation));
+  }
+
+  private void runTimed(Runnable work) throws InterruptedException {
     long startNanos = getThreadCpuNanos();
-    batch.forEach(this::runOperation);
+    work.run();
     checkpointIfDue();
     shardNanos += getThreadCpuNanos() - startNanos;
   }
 
   private void runOperation(Operation operation) {
     RecordKey key = operation.key();
-    int partition = Math.floorMod(key.hashCode() * 0x9E3779B1 >> 8, PARTITION_COUNT);
+    int partition = getPartition(key);
     CrdtRecord before = records.get(partition, key);
     if (operation.delta().length == 0) {
       contentDigest += before.getDigest();
