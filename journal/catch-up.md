@@ -18,7 +18,7 @@ and no read may see an effect before its cause while the difference arrives.
 
 Coalescing loses the order between keys, so a partial interval is not causally closed. Hence the rest of the design: the source
 pins one epoch, the receiver stages all rows invisibly, and one epoch admits them. Applying 30 million rows cannot be atomic, so
-a read joins its own key's row first, and the background applies the others.
+they are [prepared](prepared-records.md) as hidden versions, which that epoch makes visible.
 
 ## Replay against delta interval
 

@@ -89,7 +89,7 @@ public sealed interface Response
    * A page of an index query.
    *
    * @param records one for each key if the query selected fields, otherwise null
-   * @param indexing whether admitted changes are still being indexed
+   * @param indexing always false
    * @param asOfMillis for each other site's name, the wall time up to which its writes are included
    */
   record QueryPage(
