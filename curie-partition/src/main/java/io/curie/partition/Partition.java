@@ -3,6 +3,8 @@ package io.curie.partition;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.state.WriteCommand;
+import io.curie.partition.state.WriteResult;
 import io.curie.records.RecordBatch;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,6 +1,7 @@
 package io.curie.partition;
 
 import io.curie.control.api.Epoch;
+import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -8,8 +9,21 @@ import io.curie.multiraft.Group;
 import io.curie.multiraft.SnapshotSource;
 import io.curie.multiraft.StateMachine;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.CatchUpSource;
+import io.curie.partition.catchup.PinnedState;
+import io.curie.partition.leader.BranchIndex;
+import io.curie.partition.leader.PartitionLeader;
+import io.curie.partition.leader.RestartDetector;
+import io.curie.partition.scrub.ReplicaScrub;
+import io.curie.partition.state.Command;
+import io.curie.partition.state.PartitionSnapshot;
+import io.curie.partition.state.PartitionState;
+import io.curie.partition.state.PartitionView;
+import io.curie.partition.state.WriteCommand;
+import io.curie.partition.state.WriteResult;
 import io.curie.records.RecordBatch;
 import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
 import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.work.WorkClass;
 import java.time.Duration;
@@ -31,6 +45,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   private final Consumer<PartitionReplica> onClosed;
   private final ReplicaScrub scrub;
   private final RestartDetector restartDetector;
+  private final CatchUpSource catchUpSource;
   private PartitionState state;
   private ReadGate readGate;
   private @Nullable PartitionLeader leader;
@@ -50,9 +65,13 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     this.group = group;
     this.onClosed = onClosed;
     partition = group.getId();
-    scrub = new ReplicaScrub(services, group);
+    Environment environment = services.environment();
+    scrub =
+        new ReplicaScrub(
+            environment, services.records().getStore(), services.scrubFindings(), group);
+    catchUpSource = new CatchUpSource(environment, services.work(), services.rowWindows());
     restartDetector = new RestartDetector(group, () -> getState().getLocalSequence());
-    state = new PartitionState(services, partition);
+    state = openState();
     readGate = new ReadGate(services, group, state);
     releaseReads = services.environment().scheduler().createTrigger(() -> readGate.releaseReads());
     lastRotationNanos = getNowNanos();
@@ -78,7 +97,15 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     return leader != null;
   }
 
-  PartitionState getState() {
+  CatchUpSource getCatchUpSource() {
+    return catchUpSource;
+  }
+
+  void trimBacklog(VersionVector sequences) {
+    state.trimBacklog(sequences);
+  }
+
+  PartitionView getState() {
     return state;
   }
 
@@ -155,12 +182,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
 
   @Override
   public boolean hasUnfinishedCommand() {
-    return !isCleared && !state.getAdmittedDeltas().isEmpty();
+    return !isCleared && state.hasUnfinishedCommand();
   }
 
   @Override
   public void continueCommand(BooleanSupplier hasTime) {
-    state.getAdmittedDeltas().merge(hasTime);
+    state.continueCommand(hasTime);
     releaseReads.run();
   }
 
@@ -182,23 +209,24 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
 
   @Override
   public SnapshotSource openSnapshot() {
-    return new PartitionSnapshot(services, partition);
+    return new PartitionSnapshot(
+        services.records().getStore(), partition, services.environment().tuning().chunkBytes());
   }
 
   @Override
   public boolean clearStep() {
     closeState();
-    return PartitionSnapshot.clearStep(services, partition);
+    return PartitionSnapshot.clearStep(services.records(), partition);
   }
 
   @Override
   public void installChunk(byte[] chunk) {
-    PartitionSnapshot.installChunk(services, partition, chunk);
+    PartitionSnapshot.installChunk(services.records(), partition, chunk, this::requestPurge);
   }
 
   @Override
   public void finishInstall() {
-    state = new PartitionState(services, partition);
+    state = openState();
     readGate = new ReadGate(services, group, state);
     lastRotationNanos = getNowNanos();
     isCleared = false;
@@ -208,7 +236,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   public void close() {
     closeState();
     // This shard will not learn of later erasures, so its files must lose the cleared data now.
-    services.purges().add(partition);
+    requestPurge();
     onClosed.accept(this);
   }
 
@@ -268,11 +296,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
 
   @Override
   public CrdtRecord getRecord(RecordKey key) {
-    // Only a read that passed the gate before the admission began can get here during it.
-    if (state.getAdmittedDeltas().contains(key)) {
-      state.getAdmittedDeltas().mergeAll();
-    }
-    return state.getRows().read(key);
+    return state.getRecord(key);
   }
 
   @Override
@@ -287,13 +311,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
 
   @Override
   public RecordBatch scanRecords(String table, @Nullable RecordKey after, int limit) {
-    state.getAdmittedDeltas().mergeAll();
-    return services.records().scan(partition, table, after, limit);
+    return state.scanRecords(table, after, limit);
   }
 
   @Override
   public long getChangePosition() {
-    return state.getFeed().getPosition();
+    return state.getChangePosition();
   }
 
   @Override
@@ -303,7 +326,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
 
   @Override
   public @Nullable List<RecordKey> readChanges(long position, int limit) {
-    return state.getFeed().read(position, limit);
+    return state.readChanges(position, limit);
   }
 
   private <T> Consumer<T> measureDelay(Consumer<T> callback) {
@@ -314,11 +337,25 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     };
   }
 
+  private void requestPurge() {
+    services.purges().add(partition);
+  }
+
+  private PartitionState openState() {
+    Environment environment = services.environment();
+    return new PartitionState(
+        services.records(),
+        partition,
+        environment.cluster().partitionCount(),
+        environment.tuning(),
+        new LocalEffects());
+  }
+
   private void closeState() {
     if (!isCleared) {
       isCleared = true;
       stopLeading();
-      state.close();
+      catchUpSource.setPins(List.of());
       readGate.close();
     }
   }
@@ -328,7 +365,15 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     if (group.isLeader() && epoch != null && services.directory().hasLayout()) {
       int partitionCount = services.environment().cluster().partitionCount();
       var branches = new BranchIndex(partition, partitionCount, state.getDeltas(), this::getRecord);
-      var started = new PartitionLeader(services, group, state, restartDetector, branches, epoch);
+      var started =
+          new PartitionLeader(
+              services.toLeaderServices(),
+              group,
+              state,
+              catchUpSource,
+              restartDetector,
+              branches,
+              epoch);
       leader = started;
       started.propose(new Command.StartFeedBranch(services.environment().random().nextLong()));
       started.learnEpoch(epoch);
@@ -347,5 +392,22 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
 
   private long getNowNanos() {
     return services.environment().clock().getMonotonicNanos();
+  }
+
+  private final class LocalEffects implements PartitionState.Listener {
+    @Override
+    public void onPinReached(long pinId, PinnedState pinnedState) {
+      catchUpSource.addPinnedState(pinId, pinnedState);
+    }
+
+    @Override
+    public void onPinsChanged(List<Pin> pins) {
+      catchUpSource.setPins(pins);
+    }
+
+    @Override
+    public void onErasedData() {
+      requestPurge();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.partition;
 
+import com.google.common.collect.Maps;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
@@ -7,23 +8,26 @@ import io.curie.multiraft.StateMachine;
 import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.purge.Purger;
+import io.curie.partition.scrub.ReplicaScrub;
+import io.curie.partition.scrub.ScrubDigest;
+import io.curie.partition.state.PartitionView;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.work.WorkClass;
 import java.time.Duration;
-import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas of one shard. */
-public final class PartitionReplicas implements Partitions, Maintenance {
+public final class PartitionReplicas implements Partitions, Maintenance, Purger.Replicas {
   private static final Duration HEARTBEAT_PERIOD = Duration.ofMillis(200);
 
   /** A status goes to any node, from there to a replica, and from there to the leader. */
@@ -80,14 +84,10 @@ public final class PartitionReplicas implements Partitions, Maintenance {
     return partition < replicasByPartition.length ? replicasByPartition[partition] : null;
   }
 
-  Collection<PartitionReplica> getReplicas() {
-    return replicas.values();
-  }
-
-  BitSet getPartitions() {
-    var partitions = new BitSet();
-    replicas.keySet().forEach(partitions::set);
-    return partitions;
+  /** Returns the scrub of each intact replica, by partition. */
+  public Map<Integer, ReplicaScrub> getScrubs() {
+    return Maps.transformValues(
+        Maps.filterValues(replicas, PartitionReplica::isIntact), PartitionReplica::getScrub);
   }
 
   public void receive(Address sender, ScrubDigest message) {
@@ -116,11 +116,10 @@ public final class PartitionReplicas implements Partitions, Maintenance {
       VersionVector knownSequences,
       @Nullable RecordKey after,
       Consumer<@Nullable BackupPage> callback) {
-    PartitionState state = findState(partition);
-    if (state == null) {
+    if (findState(partition) == null) {
       callback.accept(null);
     } else {
-      state.getCatchUpSource().readPage(pinId, knownSequences, after, callback);
+      getReplica(partition).getCatchUpSource().readPage(pinId, knownSequences, after, callback);
     }
   }
 
@@ -170,14 +169,28 @@ public final class PartitionReplicas implements Partitions, Maintenance {
 
   @Override
   public boolean isPurged(int partition, RecordKey key) {
-    PartitionState state = findState(partition);
+    PartitionView state = findState(partition);
     return !services.purges().contains(partition)
         && (state == null ? get(partition) == null : state.holdsOnlyErasure(key));
   }
 
-  /** Returns the state of the local replica of {@code partition}, if there is an intact one. */
-  @Nullable PartitionState findState(int partition) {
+  @Override
+  public boolean hasReplica(int partition) {
+    return replicas.containsKey(partition);
+  }
+
+  @Override
+  public void trimBacklog(int partition, VersionVector sequences) {
+    getReplica(partition).trimBacklog(sequences);
+  }
+
+  @Override
+  public @Nullable PartitionView findState(int partition) {
     PartitionReplica replica = findReplica(partition);
     return replica != null && replica.isIntact() ? replica.getState() : null;
+  }
+
+  private PartitionReplica getReplica(int partition) {
+    return Objects.requireNonNull(replicas.get(partition));
   }
 }

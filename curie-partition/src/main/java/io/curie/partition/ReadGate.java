@@ -4,6 +4,7 @@ import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordKey;
 import io.curie.multiraft.BarrierListener;
 import io.curie.multiraft.Group;
+import io.curie.partition.state.PartitionView;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -21,7 +22,7 @@ final class ReadGate {
 
   private final ShardServices services;
   private final Group<?> group;
-  private final PartitionState state;
+  private final PartitionView state;
   private final Queue<WaitingRead> waitingReads = new ArrayDeque<>();
 
   /** The epoch before the last {@link Command.Advance}. */
@@ -29,7 +30,7 @@ final class ReadGate {
 
   private boolean isClosed;
 
-  ReadGate(ShardServices services, Group<?> group, PartitionState state) {
+  ReadGate(ShardServices services, Group<?> group, PartitionView state) {
     this.services = services;
     this.group = group;
     this.state = state;
@@ -70,7 +71,7 @@ final class ReadGate {
 
   private boolean isBehind(Epoch epoch) {
     return state.isChangedBy(epoch)
-        || (epoch.number() > previousEpochNumber && !state.getAdmittedDeltas().isEmpty());
+        || (epoch.number() > previousEpochNumber && state.hasUnfinishedCommand());
   }
 
   private void awaitAdvance(@Nullable Epoch epoch, Consumer<Boolean> callback) {

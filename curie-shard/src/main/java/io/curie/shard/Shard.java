@@ -11,13 +11,13 @@ import io.curie.multiraft.GroupMessage;
 import io.curie.multiraft.StateMachine;
 import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.PartitionReplicas;
-import io.curie.partition.PurgeQueue;
-import io.curie.partition.Purger;
-import io.curie.partition.ScrubDigest;
-import io.curie.partition.ScrubFindings;
-import io.curie.partition.Scrubber;
 import io.curie.partition.ShardServices;
 import io.curie.partition.catchup.RowWindows;
+import io.curie.partition.purge.PurgeQueue;
+import io.curie.partition.purge.Purger;
+import io.curie.partition.scrub.ScrubDigest;
+import io.curie.partition.scrub.ScrubFindings;
+import io.curie.partition.scrub.Scrubber;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.records.RecordStore;
@@ -63,7 +63,6 @@ public final class Shard {
     var services =
         new ShardServices(
             environment,
-            store,
             records,
             epochs,
             directory,
@@ -87,8 +86,14 @@ public final class Shard {
     groups = new GroupHost(environment, log, store, work, this::createStateMachine);
     scrubber =
         new Scrubber(
-            environment, work, replicas, groups, records.getIndexes(), router::rebuildIndex);
-    purger = new Purger(services, replicas, groups, log);
+            environment,
+            work,
+            replicas::getScrubs,
+            groups,
+            records.getIndexes(),
+            router::rebuildIndex);
+    purger =
+        new Purger(environment, directory, records, work, services.purges(), replicas, groups, log);
   }
 
   /** Recovers from the log and the store, and starts the timers. */

@@ -3,7 +3,7 @@ package io.curie.simulator;
 import io.curie.crdt.Mutation;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.GroupMessage;
-import io.curie.partition.WriteCommand;
+import io.curie.partition.state.WriteCommand;
 import io.curie.protocol.ByteReader;
 import io.curie.raft.Entry;
 import io.curie.raft.RaftMessage;

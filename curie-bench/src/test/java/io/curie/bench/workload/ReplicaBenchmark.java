@@ -1,19 +1,16 @@
 package io.curie.bench.workload;
 
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.Map;
-import io.curie.records.RecordJoin;
-import io.curie.protocol.Update;
-import io.curie.crdt.VersionVector;
-import io.curie.crdt.Mutation;
-import io.curie.crdt.Dot;
 import com.sun.management.OperatingSystemMXBean;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Update;
 import io.curie.records.IndexDefinition;
+import io.curie.records.RecordJoin;
 import io.curie.records.RecordStore;
 import io.curie.storage.RocksStorage;
 import io.curie.storage.Store;
@@ -25,6 +22,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 

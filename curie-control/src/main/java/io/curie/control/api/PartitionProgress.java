@@ -13,6 +13,8 @@ import java.util.List;
  * @param stagedEpochs per remote actor, the last epoch that is durably staged without a gap
  * @param hasWork whether unsealed writes or staged deltas wait for the next epoch
  * @param catchUpSourceSite -1, or a site that has deltas which no stream can supply
+ * @param hasCatchUpState whether it receives a catch-up, or still discards the rows of an aborted
+ *     one
  * @param stagedPinId the pin whose rows are completely and durably staged, or 0
  * @param appliedCatchUpId the last catch-up that is completely applied, or 0
  * @param lostPinId a pin from which the source cannot send, or 0
@@ -31,6 +33,7 @@ public record PartitionProgress(
     VersionVector stagedEpochs,
     boolean hasWork,
     int catchUpSourceSite,
+    boolean hasCatchUpState,
     long stagedPinId,
     long appliedCatchUpId,
     long lostPinId,
@@ -52,7 +55,7 @@ public record PartitionProgress(
     writer.writeVarInt(partition).writeVarLong(epoch);
     stagedEpochs.encode(writer);
     writer.writeBoolean(hasWork).writeVarInt(catchUpSourceSite + 1);
-    writer.writeVarLong(stagedPinId).writeVarLong(appliedCatchUpId);
+    writer.writeBoolean(hasCatchUpState).writeVarLong(stagedPinId).writeVarLong(appliedCatchUpId);
     transferSize.encode(writer.writeVarLong(lostPinId).writeVarLong(backlogBytes));
     writer.writeVarInt((int) (catchUpFraction * FRACTION_SCALE)).writeVarInt(requestRate);
     fullSync.encode(writer);
@@ -66,6 +69,7 @@ public record PartitionProgress(
         VersionVector.decode(reader),
         reader.readBoolean(),
         reader.readVarInt() - 1,
+        reader.readBoolean(),
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),

@@ -3,6 +3,7 @@ package io.curie.control.coordinator;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.Pin;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
@@ -25,6 +26,7 @@ final class BackupOperations {
 
   private final Environment environment;
   private final ControlState state;
+  private final ProgressTable progress;
 
   /** The request that holds or awaits the pin, or 0. */
   private long pinRequestId;
@@ -36,9 +38,10 @@ final class BackupOperations {
 
   private long restoreUseNanos;
 
-  BackupOperations(Environment environment, ControlState state) {
+  BackupOperations(Environment environment, ControlState state, ProgressTable progress) {
     this.environment = environment;
     this.state = state;
+    this.progress = progress;
     pinUseNanos = getNowNanos();
     restoreUseNanos = pinUseNanos;
     Epoch epoch = state.findEpoch();
@@ -73,6 +76,7 @@ final class BackupOperations {
   @Nullable CatchUp planRestore() {
     return requestedRestore == null
             || isRestoreAbandoned()
+            || progress.listCurrent().stream().anyMatch(PartitionProgress::hasCatchUpState)
             || state.getEpoch().vector().covers(requestedRestore.vectorAfter())
         ? null
         : requestedRestore;

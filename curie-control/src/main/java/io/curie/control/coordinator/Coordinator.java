@@ -87,7 +87,7 @@ public final class Coordinator {
     loadHistory = new LoadHistory(environment.clock(), environment.cluster().partitionCount());
     nodes = new NodeTracker(environment, services.directory());
     exchange = new HistoryExchange(environment, state, received, links);
-    backups = new BackupOperations(environment, state);
+    backups = new BackupOperations(environment, state, progress);
     catchUpPlanner =
         new CatchUpPlanner(environment, state, progress, exchange, backups, links, neighbors);
 

@@ -37,7 +37,7 @@ public record BackupPage(
 
   /** Reads the records that follow {@code after}, joined with any admitted {@code stagedRows}. */
   public static BackupPage readVisible(
-      StagedRows stagedRows, VersionVector sequences, @Nullable RecordKey after) {
+      StagedRowsView stagedRows, VersionVector sequences, @Nullable RecordKey after) {
     Iterator<RecordKey> remainingKeys = stagedRows.listKeys(after, MAX_ROW_COUNT).iterator();
     return read(
         sequences,

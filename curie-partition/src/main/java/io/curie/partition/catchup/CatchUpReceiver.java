@@ -6,7 +6,7 @@ import io.curie.partition.catchup.CatchUpMessage.PinLost;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
-import io.curie.partition.stream.DeltaLog;
+import io.curie.partition.stream.DeltaLogView;
 import io.curie.partition.stream.PeerLink;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Environment;
@@ -31,8 +31,8 @@ public final class CatchUpReceiver {
   private final int partition;
   private final long catchUpId;
   private final long pinId;
-  private final DeltaLog deltas;
-  private final StagedRows rows;
+  private final DeltaLogView deltas;
+  private final StagedRowsView rows;
   private final @Nullable PeerLink source;
   private final Proposer proposer;
   private long generation;
@@ -51,8 +51,8 @@ public final class CatchUpReceiver {
       Environment environment,
       WorkScheduler work,
       int partition,
-      DeltaLog deltas,
-      StagedRows rows,
+      DeltaLogView deltas,
+      StagedRowsView rows,
       @Nullable PeerLink source,
       Proposer proposer) {
     this.environment = environment;

@@ -3,7 +3,7 @@ package io.curie.partition.catchup;
 import com.google.common.collect.Comparators;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.stream.DeltaLog;
+import io.curie.partition.stream.DeltaLogView;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordCursor;
 import io.curie.records.RecordStore;
@@ -31,7 +31,7 @@ public final class PinnedState {
 
   private final Store store;
   private final int partition;
-  private final DeltaLog deltas;
+  private final DeltaLogView deltas;
   private final VersionVector horizon;
   private final VersionVector sequences;
   private final StoreSnapshot snapshot;
@@ -39,7 +39,7 @@ public final class PinnedState {
   /** One until {@link #close}, and one for each running read. */
   private int referenceCount = 1;
 
-  public PinnedState(Store store, int partition, DeltaLog deltas, ChangeIndex changes) {
+  public PinnedState(Store store, int partition, DeltaLogView deltas, ChangeIndex changes) {
     this.store = store;
     this.partition = partition;
     this.deltas = deltas;

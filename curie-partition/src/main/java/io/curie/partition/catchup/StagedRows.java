@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * delta that the partition applies meanwhile reaches them unless a pin has it already. So the
  * admission only makes them visible.
  */
-public final class StagedRows {
+public final class StagedRows implements StagedRowsView {
   /** The phases, in order. */
   public enum Phase {
     /** The prepared versions of an aborted catch-up are being removed. */
@@ -95,6 +95,7 @@ public final class StagedRows {
     sweep.save(writer.writeNullable(version1Rows, Version1Rows::save));
   }
 
+  @Override
   public Phase getPhase() {
     if (isAdmitted) {
       return Phase.APPLYING;
@@ -111,26 +112,28 @@ public final class StagedRows {
     return transfer.isComplete() ? Phase.STAGED : Phase.TRANSFERRING;
   }
 
-  /** Returns the id of the current catch-up, or 0 if there is none. */
+  @Override
   public long getCatchUpId() {
     return catchUpId;
   }
 
+  @Override
   public long getAppliedCatchUpId() {
     return appliedCatchUpId;
   }
 
+  @Override
   public Transfer getTransfer() {
     return transfer;
   }
 
-  /** Returns whether admitted {@link Version1Rows} are missing from stored records and indexes. */
+  @Override
   public boolean hasUnjoinedRows() {
     return isAdmitted && version1Rows != null;
   }
 
-  /** Underestimates if rows have changed nothing. */
-  double getAppliedFraction() {
+  @Override
+  public double getAppliedFraction() {
     return Math.min(1, appliedKeyCount / (transfer.getRowCount() + 1.0));
   }
 
@@ -187,7 +190,7 @@ public final class StagedRows {
     }
   }
 
-  /** Returns whether {@code chunk} was staged, now or earlier. */
+  @Override
   public boolean hasStaged(RowChunk chunk) {
     return chunk.catchUpId() == appliedCatchUpId
         || (chunk.catchUpId() == catchUpId
@@ -211,7 +214,7 @@ public final class StagedRows {
     changes.recordAdmission(transfer);
   }
 
-  /** Returns the visible record of {@code key}, without changing any state. */
+  @Override
   public CrdtRecord read(RecordKey key) {
     CrdtRecord stored = records.get(partition, key);
     CrdtRecord joined = isAdmitted && version1Rows != null ? version1Rows.join(key, stored) : null;
@@ -249,12 +252,12 @@ public final class StagedRows {
     return records.getPrepared().applyToCurrent(partition, key, before, delta);
   }
 
-  /** Returns whether {@link #runStep} has work. */
+  @Override
   public boolean hasSteps() {
     return isAdmitted || sweep.isRunning() || records.getWriteBack().isPending(partition);
   }
 
-  /** Loads what the steps over the next {@code keyCount} keys read, then runs {@code onLoaded}. */
+  @Override
   public void prefetchSteps(int keyCount, Runnable onLoaded) {
     if (sweep.isRunning()) {
       sweep.prefetch(keyCount, onLoaded);
@@ -283,10 +286,8 @@ public final class StagedRows {
     }
   }
 
-  /**
-   * Returns the next {@code limit} keys after {@code after} for which {@link #read} may have data.
-   */
-  List<RecordKey> listKeys(@Nullable RecordKey after, int limit) {
+  @Override
+  public List<RecordKey> listKeys(@Nullable RecordKey after, int limit) {
     if (version1Rows != null) {
       return version1Rows.listAllKeys(after, limit);
     }

@@ -16,11 +16,11 @@ public final class StepProposer {
   /** The steps that share a wait for the disk, and a wait for the log's fsync. */
   private static final int BATCH_STEP_COUNT = 8;
 
-  private final StagedRows rows;
+  private final StagedRowsView rows;
   private final Log log;
   private int pendingStepCount;
 
-  public StepProposer(StagedRows rows, Log log) {
+  public StepProposer(StagedRowsView rows, Log log) {
     this.rows = rows;
     this.log = log;
   }

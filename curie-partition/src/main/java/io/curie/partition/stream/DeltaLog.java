@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * sites. Those that follow without a gap are <em>staged</em>: durable, invisible and ready for
  * admission. While a catch-up fills a gap, the entries beyond it are <em>received</em> only.
  */
-public final class DeltaLog {
+public final class DeltaLog implements DeltaLogView {
   private static final int KEY_BUCKET_COUNT = 4096;
 
   private final Store store;
@@ -63,7 +63,7 @@ public final class DeltaLog {
     writer.writeList(logs.keySet(), (actor, output) -> output.writeInt(actor));
   }
 
-  /** Returns the causal context of the partition's records. */
+  @Override
   public VersionVector getAppliedSequences() {
     return appliedSequences;
   }
@@ -95,7 +95,7 @@ public final class DeltaLog {
     return unappliedCount != 0 || !appliedSequences.covers(uncounted);
   }
 
-  /** Returns false only if no admission of staged entries can change {@code key}. */
+  @Override
   public boolean mayHaveStaged(RecordKey key) {
     return unappliedCounts[getBucket(key)] != 0 || !appliedSequences.covers(uncounted);
   }
@@ -117,13 +117,13 @@ public final class DeltaLog {
     return false;
   }
 
-  /** Returns whether the backlog holds an entry that {@code sequences} covers. */
+  @Override
   public boolean hasBacklogWithin(VersionVector sequences) {
     return logs.entrySet().stream()
         .anyMatch(log -> log.getValue().getNextSequence(0) <= sequences.get(log.getKey()));
   }
 
-  /** Returns whether every entry is held that {@code through} covers and {@code after} does not. */
+  @Override
   public boolean holdsAll(VersionVector after, VersionVector through) {
     VersionVector held = after;
     for (Map.Entry<Integer, SequenceLog> log : logs.entrySet()) {
@@ -213,9 +213,7 @@ public final class DeltaLog {
     return boundary;
   }
 
-  /**
-   * Visits the key and dot of each entry that {@code through} covers and {@code after} does not.
-   */
+  @Override
   public void forEachChange(
       VersionVector after, VersionVector through, BiConsumer<RecordKey, Dot> visitor) {
     logs.forEach(
@@ -233,29 +231,32 @@ public final class DeltaLog {
     logs.forEach((actor, log) -> log.truncatePrefix(limit.get(actor)));
   }
 
-  /** Returns the size of all entries: backlog, staged and received. */
+  @Override
   public long getByteCount() {
     return logs.values().stream().mapToLong(SequenceLog::getByteCount).sum();
   }
 
+  @Override
   public Set<Integer> getActors() {
     return logs.keySet();
   }
 
-  long getByteCount(int actor) {
+  @Override
+  public long getByteCount(int actor) {
     return getLog(actor).getByteCount();
   }
 
+  @Override
   public long getStagedSequence(int actor) {
     return getLog(actor).getContiguousEnd(appliedSequences.get(actor));
   }
 
-  /** Returns the sequence after which the stream of {@code actor} continues. */
-  long getReceivedSequence(int actor) {
+  @Override
+  public long getReceivedSequence(int actor) {
     return getLog(actor).getContiguousEnd(Math.max(appliedSequences.get(actor), gapEnd.get(actor)));
   }
 
-  /** Returns the held delta at {@code sequence}, or null unless it changes {@code key}. */
+  @Override
   public @Nullable Delta findDelta(int actor, long sequence, RecordKey key) {
     SequenceLog log = getLog(actor);
     return StreamEntry.readKey(log.read(sequence)).equals(key)
@@ -263,12 +264,13 @@ public final class DeltaLog {
         : null;
   }
 
+  @Override
   public long getEpoch(int actor, long sequence) {
     return StreamEntry.readEpoch(getLog(actor).read(sequence));
   }
 
-  /** Returns about {@code maxBytes} of applied or staged entries, or null if the first is gone. */
-  @Nullable DeltaRun read(int actor, long firstSequence, long maxBytes) {
+  @Override
+  public @Nullable DeltaRun read(int actor, long firstSequence, long maxBytes) {
     SequenceLog log = getLog(actor);
     long stagedSequence = getStagedSequence(actor);
     long lastSequence = Math.min(stagedSequence, log.getContiguousEnd(firstSequence - 1));

@@ -26,7 +26,7 @@ public final class StreamExchange {
   private final SiteDirectory directory;
   private final int partition;
   private final int localActor;
-  private final DeltaLog deltas;
+  private final DeltaLogView deltas;
   private final LongSupplier restartSequence;
   private final Consumer<DeltaRun> stager;
   private final StatusVerifier verifier;
@@ -43,7 +43,7 @@ public final class StreamExchange {
       SiteDirectory directory,
       int partition,
       int localActor,
-      DeltaLog deltas,
+      DeltaLogView deltas,
       LongSupplier restartSequence,
       Consumer<DeltaRun> stager,
       StatusVerifier verifier) {

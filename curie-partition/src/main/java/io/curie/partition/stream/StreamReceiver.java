@@ -25,7 +25,7 @@ final class StreamReceiver {
 
   private final Environment environment;
   private final int actor;
-  private final DeltaLog deltas;
+  private final DeltaLogView deltas;
   private final Consumer<DeltaRun> stager;
   private @Nullable PeerLink source;
   private long generation;
@@ -42,7 +42,8 @@ final class StreamReceiver {
   private long waitingSequence;
   private long waitingSinceNanos;
 
-  StreamReceiver(Environment environment, int actor, DeltaLog deltas, Consumer<DeltaRun> stager) {
+  StreamReceiver(
+      Environment environment, int actor, DeltaLogView deltas, Consumer<DeltaRun> stager) {
     this.environment = environment;
     this.actor = actor;
     this.deltas = deltas;

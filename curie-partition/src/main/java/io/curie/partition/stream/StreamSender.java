@@ -33,11 +33,11 @@ final class StreamSender {
 
   private final Environment environment;
   private final int partition;
-  private final DeltaLog deltas;
+  private final DeltaLogView deltas;
   private final PeerLink link;
   private final TreeMap<Integer, Subscription> subscriptions = new TreeMap<>();
 
-  StreamSender(Environment environment, int partition, DeltaLog deltas, PeerLink link) {
+  StreamSender(Environment environment, int partition, DeltaLogView deltas, PeerLink link) {
     this.environment = environment;
     this.partition = partition;
     this.deltas = deltas;

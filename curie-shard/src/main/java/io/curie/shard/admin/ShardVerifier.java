@@ -2,7 +2,7 @@ package io.curie.shard.admin;
 
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
-import io.curie.partition.RangeDigest;
+import io.curie.partition.scrub.RangeDigest;
 import io.curie.protocol.ErrorCode;
 import io.curie.records.IndexCheck;
 import io.curie.records.IndexDefinition;

@@ -2,8 +2,8 @@ package io.curie.shard.record;
 
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.RecordKey;
-import io.curie.partition.WriteCommand;
-import io.curie.partition.WriteId;
+import io.curie.partition.state.WriteCommand;
+import io.curie.partition.state.WriteId;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.IdempotencyKey;

@@ -6,7 +6,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
-import io.curie.partition.WriteResult;
+import io.curie.partition.state.WriteResult;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;

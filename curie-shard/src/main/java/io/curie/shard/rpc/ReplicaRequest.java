@@ -2,8 +2,8 @@ package io.curie.shard.rpc;
 
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.WriteCommand;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.state.WriteCommand;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;

@@ -1,0 +1,42 @@
+package io.curie.partition.catchup;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Read access to {@link StagedRows}. */
+public interface StagedRowsView {
+  StagedRows.Phase getPhase();
+
+  /** Returns the id of the current catch-up, or 0 if there is none. */
+  long getCatchUpId();
+
+  long getAppliedCatchUpId();
+
+  Transfer getTransfer();
+
+  /** Returns whether admitted {@link Version1Rows} are missing from stored records and indexes. */
+  boolean hasUnjoinedRows();
+
+  /** Underestimates if rows have changed nothing. */
+  double getAppliedFraction();
+
+  /** Returns whether {@code chunk} was staged, now or earlier. */
+  boolean hasStaged(RowChunk chunk);
+
+  /** Returns the visible record of {@code key}, without changing any state. */
+  CrdtRecord read(RecordKey key);
+
+  /** Returns whether {@link StagedRows#runStep} has work. */
+  boolean hasSteps();
+
+  /** Loads what the steps over the next {@code keyCount} keys read, then runs {@code onLoaded}. */
+  void prefetchSteps(int keyCount, Runnable onLoaded);
+
+  /**
+   * Returns the next {@code limit} keys after {@code after} for which {@link #read} may have data.
+   */
+  List<RecordKey> listKeys(@Nullable RecordKey after, int limit);
+}

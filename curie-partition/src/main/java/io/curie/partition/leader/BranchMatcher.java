@@ -1,0 +1,143 @@
+package io.curie.partition.leader;
+
+import io.curie.crdt.Actor;
+import io.curie.crdt.VersionVector;
+import io.curie.multiraft.BarrierListener;
+import io.curie.multiraft.Group;
+import io.curie.partition.state.PartitionView;
+import io.curie.partition.stream.BranchTip;
+import io.curie.partition.stream.DeltaLogView;
+import io.curie.partition.stream.StatusVerifier;
+import io.curie.partition.stream.StreamMessage.Status;
+import io.curie.runtime.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Raft's log matching between the copies of a partition in two sites. It finds the rollbacks that
+ * the coordinators' term ids miss: those whose lost deltas are only staged, or are in an epoch that
+ * had begun before the disk image was taken.
+ */
+final class BranchMatcher implements StatusVerifier, BarrierListener {
+  private static final long REPORT_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private final Clock clock;
+  private final Group<?> group;
+  private final int localActor;
+  private final PartitionView state;
+  private final BranchIndex branches;
+
+  /** The time of the last mismatch, by the actor of the site that cannot be merged. */
+  private final Map<Integer, Long> mismatchNanos = new TreeMap<>();
+
+  /** A local sequence that another site holds and this replica lacks, or 0. */
+  private long missingSequence;
+
+  BranchMatcher(
+      Clock clock, Group<?> group, int localActor, PartitionView state, BranchIndex branches) {
+    this.clock = clock;
+    this.group = group;
+    this.localActor = localActor;
+    this.state = state;
+    this.branches = branches;
+  }
+
+  /** Returns the actors of the sites that have another branch, and the local one if it lost one. */
+  List<Integer> listDivergedActors() {
+    mismatchNanos.values().removeIf(nanos -> clock.getMonotonicNanos() - nanos > REPORT_NANOS);
+    return List.copyOf(mismatchNanos.keySet());
+  }
+
+  @Override
+  public List<BranchTip> listTips() {
+    List<BranchTip> tips = new ArrayList<>();
+    for (int actor : List.copyOf(state.getDeltas().getActors())) {
+      if (isComparable(actor)) {
+        long sequence = state.getDeltas().getStagedSequence(actor);
+        tips.add(new BranchTip(actor, sequence, branches.findBranchId(actor, sequence)));
+      }
+    }
+    return tips;
+  }
+
+  @Override
+  public VersionVector getAdmittedEpochs() {
+    return state.getVersion();
+  }
+
+  @Override
+  public boolean verifyStatus(Status status) {
+    boolean isValid = true;
+    for (BranchTip tip : status.tips()) {
+      boolean isLocal = tip.actor() == localActor;
+      if (isLocal && tip.sequence() > state.getLocalSequence()) {
+        confirmMissing(tip.sequence());
+        isValid = false;
+      } else if (isComparable(tip.actor()) && (isOtherBranch(tip) || hasDeltaAfter(tip, status))) {
+        mismatchNanos.put(isLocal ? localActor : status.actor(), clock.getMonotonicNanos());
+        isValid = false;
+      }
+    }
+    return isValid;
+  }
+
+  @Override
+  public void onReady() {
+    if (missingSequence > state.getLocalSequence()) {
+      mismatchNanos.put(localActor, clock.getMonotonicNanos());
+    }
+    missingSequence = 0;
+  }
+
+  @Override
+  public void onFailed() {
+    missingSequence = 0;
+  }
+
+  /** A deposed leader also lacks deltas that other sites have, but not after a read barrier. */
+  private void confirmMissing(long sequence) {
+    if (missingSequence == 0) {
+      missingSequence = sequence;
+      group.awaitReadBarrier(this);
+    }
+  }
+
+  /** A closed actor's staged deltas are dropped, and each rejoin may extend a salvage actor. */
+  private boolean isComparable(int actor) {
+    return !Actor.isSalvageActor(actor) && !state.getClosedActors().contains(actor);
+  }
+
+  private boolean isOtherBranch(BranchTip tip) {
+    long branchId = branches.findBranchId(tip.actor(), tip.sequence());
+    return branchId != tip.branchId()
+        && branchId != BranchTip.UNKNOWN_BRANCH
+        && tip.branchId() != BranchTip.UNKNOWN_BRANCH;
+  }
+
+  /**
+   * Returns whether a delta after {@code tip} belongs to an epoch that {@code status} has sealed.
+   */
+  private boolean hasDeltaAfter(BranchTip tip, Status status) {
+    DeltaLogView deltas = state.getDeltas();
+    int actor = tip.actor();
+    long sealedEpoch = status.sealedEpochs().get(actor);
+    if (tip.sequence() < deltas.getAppliedSequences().get(actor)) {
+      return state.getVersion().get(actor) <= sealedEpoch && hasEverySalvage(status);
+    }
+    return tip.sequence() < deltas.getStagedSequence(actor)
+        && deltas.getEpoch(actor, tip.sequence() + 1) <= sealedEpoch;
+  }
+
+  /** A salvage may bring deltas of any actor without the epochs that they belong to. */
+  private boolean hasEverySalvage(Status status) {
+    VersionVector version = state.getVersion();
+    return IntStream.range(0, version.size())
+        .map(version::getActor)
+        .filter(Actor::isSalvageActor)
+        .allMatch(actor -> status.admittedEpochs().get(actor) > 0);
+  }
+}

@@ -1,0 +1,62 @@
+package io.curie.partition.leader;
+
+import io.curie.multiraft.Group;
+import io.curie.multiraft.ProposalListener;
+import io.curie.partition.state.Command;
+import io.curie.partition.state.WriteResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/**
+ * Puts a {@link Command.StartBranch} before a leader's first write. A branch that may follow a
+ * rollback is committed first, so that every log with one of its writes records that commit. {@link
+ * SalvageMerge} relies on this to tell a rollback from a deposed leader's suffix.
+ */
+final class BranchStarter implements ProposalListener<Optional<WriteResult>> {
+  private final Group<Optional<WriteResult>> group;
+  private final RestartDetector restartDetector;
+  private final RandomGenerator random;
+  private final List<Runnable> deferredWrites = new ArrayList<>();
+  private boolean isProposed;
+  private boolean isAwaitingCommit;
+
+  BranchStarter(
+      Group<Optional<WriteResult>> group, RestartDetector restartDetector, RandomGenerator random) {
+    this.group = group;
+    this.restartDetector = restartDetector;
+    this.random = random;
+  }
+
+  /** Proposes the branch unless that is done, and returns whether a write may follow now. */
+  boolean tryStartBranch() {
+    if (!isProposed) {
+      isProposed = true;
+      isAwaitingCommit = !restartDetector.hasSeenWrite();
+      group.propose(new Command.StartBranch(random.nextLong(), isAwaitingCommit).toBytes(), this);
+    }
+    return !isAwaitingCommit;
+  }
+
+  /** Runs {@code write} when the branch is committed, or the leadership has ended. */
+  void deferWrite(Runnable write) {
+    deferredWrites.add(write);
+  }
+
+  @Override
+  public void onApplied(Optional<WriteResult> result) {
+    releaseWrites();
+  }
+
+  @Override
+  public void onUnknown() {
+    releaseWrites();
+  }
+
+  private void releaseWrites() {
+    isAwaitingCommit = false;
+    deferredWrites.forEach(Runnable::run);
+    deferredWrites.clear();
+  }
+}

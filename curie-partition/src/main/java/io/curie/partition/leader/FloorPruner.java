@@ -1,0 +1,177 @@
+package io.curie.partition.leader;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.PrunedFloor;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.multiraft.Group;
+import io.curie.multiraft.ProposalListener;
+import io.curie.partition.state.Command;
+import io.curie.partition.state.FloorArchive;
+import io.curie.partition.state.PartitionView;
+import io.curie.partition.state.WriteResult;
+import io.curie.partition.stream.PeerLink;
+import io.curie.partition.stream.StreamExchange;
+import io.curie.partition.stream.StreamMessage.Status;
+import io.curie.records.RecordStore;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds counter floors that no total can need any more.
+ *
+ * <p>A floor without a total waits for an increment that the run's owner made before it saw the
+ * floor. When the owner reports its applied sequences, and its own deltas up to that report are
+ * applied here, no such increment is left for the floors that the report covers. A closed owner has
+ * increments left only in a salvage, for which the {@link FloorArchive} keeps the amounts.
+ */
+final class FloorPruner implements ProposalListener<Optional<WriteResult>> {
+  /** Examining or pruning this many records takes about one slice. */
+  private static final int STEP_KEY_COUNT = 16;
+
+  /** Even a scan that finds nothing opens a RocksDB iterator, which an idle node would notice. */
+  private static final int SKIPPED_STEPS_WHEN_EMPTY = 9;
+
+  private final WorkScheduler work;
+  private final RecordStore records;
+  private final Group<Optional<WriteResult>> group;
+  private final int partition;
+  private final PartitionView state;
+  private final FloorArchive archive;
+
+  /** Per owner, the oldest report whose own deltas are not all applied yet. */
+  private final Map<Integer, VersionVector> pendingReports = new TreeMap<>();
+
+  private final Map<Integer, VersionVector> usableReports = new TreeMap<>();
+  private @Nullable RecordKey lastKey;
+
+  /** The steps and proposals in progress. */
+  private int pendingCount;
+
+  private int stepsToSkip;
+
+  FloorPruner(
+      LeaderServices services,
+      Group<Optional<WriteResult>> group,
+      PartitionView state,
+      FloorArchive archive) {
+    work = services.work();
+    records = services.records();
+    this.group = group;
+    partition = group.getId();
+    this.state = state;
+    this.archive = archive;
+  }
+
+  /** Examines the next records that have such floors, and continues for as long as it can prune. */
+  void poll(int localActor, StreamExchange streams) {
+    if (stepsToSkip > 0) {
+      stepsToSkip--;
+      return;
+    }
+    updateReports(localActor, streams);
+    startStep();
+  }
+
+  private void startStep() {
+    if (pendingCount == 0) {
+      pendingCount++;
+      work.submit(WorkClass.CLEANUP, this::loadNextRecords);
+    }
+  }
+
+  private void loadNextRecords() {
+    List<RecordKey> keys = records.listOrphanFloorKeys(partition, lastKey, STEP_KEY_COUNT);
+    lastKey = keys.size() < STEP_KEY_COUNT ? null : keys.getLast();
+    if (keys.isEmpty()) {
+      stepsToSkip = SKIPPED_STEPS_WHEN_EMPTY;
+      pendingCount--;
+    } else {
+      records.prefetch(
+          partition, keys, () -> work.submit(WorkClass.CLEANUP, () -> proposePruning(keys)));
+    }
+  }
+
+  @Override
+  public void onApplied(Optional<WriteResult> result) {
+    pendingCount--;
+    if (lastKey != null) {
+      startStep();
+    }
+  }
+
+  @Override
+  public void onUnknown() {
+    pendingCount--;
+  }
+
+  private void propose(Command command) {
+    pendingCount++;
+    group.propose(command.toBytes(), this);
+  }
+
+  private void proposePruning(List<RecordKey> keys) {
+    pendingCount--;
+    if (!group.isLeader()) {
+      return;
+    }
+    List<Command.PruneFloors> commands = new ArrayList<>();
+    usableReports.forEach(
+        (owner, seenByOwner) -> {
+          List<RecordKey> prunable =
+              keys.stream().filter(key -> isPrunable(key, owner, seenByOwner)).toList();
+          if (!prunable.isEmpty()) {
+            commands.add(new Command.PruneFloors(owner, seenByOwner, prunable));
+          }
+        });
+
+    for (Command.PruneFloors command : commands) {
+      if (state.getClosedActors().contains(command.owner())) {
+        archive.saveFloors(listFloors(command), () -> propose(command));
+      } else {
+        propose(command);
+      }
+    }
+  }
+
+  private List<PrunedFloor> listFloors(Command.PruneFloors command) {
+    List<PrunedFloor> floors = new ArrayList<>();
+    for (RecordKey key : command.keys()) {
+      floors.addAll(PrunedFloor.listOrphans(records.get(partition, key), command.owner()));
+    }
+    return floors;
+  }
+
+  private boolean isPrunable(RecordKey key, int owner, VersionVector seenByOwner) {
+    CrdtRecord record = records.get(partition, key);
+    return !Command.PruneFloors.prune(record, owner, seenByOwner).equals(record);
+  }
+
+  private void updateReports(int localActor, StreamExchange streams) {
+    VersionVector applied = state.getDeltas().getAppliedSequences();
+    if (streams.isRestartAcknowledged()) {
+      usableReports.put(localActor, applied);
+    }
+    state.getClosedActors().forEach(owner -> usableReports.put(owner, applied));
+    for (PeerLink link : streams.getLinks()) {
+      Status status = link.getStatus();
+      if (status != null
+          && status.isRestartAcknowledged()
+          && !state.getClosedActors().contains(status.actor())) {
+        int owner = status.actor();
+        VersionVector report =
+            pendingReports.computeIfAbsent(owner, _ -> status.appliedSequences());
+        if (applied.get(owner) >= report.get(owner)) {
+          usableReports.put(owner, report);
+          pendingReports.remove(owner);
+        }
+      }
+    }
+  }
+}

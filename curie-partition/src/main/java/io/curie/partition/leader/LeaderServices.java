@@ -1,0 +1,15 @@
+package io.curie.partition.leader;
+
+import io.curie.control.api.EpochService;
+import io.curie.control.api.SiteDirectory;
+import io.curie.records.RecordStore;
+import io.curie.runtime.Environment;
+import io.curie.runtime.work.WorkScheduler;
+
+/** What the partition leaders of a shard share. */
+public record LeaderServices(
+    Environment environment,
+    RecordStore records,
+    EpochService epochs,
+    SiteDirectory directory,
+    WorkScheduler work) {}

@@ -1,0 +1,363 @@
+package io.curie.partition.leader;
+
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.TransferSize;
+import io.curie.crdt.VersionVector;
+import io.curie.multiraft.Group;
+import io.curie.multiraft.ProposalListener;
+import io.curie.partition.catchup.CatchUpMessage.PinLost;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.CatchUpMessage.RowRequest;
+import io.curie.partition.catchup.CatchUpReceiver;
+import io.curie.partition.catchup.CatchUpSource;
+import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.catchup.StagedRowsView;
+import io.curie.partition.catchup.StepProposer;
+import io.curie.partition.state.Command;
+import io.curie.partition.state.FloorArchive;
+import io.curie.partition.state.PartitionView;
+import io.curie.partition.state.WriteCommand;
+import io.curie.partition.state.WriteResult;
+import io.curie.partition.stream.DeltaRun;
+import io.curie.partition.stream.StreamExchange;
+import io.curie.partition.stream.StreamMessage;
+import io.curie.protocol.ErrorCode;
+import io.curie.runtime.Address;
+import io.curie.runtime.PartitionMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One period of a replica's leadership: it decides what enters the partition's log, and speaks for
+ * the partition to the coordinator and to other sites. Once closed, it proposes nothing.
+ */
+public final class PartitionLeader implements CatchUpReceiver.Proposer {
+
+  private record EpochWatcher(long epoch, Consumer<Boolean> callback) {}
+
+  private final LeaderServices services;
+  private final Group<Optional<WriteResult>> group;
+  private final PartitionView state;
+  private final CatchUpSource catchUpSource;
+  private final StreamExchange streams;
+  private final BranchStarter branchStarter;
+  private final BranchMatcher branchMatcher;
+  private final Sealer sealer;
+  private final FloorPruner floorPruner;
+  private final RequestMeter requestMeter;
+  private final StepProposer stepProposer;
+  private final Runnable update;
+  private final List<EpochWatcher> watchers = new ArrayList<>();
+  private Epoch latestEpoch;
+  private long proposedEpoch;
+  private @Nullable CatchUpReceiver catchUp;
+  private @Nullable PartitionProgress reportedProgress;
+  private List<VersionVector> lastPruning = List.of();
+  private boolean isClosed;
+
+  public PartitionLeader(
+      LeaderServices services,
+      Group<Optional<WriteResult>> group,
+      PartitionView state,
+      CatchUpSource catchUpSource,
+      RestartDetector restartDetector,
+      BranchIndex branches,
+      Epoch latestEpoch) {
+    this.services = services;
+    this.group = group;
+    this.state = state;
+    this.catchUpSource = catchUpSource;
+    this.latestEpoch = latestEpoch;
+    proposedEpoch = state.getEpochNumber();
+    update = services.environment().scheduler().createTrigger(this::update);
+    sealer = new Sealer(group, update);
+    requestMeter = new RequestMeter(services.environment().clock());
+    stepProposer = new StepProposer(state.getRows(), this::proposeStep);
+    branchStarter = new BranchStarter(group, restartDetector, services.environment().random());
+    var floorArchive = new FloorArchive(services.environment(), group.getId(), this::write);
+    floorPruner = new FloorPruner(services, group, state, floorArchive);
+    branchMatcher =
+        new BranchMatcher(
+            services.environment().clock(), group, latestEpoch.actor(), state, branches);
+    streams =
+        new StreamExchange(
+            services.environment(),
+            services.directory(),
+            group.getId(),
+            latestEpoch.actor(),
+            state.getDeltas(),
+            state::getRestartSequence,
+            this::proposeDeltas,
+            branchMatcher);
+  }
+
+  public void close() {
+    isClosed = true;
+    completeWatchers(Long.MAX_VALUE);
+  }
+
+  public void recordRead() {
+    requestMeter.recordRequest();
+  }
+
+  public void write(WriteCommand command, Consumer<WriteResult> callback) {
+    requestMeter.recordRequest();
+    if (!group.hasDiskSpace()) {
+      callback.accept(
+          WriteResult.reject(
+              ErrorCode.DISK_FULL, "no majority of the partition's replicas has disk space"));
+
+    } else {
+      // The read starts after both the request and the election, so the write follows its causes
+      // and every epoch that an earlier leader sealed.
+      services.epochs().readCurrentEpoch(epoch -> proposeWrite(epoch, command, callback));
+    }
+  }
+
+  public void runAtEndOfEpoch(long epoch, Consumer<Boolean> callback) {
+    watchers.add(new EpochWatcher(epoch, callback));
+    learnEpoch(latestEpoch);
+  }
+
+  /** See {@link Maintenance#stageRestoredChunk}. */
+  public void stageRestoredChunk(RowChunk chunk, Consumer<Boolean> callback) {
+    CatchUp listed = latestEpoch.catchUp();
+    Runnable reply = () -> callback.accept(state.getRows().hasStaged(chunk));
+    if (listed != null
+        && listed.isRestore()
+        && listed.id() == chunk.catchUpId()
+        && group.hasDiskSpace()
+        && !claimsUnwrittenDeltas(chunk)) {
+      propose(new Command.StageRows(chunk).toBytes(), _ -> reply.run(), reply);
+    } else {
+      reply.run();
+    }
+  }
+
+  private boolean claimsUnwrittenDeltas(RowChunk chunk) {
+    int actor = latestEpoch.actor();
+    return chunk.pinSequences() != null
+        && chunk.pinSequences().get(actor) > state.getDeltas().getAppliedSequences().get(actor);
+  }
+
+  public void learnEpoch(Epoch epoch) {
+    latestEpoch = epoch;
+    if (!watchers.isEmpty() || state.needsAdvance(epoch)) {
+      proposeAdvance();
+    }
+    update.run();
+  }
+
+  public void receive(Address sender, PartitionMessage message) {
+    switch (message) {
+      case StreamMessage stream -> streams.receive(sender, stream);
+      case RowRequest request -> catchUpSource.receive(sender, request);
+      case RowChunk chunk when catchUp != null && group.hasDiskSpace() -> catchUp.receive(chunk);
+      case PinLost lost when catchUp != null -> catchUp.receive(lost);
+      default -> {}
+    }
+    update.run();
+  }
+
+  /** Called before the state leaves its epoch for {@code next}. */
+  public void prepareAdvance(Epoch next) {
+    completeWatchers(next.number());
+  }
+
+  /** Called after each command is applied. */
+  public void recordApplied(Command command) {
+    boolean isWorkReported = reportedProgress != null && reportedProgress.hasWork();
+    if (!(command instanceof Command.Write) || !isWorkReported || sealer.isWaitingForLog()) {
+      update.run();
+    }
+  }
+
+  /** Repeats what may have been lost, and prunes. */
+  public void sendHeartbeats() {
+    streams.sendHeartbeats();
+    if (catchUp != null) {
+      catchUp.sendHeartbeat();
+    }
+    VersionVector acknowledged = streams.getAcknowledgedSequences();
+    VersionVector delivered = streams.getDeliveredSequences();
+    List<VersionVector> pruning =
+        List.of(acknowledged, delivered, state.getDeltas().getAppliedSequences());
+    if (!pruning.equals(lastPruning)) {
+      lastPruning = pruning;
+      propose(new Command.PruneBacklog(acknowledged, delivered));
+    }
+    floorPruner.poll(latestEpoch.actor(), streams);
+    requestMeter.updateRate();
+    reportedProgress = null;
+    update.run();
+  }
+
+  public void propose(Command command) {
+    if (!isClosed) {
+      group.propose(command.toBytes(), null);
+    }
+  }
+
+  @Override
+  public void proposeStage(RowChunk chunk, Runnable onApplied) {
+    propose(new Command.StageRows(chunk).toBytes(), _ -> onApplied.run(), () -> {});
+  }
+
+  private void proposeStep(int keyCount, boolean isUrgent, Runnable onApplied) {
+    propose(new Command.ApplyRows(keyCount, isUrgent).toBytes(), _ -> onApplied.run(), () -> {});
+  }
+
+  private void proposeDeltas(DeltaRun run) {
+    propose(new Command.StageDeltas(run));
+  }
+
+  private void proposeWrite(
+      @Nullable Epoch epoch, WriteCommand command, Consumer<WriteResult> callback) {
+    if (isClosed) {
+      callback.accept(new WriteResult.NotLeader());
+    } else if (epoch == null) {
+      callback.accept(new WriteResult.NoQuorum());
+    } else {
+      byte[] entry =
+          new Command.Write(command, services.environment().clock().getWallMillis()).toBytes();
+      if (group.hasLogCapacity(entry.length)) {
+        proposeAdvance();
+        if (!branchStarter.tryStartBranch()) {
+          branchStarter.deferWrite(() -> proposeWrite(epoch, command, callback));
+          return;
+        }
+        propose(
+            entry,
+            result -> callback.accept(result.orElseThrow()),
+            () -> callback.accept(new WriteResult.Unknown()));
+      } else {
+        callback.accept(
+            WriteResult.reject(
+                ErrorCode.OVERLOADED, "the shard's log has too many pending writes"));
+      }
+    }
+  }
+
+  private void proposeAdvance() {
+    if (latestEpoch.number() > proposedEpoch) {
+      proposedEpoch = latestEpoch.number();
+      propose(new Command.Advance(latestEpoch));
+    }
+  }
+
+  private void propose(
+      byte[] entry, Consumer<Optional<WriteResult>> onApplied, Runnable onUnknown) {
+    if (isClosed) {
+      return;
+    }
+    group.propose(
+        entry,
+        new ProposalListener<>() {
+          @Override
+          public void onApplied(Optional<WriteResult> result) {
+            onApplied.accept(result);
+          }
+
+          @Override
+          public void onUnknown() {
+            onUnknown.run();
+          }
+        });
+  }
+
+  /** Completes the watchers of the epochs before {@code endEpoch}. */
+  private void completeWatchers(long endEpoch) {
+    if (watchers.isEmpty()) {
+      return;
+    }
+    List<EpochWatcher> due =
+        watchers.stream().filter(watcher -> watcher.epoch() < endEpoch).toList();
+    watchers.removeIf(watcher -> watcher.epoch() < endEpoch);
+    due.forEach(
+        watcher ->
+            watcher.callback().accept(!isClosed && watcher.epoch() == state.getEpochNumber()));
+  }
+
+  /** Acts on whatever changed in the current batch of events. */
+  private void update() {
+    if (isClosed) {
+      return;
+    }
+    Epoch sealed = sealer.poll(latestEpoch);
+    if (sealed != null) {
+      streams.seal(sealed);
+    }
+    updateCatchUp();
+    streams.flush();
+    PartitionProgress progress = getProgress();
+    if (!progress.equals(reportedProgress)) {
+      reportedProgress = progress;
+      services.epochs().reportProgress(progress);
+    }
+  }
+
+  private void updateCatchUp() {
+    StagedRowsView rows = state.getRows();
+    long pinId = rows.getTransfer().getPinId();
+    if (catchUp != null && catchUp.getPinId() != pinId) {
+      if (catchUp.getCatchUpId() != rows.getCatchUpId()
+          && catchUp.getCatchUpId() != rows.getAppliedCatchUpId()) {
+        streams.restartStreams();
+      }
+      catchUp = null;
+    }
+    CatchUp listed = latestEpoch.catchUp();
+    if (catchUp == null
+        && listed != null
+        && listed.pinId() == pinId
+        && isSourceConfigured(listed)) {
+      catchUp =
+          new CatchUpReceiver(
+              services.environment(),
+              services.work(),
+              group.getId(),
+              state.getDeltas(),
+              rows,
+              listed.isRestore() ? null : streams.getLink(listed.sourceSite()),
+              this);
+      catchUp.sendHeartbeat();
+    }
+    stepProposer.proposeBatch();
+  }
+
+  /** While a site is being added, an epoch may name it before this node is restarted. */
+  private boolean isSourceConfigured(CatchUp listed) {
+    return listed.isRestore()
+        || listed.sourceSite() < services.environment().cluster().sites().size();
+  }
+
+  private PartitionProgress getProgress() {
+    StagedRowsView rows = state.getRows();
+    VersionVector admissibleEpochs = streams.getAdmissibleEpochs(services.work().getShare());
+    boolean hasWork =
+        state.getLastWriteEpoch() >= latestEpoch.number()
+            || !watchers.isEmpty()
+            || streams.isAwaitingAdmission();
+    return new PartitionProgress(
+        group.getId(),
+        latestEpoch.number(),
+        admissibleEpochs,
+        hasWork,
+        rows.getPhase() == StagedRows.Phase.STAGED ? -1 : streams.findCatchUpSource(),
+        rows.getPhase() != StagedRows.Phase.IDLE,
+        rows.getPhase() == StagedRows.Phase.STAGED ? rows.getTransfer().getPinId() : 0,
+        rows.getAppliedCatchUpId(),
+        catchUp != null && catchUp.isPinLost() ? catchUp.getPinId() : 0,
+        state.getDeltas().getByteCount(),
+        catchUp == null ? TransferSize.NONE : catchUp.getSize(),
+        catchUp == null ? 0 : catchUp.getCompletedFraction(),
+        requestMeter.getRate(),
+        state.getFullSyncStatus(),
+        branchMatcher.listDivergedActors());
+  }
+}

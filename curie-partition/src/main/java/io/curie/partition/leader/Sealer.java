@@ -1,0 +1,63 @@
+package io.curie.partition.leader;
+
+import io.curie.control.api.Epoch;
+import io.curie.multiraft.BarrierListener;
+import io.curie.multiraft.Group;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Seals a leader's epochs, without a log entry. The epochs before {@code e} are sealed when this
+ * leader has learned {@code e}, so that it stamps no more writes with them; the entries that it had
+ * proposed by then are applied; and it has confirmed its leadership afterward, so that any later
+ * leader reads an epoch of at least {@code e}.
+ */
+final class Sealer implements BarrierListener {
+  private final Group<?> group;
+  private final Runnable onConfirmed;
+  private @Nullable Epoch candidate;
+  private long candidateIndex;
+  private boolean isConfirmed;
+  private long sealedNumber;
+
+  /** Creates a sealer that runs {@code onConfirmed} when {@link #poll} may have a result. */
+  Sealer(Group<?> group, Runnable onConfirmed) {
+    this.group = group;
+    this.onConfirmed = onConfirmed;
+  }
+
+  /**
+   * Returns an epoch whose predecessors have just become sealed, or null, and continues toward
+   * {@code latest}. Any advance that {@code latest} needs must already be proposed.
+   */
+  @Nullable Epoch poll(Epoch latest) {
+    Epoch sealed = null;
+    if (candidate != null && isConfirmed && group.getAppliedIndex() >= candidateIndex) {
+      sealed = candidate;
+      sealedNumber = candidate.number();
+      candidate = null;
+    }
+    if (candidate == null && latest.number() > sealedNumber) {
+      candidate = latest;
+      candidateIndex = group.getLastIndex();
+      isConfirmed = false;
+      group.awaitReadBarrier(this);
+    }
+    return sealed;
+  }
+
+  /** Returns whether a seal waits only for entries to be applied. */
+  boolean isWaitingForLog() {
+    return candidate != null && isConfirmed;
+  }
+
+  @Override
+  public void onReady() {
+    isConfirmed = true;
+    onConfirmed.run();
+  }
+
+  @Override
+  public void onFailed() {
+    candidate = null;
+  }
+}

@@ -1,0 +1,212 @@
+package io.curie.partition.purge;
+
+import io.curie.control.api.SiteDirectory;
+import io.curie.crdt.VersionVector;
+import io.curie.multiraft.Group;
+import io.curie.multiraft.GroupHost;
+import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.state.PartitionView;
+import io.curie.records.IndexStore;
+import io.curie.records.RecordStore;
+import io.curie.runtime.Environment;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
+import io.curie.storage.Store;
+import io.curie.storage.wal.WriteAheadLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Removes erased data from a shard's files, for all queued partitions at once. It drops their old
+ * deltas, Raft entries and index terms, checkpoints, replaces the log segments, and rewrites the
+ * data files.
+ */
+public final class Purger {
+  /** The partition replicas of the shard. */
+  public interface Replicas {
+    boolean hasReplica(int partition);
+
+    /** Returns the state of the replica of {@code partition}, if there is an intact one. */
+    @Nullable PartitionView findState(int partition);
+
+    /** Drops the backlog that {@code sequences} covers, in an intact replica. */
+    void trimBacklog(int partition, VersionVector sequences);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Purger.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration MIN_PAUSE = Duration.ofSeconds(1);
+
+  /** The pause after a purge, as a multiple of the time that it spent rewriting files. */
+  private static final int PAUSE_FACTOR = 4;
+
+  /** After this, a site or replica that still lacks old entries gets a catch-up or a snapshot. */
+  private static final long GRACE_NANOS = Duration.ofSeconds(15).toNanos();
+
+  /** The positions up to which a replica's logs may hold erased data. */
+  private record Target(
+      int partition, PartitionView state, VersionVector sequences, long logIndex) {}
+
+  /** The purge of a replica that has moved away waits until no replica has moved for this long. */
+  private static final long SETTLING_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final long MAX_POSTPONEMENT_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private final Environment environment;
+  private final SiteDirectory directory;
+  private final Store store;
+  private final IndexStore indexes;
+  private final WorkScheduler work;
+  private final PurgeQueue queue;
+  private final Replicas replicas;
+  private final GroupHost groups;
+  private final WriteAheadLog log;
+  private long lastMoveNanos;
+  private long lastSettledNanos;
+
+  public Purger(
+      Environment environment,
+      SiteDirectory directory,
+      RecordStore records,
+      WorkScheduler work,
+      PurgeQueue queue,
+      Replicas replicas,
+      GroupHost groups,
+      WriteAheadLog log) {
+    this.environment = environment;
+    this.directory = directory;
+    store = records.getStore();
+    indexes = records.getIndexes();
+    this.work = work;
+    this.queue = queue;
+    this.replicas = replicas;
+    this.groups = groups;
+    this.log = log;
+  }
+
+  public void start() {
+    environment.scheduler().schedule(MIN_PAUSE, this::startPurge);
+  }
+
+  private void startPurge() {
+    boolean isSettled = checkSettled();
+    List<Integer> partitions = queue.startBatch(partition -> isReady(partition, isSettled));
+    if (partitions.isEmpty()) {
+      start();
+      return;
+    }
+    List<Target> targets = new ArrayList<>();
+    for (int partition : partitions) {
+      PartitionView state = replicas.findState(partition);
+      Group<?> group = groups.getGroup(partition);
+      if (state != null && group != null) {
+        targets.add(
+            new Target(
+                partition,
+                state,
+                state.getDeltas().getAppliedSequences(),
+                group.getAppliedIndex()));
+      }
+    }
+    long forceNanos = getNowNanos() + GRACE_NANOS;
+    waitUntil(
+        () -> {
+          targets.removeIf(target -> dropEntries(target, getNowNanos() >= forceNanos));
+          return targets.isEmpty();
+        },
+        () -> {
+          indexes.startFlush();
+          work.submitUntilDone(
+              WorkClass.CLEANUP, indexes::flushStep, () -> awaitLogWrite(partitions));
+        });
+  }
+
+  /** A purge rewrites all of the shard's indexes, so one should serve a whole series of moves. */
+  private boolean checkSettled() {
+    long nowNanos = getNowNanos();
+    if (directory.hasLayout() && !directory.getLayout().moves().isEmpty()) {
+      lastMoveNanos = nowNanos;
+    }
+    boolean isSettled =
+        nowNanos - lastMoveNanos >= SETTLING_NANOS
+            || nowNanos - lastSettledNanos >= MAX_POSTPONEMENT_NANOS;
+    if (isSettled) {
+      lastSettledNanos = nowNanos;
+    }
+    return isSettled;
+  }
+
+  /** The rows of a catch-up, and a snapshot that is being installed, cannot be purged in part. */
+  private boolean isReady(int partition, boolean isSettled) {
+    PartitionView state = replicas.findState(partition);
+    return state == null
+        ? isSettled && !replicas.hasReplica(partition)
+        : state.getRows().getPhase() == StagedRows.Phase.IDLE;
+  }
+
+  /** Returns whether the backlog and the Raft log have passed {@code target}. */
+  private boolean dropEntries(Target target, boolean isForced) {
+    if (!target.state().equals(replicas.findState(target.partition()))) {
+      // A destruction, or a snapshot that holds the erasure, queues the partition again.
+      return true;
+    }
+    if (isForced) {
+      replicas.trimBacklog(target.partition(), target.sequences());
+      groups.discardEntries(target.partition(), target.logIndex());
+    }
+    return !target.state().getDeltas().hasBacklogWithin(target.sequences())
+        && !groups.holdsEntry(target.partition(), target.logIndex());
+  }
+
+  /** A follower may apply an entry that it has yet to write, which must not reach a new segment. */
+  private void awaitLogWrite(List<Integer> partitions) {
+    long position = log.getEndPosition();
+    waitUntil(() -> log.getDurablePosition() >= position, () -> replaceLogSegments(partitions));
+  }
+
+  private void replaceLogSegments(List<Integer> partitions) {
+    log.startReplacingSegments();
+    // The old segments receive records until a new one is allocated, so they need a later
+    // checkpoint.
+    waitUntil(
+        log::hasLeftObsoleteSegments,
+        () -> groups.requestCheckpoint(() -> awaitOldReaders(partitions)));
+  }
+
+  private void awaitOldReaders(List<Integer> partitions) {
+    long snapshotCount = store.getOpenedSnapshotCount();
+    waitUntil(
+        () -> log.finishReplacingSegments() && !store.hasOpenSnapshotAmongFirst(snapshotCount),
+        () -> rewriteFiles(partitions));
+  }
+
+  private void rewriteFiles(List<Integer> partitions) {
+    long startNanos = getNowNanos();
+    store.purge(
+        partitions,
+        () -> {
+          queue.finishBatch();
+          Duration duration = Duration.ofNanos(getNowNanos() - startNanos);
+          LOG.info(
+              "Purged {} partitions; rewriting took {} ms", partitions.size(), duration.toMillis());
+          environment.scheduler().schedule(duration.multipliedBy(PAUSE_FACTOR), this::start);
+        });
+  }
+
+  private void waitUntil(BooleanSupplier condition, Runnable next) {
+    if (condition.getAsBoolean()) {
+      next.run();
+    } else {
+      environment.scheduler().schedule(POLL_INTERVAL, () -> waitUntil(condition, next));
+    }
+  }
+
+  private long getNowNanos() {
+    return environment.clock().getMonotonicNanos();
+  }
+}

@@ -1,0 +1,39 @@
+package io.curie.partition.scrub;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.records.RecordCursor;
+import io.curie.storage.StoreReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sum of the hashes of consecutive stored records, which equal replicas agree on.
+ *
+ * @param tombstoneCount the deleted records that are still stored, for their counter floors
+ * @param lastKey the key after which the next range starts, or null at the partition's end
+ */
+public record RangeDigest(long digest, int tombstoneCount, @Nullable RecordKey lastKey) {
+  /** The nominal cost of a record besides its size, which also bounds a range's record count. */
+  private static final int RECORD_OVERHEAD_BYTES = 2 << 10;
+
+  /** Hashes about {@code maxBytes} of the records that follow {@code after}; null is the start. */
+  public static RangeDigest compute(
+      StoreReader reader, int partition, @Nullable RecordKey after, int maxBytes) {
+    long digest = 0;
+    int tombstoneCount = 0;
+    long sizeBytes = 0;
+    try (var cursor = new RecordCursor(reader, partition, null, after)) {
+      while (cursor.next()) {
+        RecordKey key = cursor.getKey();
+        CrdtRecord record = cursor.getRecord();
+        digest += record.getDigest() * (2L * key.hashCode() + 1);
+        tombstoneCount += record.isPresent() || record.isErased() ? 0 : 1;
+        sizeBytes += RECORD_OVERHEAD_BYTES + record.getSizeBytes();
+        if (sizeBytes >= maxBytes) {
+          return new RangeDigest(digest, tombstoneCount, key);
+        }
+      }
+    }
+    return new RangeDigest(digest, tombstoneCount, null);
+  }
+}

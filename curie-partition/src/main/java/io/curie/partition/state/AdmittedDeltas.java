@@ -1,0 +1,54 @@
+package io.curie.partition.state;
+
+import io.curie.crdt.Delta;
+import io.curie.crdt.RecordKey;
+import io.curie.partition.stream.StreamEntry;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The deltas of the admission in progress that are not merged yet. All deltas of one key are merged
+ * together, so that between two slices its postings are those from before or after the admission.
+ */
+final class AdmittedDeltas {
+  private final BiConsumer<RecordKey, Delta> merger;
+  private final SequencedMap<RecordKey, List<Delta>> deltasByKey = new LinkedHashMap<>();
+
+  AdmittedDeltas(BiConsumer<RecordKey, Delta> merger) {
+    this.merger = merger;
+  }
+
+  /** Adds {@code entries}, which are in causal order. */
+  void addAll(List<StreamEntry> entries) {
+    for (StreamEntry entry : entries) {
+      deltasByKey.computeIfAbsent(entry.key(), _ -> new ArrayList<>(1)).add(entry.delta());
+    }
+  }
+
+  boolean isEmpty() {
+    return deltasByKey.isEmpty();
+  }
+
+  boolean contains(RecordKey key) {
+    return !isEmpty() && deltasByKey.containsKey(key);
+  }
+
+  /** Merges one key, and further ones while {@code hasTime}. Every replica uses the same order. */
+  void merge(BooleanSupplier hasTime) {
+    for (boolean isFirst = true;
+        !isEmpty() && (isFirst || hasTime.getAsBoolean());
+        isFirst = false) {
+      Map.Entry<RecordKey, List<Delta>> first = deltasByKey.pollFirstEntry();
+      first.getValue().forEach(delta -> merger.accept(first.getKey(), delta));
+    }
+  }
+
+  void mergeAll() {
+    merge(() -> true);
+  }
+}

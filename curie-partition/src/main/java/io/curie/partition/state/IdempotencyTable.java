@@ -1,0 +1,105 @@
+package io.curie.partition.state;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcomes of recent writes, by {@link WriteId}. Part of the replicated state. Records expire
+ * by generation, with one range deletion, so each lives for one to two rotation periods.
+ *
+ * <p>Row in {@link StoreTable#IDEMPOTENCY}: partition, generation, {@link WriteId.Group}; the value
+ * is an {@link OutcomeGroup}. A group moves to the current generation when it is used.
+ */
+final class IdempotencyTable {
+  private static final int MAX_OPEN_GROUP_COUNT = 256;
+
+  private final Store store;
+  private final int partition;
+
+  /** The recently used groups, least recent first. They supersede their rows. */
+  private final SequencedMap<WriteId.Group, OutcomeGroup> openGroups =
+      new LinkedHashMap<>(16, 0.75f, true);
+
+  private long generation;
+  private boolean hasCurrentRecords;
+  private boolean hasPreviousRecords;
+
+  IdempotencyTable(Store store, int partition, @Nullable ByteReader saved) {
+    this.store = store;
+    this.partition = partition;
+    if (saved != null) {
+      generation = saved.readVarLong();
+      hasCurrentRecords = saved.readBoolean();
+      hasPreviousRecords = saved.readBoolean();
+    }
+  }
+
+  void save(ByteWriter writer) {
+    closeGroups(0);
+    writer
+        .writeVarLong(generation)
+        .writeBoolean(hasCurrentRecords)
+        .writeBoolean(hasPreviousRecords);
+  }
+
+  boolean isEmpty() {
+    return openGroups.isEmpty() && !hasCurrentRecords && !hasPreviousRecords;
+  }
+
+  /**
+   * Returns the outcomes of {@code group}. They may be changed until the next call of any method.
+   */
+  OutcomeGroup openGroup(WriteId.Group group) {
+    OutcomeGroup outcomes = openGroups.get(group);
+    if (outcomes == null) {
+      closeGroups(MAX_OPEN_GROUP_COUNT - 1);
+      byte[] row = store.get(StoreTable.IDEMPOTENCY, getRowKey(generation, group));
+      if (row == null && hasPreviousRecords) {
+        row = store.get(StoreTable.IDEMPOTENCY, getRowKey(generation - 1, group));
+      }
+      outcomes = row == null ? new OutcomeGroup() : OutcomeGroup.fromBytes(row);
+      openGroups.put(group, outcomes);
+    }
+    return outcomes;
+  }
+
+  void rotate() {
+    closeGroups(0);
+    if (hasPreviousRecords) {
+      store.deletePrefix(StoreTable.IDEMPOTENCY, startRowKey(generation - 1).toByteArray());
+    }
+    generation++;
+    hasPreviousRecords = hasCurrentRecords;
+    hasCurrentRecords = false;
+  }
+
+  /** Stores the least recently used groups, until {@code remainingCount} are open. */
+  private void closeGroups(int remainingCount) {
+    while (openGroups.size() > remainingCount) {
+      Map.Entry<WriteId.Group, OutcomeGroup> eldest = openGroups.pollFirstEntry();
+      if (!eldest.getValue().isEmpty()) {
+        store.put(
+            StoreTable.IDEMPOTENCY,
+            getRowKey(generation, eldest.getKey()),
+            eldest.getValue().toBytes());
+        hasCurrentRecords = true;
+      }
+    }
+  }
+
+  private byte[] getRowKey(long keyGeneration, WriteId.Group group) {
+    ByteWriter writer = startRowKey(keyGeneration);
+    group.encode(writer);
+    return writer.toByteArray();
+  }
+
+  private ByteWriter startRowKey(long keyGeneration) {
+    return new ByteWriter().writeShort(partition).writeVarLong(keyGeneration);
+  }
+}

@@ -1,0 +1,62 @@
+package io.curie.partition.state;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Partitioner;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * A table of a partition's own metadata. Each record holds an encoded list in {@code field}, and
+ * reaches other sites and backups in order with the partition's other deltas.
+ */
+record InternalRecords<T>(
+    String table,
+    FieldPath field,
+    BiConsumer<T, ByteWriter> encoder,
+    Function<ByteReader, T> decoder) {
+
+  /** Returns the first key of the form {@code prefix/N} that belongs to {@code partition}. */
+  RecordKey findKey(String prefix, int partition, int partitionCount) {
+    for (int suffix = 0; ; suffix++) {
+      String key = prefix + "/" + suffix;
+      if (Partitioner.getPartition(table, key, partitionCount) == partition) {
+        return RecordKey.of(table, key);
+      }
+    }
+  }
+
+  boolean contains(RecordKey key) {
+    return key.getTable().equals(table);
+  }
+
+  /** Returns whether all keys of this table sort before {@code key}. */
+  boolean precedes(RecordKey key) {
+    return key.getTable().compareTo(table) > 0;
+  }
+
+  List<T> readList(CrdtRecord record) {
+    Value text =
+        record.isPresent()
+            ? RecordBody.fromBytes(record.render(null, List.of())).fields().get(field)
+            : null;
+    return text == null
+        ? List.of()
+        : new ByteReader(Base64.getDecoder().decode(text.asString())).readList(decoder);
+  }
+
+  Mutation createMutation(List<T> elements) {
+    byte[] bytes = new ByteWriter().writeList(elements, encoder).toByteArray();
+    Value text = Value.of(Base64.getEncoder().encodeToString(bytes));
+    return Mutation.of(Update.builder().set(field, text).build());
+  }
+}

@@ -1,0 +1,129 @@
+package io.curie.partition.state;
+
+import io.curie.multiraft.SnapshotSource;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.records.RecordStore;
+import io.curie.storage.KeyRange;
+import io.curie.storage.Store;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreSnapshot;
+import io.curie.storage.StoreTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's rows as Raft snapshot chunks. Postings are left out, because the receiver derives
+ * them from the records. A chunk is a section's index, then length-prefixed keys and values.
+ */
+public final class PartitionSnapshot implements SnapshotSource {
+  /** The order is part of the wire format. */
+  private enum Section {
+    GENERATION(StoreTable.METADATA),
+    RECORDS(StoreTable.RECORDS),
+    STAGING(StoreTable.STAGING),
+    STREAMS(StoreTable.STREAMS),
+    CHANGES(StoreTable.CHANGES),
+    IDEMPOTENCY(StoreTable.IDEMPOTENCY),
+    STATE(StoreTable.METADATA);
+
+    final StoreTable table;
+
+    Section(StoreTable table) {
+      this.table = table;
+    }
+
+    byte[] getKeyPrefix(int partition) {
+      return switch (this) {
+        case GENERATION -> RecordStore.getGenerationKey(partition);
+        case STATE -> PartitionState.getMetadataKey(partition);
+        default -> StoreKeys.getPartitionPrefix(partition);
+      };
+    }
+  }
+
+  private static final List<Section> SECTIONS = List.of(Section.values());
+
+  /** A chunk is installed in one step, and this many records take about one slice. */
+  private static final int MAX_CHUNK_RECORD_COUNT = 24;
+
+  private final StoreSnapshot snapshot;
+  private final int partition;
+  private final int chunkBytes;
+  private int sectionIndex;
+  private byte[] lastKey = {};
+
+  public PartitionSnapshot(Store store, int partition, int chunkBytes) {
+    this.snapshot = store.openSnapshot();
+    this.partition = partition;
+    this.chunkBytes = chunkBytes;
+  }
+
+  /** Deletes a bounded part of the partition's data, and returns true when nothing is left. */
+  public static boolean clearStep(RecordStore records, int partition) {
+    if (!records.clearPartitionStep(partition)) {
+      return false;
+    }
+    for (Section section : SECTIONS) {
+      records.getStore().deletePrefix(section.table, section.getKeyPrefix(partition));
+    }
+    return true;
+  }
+
+  /** Adds {@code chunk} to the cleared partition; runs {@code onErasure} for each erased record. */
+  public static void installChunk(
+      RecordStore records, int partition, byte[] chunk, Runnable onErasure) {
+    var reader = new ByteReader(chunk);
+    Section section = SECTIONS.get(reader.readByte());
+    while (reader.hasRemaining()) {
+      byte[] key = reader.readBytes();
+      byte[] value = reader.readBytes();
+      switch (section) {
+        case GENERATION -> records.installGeneration(partition, value);
+        case RECORDS -> {
+          boolean isErased = records.installRecordRow(partition, key, value);
+          if (isErased) {
+            onErasure.run();
+          }
+        }
+        case STAGING -> records.installStagingRow(partition, key, value);
+        default -> records.getStore().put(section.table, key, value);
+      }
+    }
+  }
+
+  @Override
+  public byte @Nullable [] readChunk() {
+    if (sectionIndex == SECTIONS.size()) {
+      return null;
+    }
+    var chunk = new ByteWriter(chunkBytes).writeByte(sectionIndex);
+    if (copyRows(SECTIONS.get(sectionIndex), chunk)) {
+      sectionIndex++;
+      lastKey = new byte[0];
+    }
+    return chunk.toByteArray();
+  }
+
+  @Override
+  public void close() {
+    snapshot.close();
+  }
+
+  /** Fills {@code chunk}, and returns true if {@code section} has ended. */
+  private boolean copyRows(Section section, ByteWriter chunk) {
+    int maxRowCount = section == Section.RECORDS ? MAX_CHUNK_RECORD_COUNT : Integer.MAX_VALUE;
+    KeyRange range = KeyRange.ofPrefix(section.getKeyPrefix(partition)).startAfter(lastKey);
+    try (StoreCursor cursor = range.openCursor(snapshot, section.table, false)) {
+      for (int rowCount = 0; rowCount < maxRowCount && chunk.size() < chunkBytes; rowCount++) {
+        if (!cursor.next()) {
+          return true;
+        }
+        lastKey = cursor.getKey();
+        chunk.writeBytes(lastKey).writeBytes(cursor.getValue());
+      }
+    }
+    return false;
+  }
+}

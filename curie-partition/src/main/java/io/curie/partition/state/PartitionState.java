@@ -1,0 +1,476 @@
+package io.curie.partition.state;
+
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.FullSyncStatus;
+import io.curie.control.api.Pin;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.ReadContext;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.ChangeIndex;
+import io.curie.partition.catchup.PinnedState;
+import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.catchup.StagedRowsView;
+import io.curie.partition.state.OutcomeGroup.Outcome;
+import io.curie.partition.stream.DeltaLog;
+import io.curie.partition.stream.DeltaLogView;
+import io.curie.partition.stream.DeltaRun;
+import io.curie.partition.stream.StreamEntry;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.records.RecordBatch;
+import io.curie.records.RecordStore;
+import io.curie.runtime.Tuning;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a partition, and the meaning of each {@link Command}. Every decision that
+ * clients can see is made here, in log order, so all replicas make the same one. Only its replica
+ * holds it; all other code gets a {@link PartitionView}.
+ *
+ * <p>Row {@code 'p' + partition} in {@link StoreTable#METADATA} holds the fields of this class and
+ * of its parts, in the order of {@link #save}.
+ */
+public final class PartitionState implements PartitionView {
+  /** Receives the effects of commands on what is local to one replica. */
+  public interface Listener {
+    /** Takes ownership of {@code state}, whose pin the next {@link #onPinsChanged} lists. */
+    void onPinReached(long pinId, PinnedState state);
+
+    /** Reports the pins of the current epoch, also when the state is opened. */
+    void onPinsChanged(List<Pin> pins);
+
+    /** Reports that the replica's logs or files may hold data of an erased record. */
+    void onErasedData();
+  }
+
+  private final int partition;
+  private final int partitionCount;
+  private final Listener listener;
+  private final Store store;
+  private final RecordStore records;
+  private final DeltaLog deltas;
+  private final ChangeIndex changes;
+  private final StagedRows rows;
+  private final IdempotencyTable idempotency;
+  private final ChangeFeed feed;
+  private final FeedLineage feedLineage;
+  private final AdmittedDeltas admittedDeltas = new AdmittedDeltas(this::mergeDelta);
+
+  /**
+   * The epoch of the current log position. It lags behind the site's while nothing happens here.
+   */
+  private @Nullable Epoch epoch;
+
+  private long lastWriteEpoch;
+
+  /**
+   * The start of the last branch that may follow a rollback. No counter run continues across it.
+   */
+  private long restartSequence;
+
+  /** Opens the state that {@code store} holds, which is empty if nothing was ever saved. */
+  public PartitionState(
+      RecordStore records, int partition, int partitionCount, Tuning tuning, Listener listener) {
+    this.records = records;
+    this.partition = partition;
+    this.partitionCount = partitionCount;
+    this.listener = listener;
+    store = records.getStore();
+    byte[] row = store.get(StoreTable.METADATA, getMetadataKey(partition));
+    ByteReader saved = row == null ? null : new ByteReader(row);
+    deltas = new DeltaLog(store, partition, tuning.chunkBytes(), saved);
+    changes = new ChangeIndex(store, partition, tuning, deltas, saved);
+    rows =
+        new StagedRows(
+            records, partition, tuning.chunkBytes(), deltas, changes, new RowEffects(), saved);
+    idempotency = new IdempotencyTable(store, partition, saved);
+    feedLineage = new FeedLineage(store, partition);
+    if (saved != null) {
+      lastWriteEpoch = saved.readVarLong();
+      restartSequence = saved.readVarLong();
+      Epoch savedEpoch = saved.readNullable(Epoch::decode);
+      if (savedEpoch != null) {
+        setEpoch(savedEpoch);
+      }
+    }
+    feed = new ChangeFeed(store, partition, tuning, saved);
+  }
+
+  static byte[] getMetadataKey(int partition) {
+    return new ByteWriter().writeByte('p').writeShort(partition).toByteArray();
+  }
+
+  public void save() {
+    var writer = new ByteWriter();
+    deltas.save(writer);
+    changes.save(writer);
+    rows.save(writer);
+    idempotency.save(writer);
+    writer.writeVarLong(lastWriteEpoch).writeVarLong(restartSequence);
+    writer.writeNullable(epoch, Epoch::encode);
+    feed.save(writer);
+    store.put(StoreTable.METADATA, getMetadataKey(partition), writer.toByteArray());
+  }
+
+  /**
+   * Drops the backlog that {@code sequences} covers. It is the only change outside the log, and
+   * like a compaction of that log it affects no record and no command's result.
+   */
+  public void trimBacklog(VersionVector sequences) {
+    changes.dropBacklog(sequences);
+  }
+
+  @Override
+  public boolean hasUnfinishedCommand() {
+    return !admittedDeltas.isEmpty();
+  }
+
+  public void continueCommand(BooleanSupplier hasTime) {
+    admittedDeltas.merge(hasTime);
+  }
+
+  /** Returns the record with all admitted changes, for which it may finish the last command. */
+  public CrdtRecord getRecord(RecordKey key) {
+    // Only a read that passed the gate before the admission began can get here during it.
+    if (admittedDeltas.contains(key)) {
+      admittedDeltas.mergeAll();
+    }
+    return rows.read(key);
+  }
+
+  /** Finishes the last command, and then calls {@link RecordStore#scan}. */
+  public RecordBatch scanRecords(String table, @Nullable RecordKey after, int limit) {
+    admittedDeltas.mergeAll();
+    return records.scan(partition, table, after, limit);
+  }
+
+  @Override
+  public DeltaLogView getDeltas() {
+    return deltas;
+  }
+
+  @Override
+  public StagedRowsView getRows() {
+    return rows;
+  }
+
+  @Override
+  public FullSyncStatus getFullSyncStatus() {
+    return new FullSyncStatus(
+        rows.getTransfer().isFullSync() ? 1 : 0,
+        (int) (100 * changes.getFillRatio()),
+        changes.isDropped() ? 1 : 0);
+  }
+
+  public long getChangePosition() {
+    return feed.getPosition();
+  }
+
+  /** Returns up to {@code limit} keys after {@code position}, or null if any has expired. */
+  public @Nullable List<RecordKey> readChanges(long position, int limit) {
+    return feed.read(position, limit);
+  }
+
+  public long getFeedBranchId(long position) {
+    return feedLineage.getBranchId(position);
+  }
+
+  public boolean hasIdempotencyRecords() {
+    return !idempotency.isEmpty();
+  }
+
+  @Override
+  public long getEpochNumber() {
+    return epoch == null ? 0 : epoch.number();
+  }
+
+  @Override
+  public long getRestartSequence() {
+    return restartSequence;
+  }
+
+  @Override
+  public long getLocalSequence() {
+    return epoch == null ? 0 : deltas.getAppliedSequences().get(epoch.actor());
+  }
+
+  @Override
+  public List<Integer> getClosedActors() {
+    return epoch == null ? List.of() : epoch.closedActors();
+  }
+
+  @Override
+  public long getLastWriteEpoch() {
+    return lastWriteEpoch;
+  }
+
+  @Override
+  public VersionVector getVersion() {
+    return epoch == null ? VersionVector.EMPTY : epoch.vector();
+  }
+
+  @Override
+  public boolean mayHaveStagedChange(@Nullable RecordKey key) {
+    return rows.getPhase() == StagedRows.Phase.STAGED
+        || (key == null ? deltas.hasUnapplied() : deltas.mayHaveStaged(key));
+  }
+
+  @Override
+  public boolean holdsOnlyErasure(RecordKey key) {
+    return records.get(partition, key).isErased()
+        && rows.getPhase() == StagedRows.Phase.IDLE
+        && !admittedDeltas.contains(key)
+        && !deltas.hasUnappliedChange(key);
+  }
+
+  @Override
+  public boolean isChangedBy(Epoch next) {
+    return next.number() > getEpochNumber()
+        && (deltas.hasStagedWithin(next.vector()) || mayAdmitStagedRows(next));
+  }
+
+  @Override
+  public boolean needsAdvance(Epoch next) {
+    return isChangedBy(next)
+        || !next.closedActors().equals(getClosedActors())
+        || !next.pins().equals(getPins())
+        || !Objects.equals(next.catchUp(), epoch == null ? null : epoch.catchUp());
+  }
+
+  /** Returns false if {@code next} relies on steps of a catch-up that this log lacks. */
+  public boolean canAdvanceTo(Epoch next) {
+    CatchUp admitted = findAdmittedCatchUp(next);
+    if (admitted != null) {
+      return rows.getPhase() == StagedRows.Phase.STAGED && rows.getCatchUpId() == admitted.id();
+    }
+    CatchUp listed = next.catchUp();
+    return next.number() <= getEpochNumber()
+        || rows.getPhase() != StagedRows.Phase.APPLYING
+        || (listed != null && listed.isAdmitted());
+  }
+
+  /** Applies {@code command}, and returns its result if it is a write. */
+  public @Nullable WriteResult apply(Command command) {
+    switch (command) {
+      case Command.Write(WriteCommand write, long timestampMillis) -> {
+        return applyWrite(write, timestampMillis);
+      }
+      case Command.Advance(Epoch next) -> advance(next);
+      case Command.StartFeedBranch(long id) -> feedLineage.startBranch(feed.getPosition(), id);
+      case Command.StartBranch start -> startBranch(start);
+      case Command.StageDeltas(DeltaRun run) -> {
+        if (!getClosedActors().contains(run.actor())) {
+          deltas.stage(run);
+        }
+      }
+      case Command.StageRows stage -> rows.stage(stage.chunk());
+      case Command.StageVersion1Rows stage -> rows.stageVersion1(stage.chunk());
+      case Command.ApplyRows step -> rows.runStep(step.keyCount());
+      case Command.PruneBacklog prune -> changes.prune(prune.acknowledged(), prune.delivered());
+      case Command.PruneFloors prune -> pruneFloors(prune);
+      case Command.RotateIdempotency _ -> idempotency.rotate();
+      case Command.Scrub _, Command.Discard _ -> {}
+    }
+    return null;
+  }
+
+  private WriteResult applyWrite(WriteCommand write, long timestampMillis) {
+    WriteId id = write.id();
+    OutcomeGroup outcomes = idempotency.openGroup(id.group());
+    Outcome outcome = outcomes.find(id.slot());
+    if (outcome == null) {
+      ReadContext context = write.context();
+      CrdtRecord before = rows.readForUpdate(write.key());
+      if (context != null && before.isBehind(context, deltas.getAppliedSequences())) {
+        purgeIfErased(before);
+        // Not recorded, so that a retry succeeds once the changes have arrived.
+        return WriteResult.reject(
+            ErrorCode.SITE_BEHIND,
+            "context has changes to this record that this site has not received");
+      }
+      outcome =
+          Outcome.of(
+              id.bodyDigest(),
+              evaluate(write.key(), before, write.mutation(), context, timestampMillis));
+      outcomes.add(id.slot(), outcome);
+    } else {
+      purgeIfErased(records.get(partition, write.key()));
+      if (outcome.bodyDigest() != id.bodyDigest()) {
+        return WriteResult.reject(
+            ErrorCode.IDEMPOTENCY_KEY_REUSED, "Idempotency-Key was used for a different request");
+      }
+    }
+    CurieException error = outcome.getError();
+    return error == null ? new WriteResult.Applied(getVersion()) : new WriteResult.Rejected(error);
+  }
+
+  private void startBranch(Command.StartBranch start) {
+    var branch = new BranchHistory.Branch(getLocalSequence() + 1, start.id());
+    RecordKey key =
+        BranchHistory.getKey(Objects.requireNonNull(epoch).actor(), partition, partitionCount);
+    CrdtRecord before = rows.readForUpdate(key);
+    evaluate(key, before, BranchHistory.fromRecord(before).append(branch), null, 0);
+    if (start.mayFollowRollback()) {
+      restartSequence = branch.firstSequence();
+    }
+  }
+
+  /** Turns {@code mutation} into a delta and applies it; returns the error if it is rejected. */
+  private @Nullable CurieException evaluate(
+      RecordKey key,
+      CrdtRecord before,
+      Mutation mutation,
+      @Nullable ReadContext context,
+      long timestampMillis) {
+    Epoch current = Objects.requireNonNull(epoch, "a write precedes the partition's first epoch");
+    var dot = new Dot(current.actor(), getLocalSequence() + 1);
+    Delta delta;
+    try {
+      delta = before.evaluate(mutation, context, dot, timestampMillis, restartSequence);
+    } catch (CurieException rejection) {
+      purgeIfErased(before);
+      return rejection;
+    }
+    if (!delta.isEmpty()) {
+      applyDelta(key, before, delta);
+      deltas.appendLocal(new StreamEntry(current.number(), current.vector().getSum(), key, delta));
+      lastWriteEpoch = current.number();
+    }
+    return null;
+  }
+
+  /**
+   * Skipped epochs only admit deltas, and a union of closed admissions is closed, so they merge.
+   * Pins and catch-ups name the exact vectors at which they happen.
+   */
+  private void advance(Epoch next) {
+    if (next.number() <= getEpochNumber()) {
+      return;
+    }
+    List<Pin> newPins = new ArrayList<>(next.pins());
+    newPins.removeAll(getPins());
+    newPins.sort(Comparator.comparingLong(Pin::epoch));
+    CatchUp admitted = findAdmittedCatchUp(next);
+    long admittedEpoch = admitted == null ? Long.MAX_VALUE : admitted.admittedEpoch();
+    newPins.stream().filter(pin -> pin.epoch() < admittedEpoch).forEach(this::advanceToPin);
+    CatchUp listed = next.catchUp();
+    if (admitted != null) {
+      admitDeltas(admitted.vectorBefore());
+      rows.admit(admitted.id());
+      feed.publish();
+    } else if (listed == null || !listed.isAdmitted()) {
+      long id = listed == null ? 0 : listed.id();
+      if (id != rows.getCatchUpId() && rows.getTransfer().getByteCount() > 0) {
+        feed.discardPrepared();
+        // Rows of format version 1 are never joined, so they may name an erased key.
+        listener.onErasedData();
+      }
+      rows.expect(id, listed == null ? 0 : listed.pinId());
+    }
+    newPins.stream().filter(pin -> pin.epoch() >= admittedEpoch).forEach(this::advanceToPin);
+    admittedDeltas.addAll(deltas.admit(next.vector()));
+    if (!next.closedActors().equals(getClosedActors())
+        && deltas.dropUnapplied(next.closedActors())) {
+      // The dropped deltas may name an erased key.
+      listener.onErasedData();
+    }
+    setEpoch(next);
+  }
+
+  private void advanceToPin(Pin pin) {
+    admitDeltas(pin.vector());
+    if (!rows.hasUnjoinedRows()) {
+      listener.onPinReached(pin.catchUpId(), new PinnedState(store, partition, deltas, changes));
+    }
+  }
+
+  /**
+   * A catch-up is no longer listed once the leaders have applied it, while a follower may still
+   * hold it as staged. So only an epoch that lists it as transferring proves that it is not
+   * admitted.
+   */
+  private boolean mayAdmitStagedRows(Epoch next) {
+    CatchUp listed = next.catchUp();
+    return rows.getPhase() == StagedRows.Phase.STAGED
+        && (listed == null || listed.id() != rows.getCatchUpId() || listed.isAdmitted());
+  }
+
+  private @Nullable CatchUp findAdmittedCatchUp(Epoch next) {
+    CatchUp catchUp = next.catchUp();
+    return catchUp != null && catchUp.admittedEpoch() > getEpochNumber() ? catchUp : null;
+  }
+
+  private List<Pin> getPins() {
+    return epoch == null ? List.of() : epoch.pins();
+  }
+
+  private void setEpoch(Epoch next) {
+    epoch = next;
+    listener.onPinsChanged(next.pins());
+  }
+
+  private void admitDeltas(VersionVector epochs) {
+    admittedDeltas.addAll(deltas.admit(epochs));
+    admittedDeltas.mergeAll();
+  }
+
+  private void mergeDelta(RecordKey key, Delta delta) {
+    applyDelta(key, rows.readForUpdate(key), delta);
+  }
+
+  private void pruneFloors(Command.PruneFloors prune) {
+    for (RecordKey key : prune.keys()) {
+      rows.readForUpdate(key);
+      records.transform(
+          partition,
+          key,
+          record -> Command.PruneFloors.prune(record, prune.owner(), prune.seenByOwner()));
+    }
+  }
+
+  /** A change to an erased record has no effect, but it brings field data into the logs. */
+  private void purgeIfErased(CrdtRecord record) {
+    if (record.isErased()) {
+      listener.onErasedData();
+    }
+  }
+
+  private void applyDelta(RecordKey key, CrdtRecord before, Delta delta) {
+    CrdtRecord after = rows.applyDelta(key, before, delta);
+    purgeIfErased(after);
+    if (!after.equals(before)) {
+      feed.append(key);
+    }
+  }
+
+  private final class RowEffects implements StagedRows.Listener {
+    @Override
+    public void onChanged(RecordKey key) {
+      feed.append(key);
+    }
+
+    @Override
+    public void onPrepared(RecordKey key) {
+      feed.prepare(key);
+    }
+
+    @Override
+    public void onErasedRecord() {
+      listener.onErasedData();
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.curie.partition.state;
+
+import io.curie.control.api.Epoch;
+import io.curie.control.api.FullSyncStatus;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.StagedRowsView;
+import io.curie.partition.stream.DeltaLogView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Read access to a {@link PartitionState}. */
+public interface PartitionView {
+  /** Returns whether a part of the last {@link Command.Advance} must precede the next command. */
+  boolean hasUnfinishedCommand();
+
+  DeltaLogView getDeltas();
+
+  StagedRowsView getRows();
+
+  FullSyncStatus getFullSyncStatus();
+
+  long getEpochNumber();
+
+  long getRestartSequence();
+
+  /** Returns the sequence of the last local write. */
+  long getLocalSequence();
+
+  /** Returns the actors of which no further delta can be admitted. */
+  List<Integer> getClosedActors();
+
+  long getLastWriteEpoch();
+
+  /** Returns a whole epoch vector, so that any two versions of one site are comparable. */
+  VersionVector getVersion();
+
+  /** Returns false only if no epoch, known here or not, can change {@code key}; null is any key. */
+  boolean mayHaveStagedChange(@Nullable RecordKey key);
+
+  /** Returns whether {@code key} is erased, and nothing that waits for admission can name it. */
+  boolean holdsOnlyErasure(RecordKey key);
+
+  /** Returns whether advancing to {@code next} could change any record. */
+  boolean isChangedBy(Epoch next);
+
+  /** Returns whether {@code next} must enter the log even if no write follows it. */
+  boolean needsAdvance(Epoch next);
+}

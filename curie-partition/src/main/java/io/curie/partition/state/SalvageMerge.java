@@ -1,0 +1,120 @@
+package io.curie.partition.state;
+
+import io.curie.crdt.Actor;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Fork;
+import io.curie.crdt.PrunedFloor;
+import io.curie.crdt.RecordDiff;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.Row;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a salvaged partition into the rows of a catch-up. The writes of dead incarnations that the
+ * cluster lacks get the dots of their salvage actors, so they join as concurrent edits.
+ *
+ * @param salvagedSequences the causal context of the salvaged records, already renamed; empty if
+ *     the salvage has nothing to merge
+ */
+public record SalvageMerge(List<Fork> forks, VersionVector salvagedSequences, Copy current) {
+
+  /** The metadata of one state of the partition. */
+  public static final class Copy {
+    private final VersionVector sequences;
+    private final Map<Integer, BranchHistory> histories = new TreeMap<>();
+    private final Map<Long, PrunedFloor> prunedFloors = new HashMap<>();
+
+    public Copy(VersionVector sequences) {
+      this.sequences = sequences;
+    }
+
+    /** Takes the state's records in key order, and returns false once it needs no more. */
+    public boolean addRecord(RecordKey key, CrdtRecord record) {
+      if (BranchHistory.RECORDS.contains(key)) {
+        histories.put(BranchHistory.getActor(key), BranchHistory.fromRecord(record));
+      } else if (FloorArchive.RECORDS.contains(key)) {
+        for (PrunedFloor floor : FloorArchive.RECORDS.readList(record)) {
+          prunedFloors.merge(
+              floor.runId(),
+              floor,
+              BinaryOperator.maxBy(Comparator.comparingLong(PrunedFloor::lastSequence)));
+        }
+      }
+      return !BranchHistory.RECORDS.precedes(key) || !FloorArchive.RECORDS.precedes(key);
+    }
+
+    private BranchHistory getHistory(int actor) {
+      return histories.getOrDefault(actor, BranchHistory.EMPTY);
+    }
+  }
+
+  /**
+   * Finds the forks. They depend only on what the cluster holds of each actor, so several salvages
+   * with the same dots give them the same names.
+   *
+   * @param finalActors those of which {@code current} holds every delta that any site will admit
+   * @param siteActor the salvaged incarnation
+   * @param committedSequence the last delta of {@code siteActor} that the replica knew to be
+   *     committed
+   * @throws CurieException if the copies cannot be merged
+   */
+  public static SalvageMerge create(
+      List<Integer> finalActors,
+      int siteActor,
+      long committedSequence,
+      Copy salvaged,
+      Copy current) {
+    boolean hasReplacedSuffix = false;
+    List<Fork> forks = new ArrayList<>();
+    VersionVector renamed = salvaged.sequences;
+    for (int actor : salvaged.histories.keySet()) {
+      long sharedSequence = Math.min(salvaged.sequences.get(actor), current.sequences.get(actor));
+      long commonSequence =
+          Math.min(
+              sharedSequence,
+              salvaged.getHistory(actor).findLastCommonSequence(current.getHistory(actor)));
+      if (finalActors.contains(actor)) {
+        forks.add(new Fork(actor, commonSequence, Actor.getSalvageActor(actor)));
+        renamed = forks.getLast().rename(renamed);
+        hasReplacedSuffix |=
+            actor == siteActor
+                && commonSequence >= committedSequence
+                && commonSequence < sharedSequence;
+      } else if (commonSequence < sharedSequence) {
+        throw new CurieException(
+            ErrorCode.PRECONDITION_FAILED,
+            "the salvage holds another branch of incarnation %x; rejoin or retire that first"
+                .formatted(actor));
+      }
+    }
+    // A successor replaced the uncommitted suffix, and may have applied the retries of its writes.
+    boolean isObsolete =
+        hasReplacedSuffix
+            && current.sequences.covers(renamed.with(Actor.getSalvageActor(siteActor), 0));
+    return new SalvageMerge(forks, isObsolete ? VersionVector.EMPTY : renamed, current);
+  }
+
+  /** Returns the row of {@code key}, or null if the salvage changes nothing in {@code existing}. */
+  public @Nullable Row createRow(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
+    // A history must go on describing the dots that its actor keeps.
+    if (salvagedSequences.size() == 0
+        || (BranchHistory.RECORDS.contains(key)
+            && forks.stream().anyMatch(fork -> fork.actor() == BranchHistory.getActor(key)))) {
+      return null;
+    }
+    RecordDiff diff = Fork.rename(forks, salvaged, existing, current.prunedFloors);
+    return existing.join(current.sequences, diff, salvagedSequences).equals(existing)
+        ? null
+        : new Row(key, diff);
+  }
+}

@@ -1,0 +1,50 @@
+package io.curie.partition.stream;
+
+import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Read access to a {@link DeltaLog}. */
+public interface DeltaLogView {
+  /** Returns the causal context of the partition's records. */
+  VersionVector getAppliedSequences();
+
+  /** Returns false only if no admission of staged entries can change {@code key}. */
+  boolean mayHaveStaged(RecordKey key);
+
+  /** Returns whether the backlog holds an entry that {@code sequences} covers. */
+  boolean hasBacklogWithin(VersionVector sequences);
+
+  /** Returns whether every entry is held that {@code through} covers and {@code after} does not. */
+  boolean holdsAll(VersionVector after, VersionVector through);
+
+  /**
+   * Visits the key and dot of each entry that {@code through} covers and {@code after} does not.
+   */
+  void forEachChange(
+      VersionVector after, VersionVector through, BiConsumer<RecordKey, Dot> visitor);
+
+  /** Returns the size of all entries: backlog, staged and received. */
+  long getByteCount();
+
+  Set<Integer> getActors();
+
+  long getByteCount(int actor);
+
+  long getStagedSequence(int actor);
+
+  /** Returns the sequence after which the stream of {@code actor} continues. */
+  long getReceivedSequence(int actor);
+
+  /** Returns the held delta at {@code sequence}, or null unless it changes {@code key}. */
+  @Nullable Delta findDelta(int actor, long sequence, RecordKey key);
+
+  long getEpoch(int actor, long sequence);
+
+  /** Returns about {@code maxBytes} of applied or staged entries, or null if the first is gone. */
+  @Nullable DeltaRun read(int actor, long firstSequence, long maxBytes);
+}

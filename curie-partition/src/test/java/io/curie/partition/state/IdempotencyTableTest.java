@@ -1,0 +1,93 @@
+package io.curie.partition.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.partition.state.OutcomeGroup.Outcome;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.IdempotencyKey;
+import io.curie.storage.MemoryStorage;
+import io.curie.storage.Store;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreTable;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+final class IdempotencyTableTest {
+  private static final Outcome APPLIED = Outcome.of(0, null);
+
+  private final Store store = new MemoryStorage().openStore(Runnable::run);
+  private IdempotencyTable table = new IdempotencyTable(store, 0, null);
+
+  @Test
+  void outcomesSurviveEvictionRestartAndOneRotation() {
+    var random = new Random(1);
+    Map<WriteId, Outcome> previous = Map.of();
+    for (int period = 0; period < 5; period++) {
+      Map<WriteId, Outcome> current = new HashMap<>();
+      for (int step = 0; step < 5000; step++) {
+        WriteId id = createId(random.nextInt(600), 7 * (period * 5000 + step));
+        assertThat(find(id)).isNull();
+        CurieException error = CurieException.tooLarge("error " + random.nextInt(3));
+        current.put(id, random.nextInt(4) == 0 ? Outcome.of(0, error) : APPLIED);
+        table.openGroup(id.group()).add(id.slot(), current.get(id));
+        if (random.nextInt(1000) == 0) {
+          reopenTable();
+        }
+      }
+      previous.forEach((id, outcome) -> assertThat(find(id)).isEqualTo(outcome));
+      table.rotate();
+      previous = current;
+    }
+  }
+
+  @Test
+  void tableIsEmptyAfterTwoRotations() {
+    WriteId id = createId(1, 1);
+    table.openGroup(id.group()).add(id.slot(), APPLIED);
+    table.rotate();
+    assertThat(table.isEmpty()).isFalse();
+    table.rotate();
+    assertThat(table.isEmpty()).isTrue();
+    assertThat(countStoredBytes()).isZero();
+    assertThat(find(id)).isNull();
+  }
+
+  @Test
+  void serialKeyTakesLessThanTwoBytesInOneOfFortyEightPartitions() {
+    for (int write = 0; write < 10_000; write++) {
+      WriteId id = createId(1, 48 * write);
+      table.openGroup(id.group()).add(id.slot(), APPLIED);
+    }
+    reopenTable();
+    assertThat(countStoredBytes()).isBetween(10_000, 20_000);
+  }
+
+  private static WriteId createId(int source, int number) {
+    return WriteId.of(new IdempotencyKey.Serial(new UUID(0, source), 0), number);
+  }
+
+  private Outcome find(WriteId id) {
+    return table.openGroup(id.group()).find(id.slot());
+  }
+
+  private void reopenTable() {
+    var saved = new ByteWriter();
+    table.save(saved);
+    table = new IdempotencyTable(store, 0, new ByteReader(saved.toByteArray()));
+  }
+
+  private int countStoredBytes() {
+    int byteCount = 0;
+    try (StoreCursor rows = store.openPrefixCursor(StoreTable.IDEMPOTENCY, new byte[2])) {
+      while (rows.next()) {
+        byteCount += rows.getKey().length + rows.getValue().length;
+      }
+    }
+    return byteCount;
+  }
+}

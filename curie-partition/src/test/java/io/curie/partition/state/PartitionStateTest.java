@@ -1,0 +1,97 @@
+package io.curie.partition.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.Pin;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.CatchUpMessage.Position;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.PinnedState;
+import io.curie.partition.catchup.StagedRows.Phase;
+import io.curie.records.RecordStore;
+import io.curie.runtime.Tuning;
+import io.curie.storage.MemoryStorage;
+import io.curie.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads and pins of a replica that holds a staged catch-up. */
+final class PartitionStateTest implements PartitionState.Listener {
+  private static final int ACTOR = 1;
+  private static final long CATCH_UP_ID = 7;
+
+  private final List<Phase> phasesAtPins = new ArrayList<>();
+  private PartitionState state;
+
+  @BeforeEach
+  void stageCatchUp() {
+    Store store = new MemoryStorage().openStore(Runnable::run);
+    state = new PartitionState(new RecordStore(store, 1 << 16), 0, 1, Tuning.DEFAULT, this);
+    state.apply(new Command.Advance(createEpoch(1, createCatchUp(CATCH_UP_ID, 0))));
+    var end = new Position(0, null, false, true);
+    state.apply(
+        new Command.StageRows(
+            new RowChunk(
+                0, CATCH_UP_ID, CATCH_UP_ID, 0, VersionVector.EMPTY, null, end, 0, new byte[1])));
+  }
+
+  @Test
+  void servesReadsWhileTheCatchUpIsTransferring() {
+    assertThat(state.isChangedBy(createEpoch(2, createCatchUp(CATCH_UP_ID, 0)))).isFalse();
+  }
+
+  @Test
+  void waitsForAnEpochThatAdmitsTheCatchUp() {
+    assertThat(state.isChangedBy(createEpoch(3, createCatchUp(CATCH_UP_ID, 2)))).isTrue();
+  }
+
+  @Test
+  void waitsForAnEpochThatNoLongerListsTheCatchUp() {
+    assertThat(state.isChangedBy(createEpoch(5, null))).isTrue();
+    assertThat(state.isChangedBy(createEpoch(6, createCatchUp(CATCH_UP_ID + 1, 0)))).isTrue();
+  }
+
+  @Test
+  void oneAdvanceTakesPinsOnBothSidesOfTheAdmission() {
+    List<Pin> pins =
+        List.of(new Pin(11, 1, 3, VersionVector.EMPTY), new Pin(12, 2, 2, VersionVector.EMPTY));
+    VersionVector vector = VersionVector.EMPTY.with(ACTOR, 4);
+    CatchUp admitted = createCatchUp(CATCH_UP_ID, 3);
+
+    state.apply(
+        new Command.Advance(new Epoch(4, ACTOR, vector, pins, admitted, List.of(), List.of())));
+
+    assertThat(phasesAtPins).containsExactly(Phase.STAGED, Phase.APPLYING);
+  }
+
+  @Override
+  public void onPinReached(long pinId, PinnedState pinnedState) {
+    phasesAtPins.add(state.getRows().getPhase());
+    pinnedState.close();
+  }
+
+  @Override
+  public void onPinsChanged(List<Pin> pins) {}
+
+  @Override
+  public void onErasedData() {}
+
+  private static CatchUp createCatchUp(long id, long admittedEpoch) {
+    return new CatchUp(id, 1, admittedEpoch, VersionVector.EMPTY, VersionVector.EMPTY);
+  }
+
+  private static Epoch createEpoch(long number, CatchUp catchUp) {
+    return new Epoch(
+        number,
+        ACTOR,
+        VersionVector.EMPTY.with(ACTOR, number),
+        List.of(),
+        catchUp,
+        List.of(),
+        List.of());
+  }
+}
