@@ -7,10 +7,11 @@ import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What one incarnation of a site has served, and so can no longer be behind of. */
+/** The history of one incarnation of a site, as far as it decides which refusals are allowed. */
 final class Incarnation {
   private final Set<ByteBuffer> issuedTokens = new HashSet<>();
   private long openNanos;
+  private long lastGracefulStopNanos = Long.MIN_VALUE;
 
   Incarnation(boolean awaitsFirstSync) {
     openNanos = awaitsFirstSync ? Long.MAX_VALUE : 0;
@@ -31,6 +32,14 @@ final class Incarnation {
    */
   boolean mayAwaitFirstSync(long startNanos, boolean isSiteHealthy) {
     return startNanos < openNanos || (openNanos > 0 && !isSiteHealthy);
+  }
+
+  void recordGracefulStop(long nowNanos) {
+    lastGracefulStopNanos = nowNanos;
+  }
+
+  boolean hasStoppedNodeSince(long sinceNanos) {
+    return lastGracefulStopNanos >= sinceNanos;
   }
 
   boolean hasForeignVersion(Request request) {

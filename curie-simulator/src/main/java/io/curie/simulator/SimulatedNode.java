@@ -135,6 +135,7 @@ final class SimulatedNode {
     }
     events.runUntil(() -> pendingCallCount == 0, RESTART_STEP_TIMEOUT);
     crash();
+    cluster.getIncarnation(site).recordGracefulStop(events.getNowNanos());
     events.runFor(downtime);
     start();
     events.runUntil(this::isReady, RESTART_STEP_TIMEOUT);

@@ -10,6 +10,9 @@ final class SiteClient {
   /** After this time without a local fault, a site must serve whatever other sites do. */
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(8);
 
+  /** For this long after a node's exit, a gateway may still send it a write without a handshake. */
+  private static final Duration STALE_CHANNEL_TIME = Duration.ofMillis(400);
+
   private final SimulatedCluster cluster;
   private final FaultInjector faults;
   private final int site;
@@ -32,14 +35,14 @@ final class SiteClient {
       return;
     }
     long startNanos = cluster.getEvents().getNowNanos();
-    boolean mayBeBehind =
-        incarnation.hasForeignVersion(request) || incarnation.hasForeignContext(request);
+    boolean hasForeignVersion = incarnation.hasForeignVersion(request);
+    boolean hasForeignContext = incarnation.hasForeignContext(request);
     cluster.submit(
         site,
         request,
         response -> {
           if (response instanceof Response.Failure failure) {
-            checkFailure(request, failure, startNanos, mayBeBehind);
+            checkFailure(request, failure, startNanos, hasForeignVersion, hasForeignContext);
           } else {
             incarnation.recordSuccess(response, cluster.getEvents().getNowNanos());
           }
@@ -50,17 +53,20 @@ final class SiteClient {
   }
 
   private void checkFailure(
-      Request request, Response.Failure failure, long startNanos, boolean mayBeBehind) {
+      Request request, Response.Failure failure, long startNanos, boolean hasForeignVersion, boolean hasForeignContext) {
     boolean isHealthy =
         faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
     boolean isAllowed =
         switch (failure.code()) {
           case NOT_FOUND, ERASED, PRECONDITION_FAILED, CURSOR_EXPIRED -> true;
-          case SITE_BEHIND -> mayBeBehind || incarnation.mayAwaitFirstSync(startNanos, isHealthy);
+          case SITE_BEHIND -> hasForeignVersion || hasForeignContext || incarnation.mayAwaitFirstSync(startNanos, isHealthy);
           case UNKNOWN_TABLE -> false;
           case UNKNOWN_INDEX, INDEX_BUILDING ->
               request instanceof Request.DropIndex || cluster.getWipeCount(site) > 0 || !isHealthy;
-          case OUTCOME_UNKNOWN, NO_QUORUM, OVERLOADED, DISK_FULL -> !isHealthy;
+          // An attempt went to a node that exited, and site_behind of the next does not rule it out.
+          case OUTCOME_UNKNOWN -> !isHealthy || (hasForeignContext && failure.message().contains("context has changes")
+              && incarnation.hasStoppedNodeSince(startNanos - STALE_CHANNEL_TIME.toNanos()));
+          case NO_QUORUM, OVERLOADED, DISK_FULL -> !isHealthy;
           default -> false;
         };
     if (!isAllowed) {

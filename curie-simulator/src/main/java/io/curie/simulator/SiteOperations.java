@@ -50,7 +50,7 @@ final class SiteOperations {
   private final IntConsumer incarnationListener;
   private final AdminCalls admin;
   private final Backups backups;
-  private boolean hasRolledBack;
+  private boolean isRollingBack;
 
   /** {@code incarnationListener} receives each site whose clients must start afresh. */
   SiteOperations(
@@ -78,7 +78,7 @@ final class SiteOperations {
   void run(Kind kind, Runnable startFaults) {
     int site = random.nextInt(1, cluster.getSiteCount());
     cluster.log(() -> kind + " of site" + site);
-    hasRolledBack |= kind == Kind.ROLLBACK || kind == Kind.DIVERGENCE;
+    isRollingBack = kind == Kind.ROLLBACK || kind == Kind.DIVERGENCE;
     Runnable start =
         () -> {
           startFaults.run();
@@ -103,6 +103,7 @@ final class SiteOperations {
       }
       case MAJORITY_LOSS -> loseMajority(site, start);
     }
+    isRollingBack = false;
   }
 
   /** Retires every incarnation that is not running. Each site must run, or be about to. */
@@ -128,7 +129,7 @@ final class SiteOperations {
   }
 
   private void checkDivergenceReport(Address source, Address destination, Message message) {
-    if (message instanceof PeerUpdate update && update.seesDivergence() && !hasRolledBack) {
+    if (message instanceof PeerUpdate update && update.seesDivergence() && !isRollingBack) {
       throw new Violation(
           "divergence",
           "site=" + source.site() + " reports site=" + destination.site() + " without a rollback");
