@@ -250,12 +250,22 @@ public final class ControlPlane implements EpochService {
     if (getLatestEpoch() == null) {
       readCurrentEpoch(_ -> {});
     }
+    pollLayoutUntilListed();
     coordinatorClient.reportGroups(
         services.reconciler().advanceMoves(),
         services.reconciler().listLaggingNodes(),
         getGroups().host().hasDiskSpace());
     if (!hasPins()) {
       services.leaderBalancer().requestLeaderships(directory.getLayout());
+    }
+  }
+
+  /** The coordinator sends its layouts only to the nodes that have been added. */
+  private void pollLayoutUntilListed() {
+    SiteLayout layout = directory.getLayout();
+    if (layout.findNode(environment.address().node()) == null) {
+      int nodeId = layout.nodes().get(environment.random().nextInt(layout.nodes().size())).id();
+      environment.network().send(environment.address().withNode(nodeId), new LayoutRequest(0, -1));
     }
   }
 

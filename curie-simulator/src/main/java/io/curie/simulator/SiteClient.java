@@ -53,19 +53,31 @@ final class SiteClient {
   }
 
   private void checkFailure(
-      Request request, Response.Failure failure, long startNanos, boolean hasForeignVersion, boolean hasForeignContext) {
+      Request request,
+      Response.Failure failure,
+      long startNanos,
+      boolean hasForeignVersion,
+      boolean hasForeignContext) {
     boolean isHealthy =
         faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
     boolean isAllowed =
         switch (failure.code()) {
           case NOT_FOUND, ERASED, PRECONDITION_FAILED, CURSOR_EXPIRED -> true;
-          case SITE_BEHIND -> hasForeignVersion || hasForeignContext || incarnation.mayAwaitFirstSync(startNanos, isHealthy);
+          case SITE_BEHIND ->
+              hasForeignVersion
+                  || hasForeignContext
+                  || incarnation.mayAwaitFirstSync(startNanos, isHealthy);
           case UNKNOWN_TABLE -> false;
           case UNKNOWN_INDEX, INDEX_BUILDING ->
               request instanceof Request.DropIndex || cluster.getWipeCount(site) > 0 || !isHealthy;
-          // An attempt went to a node that exited, and site_behind of the next does not rule it out.
-          case OUTCOME_UNKNOWN -> !isHealthy || (hasForeignContext && failure.message().contains("context has changes")
-              && incarnation.hasStoppedNodeSince(startNanos - STALE_CHANNEL_TIME.toNanos()));
+          // An attempt went to a node that exited, and site_behind of the next does not rule it
+          // out.
+          case OUTCOME_UNKNOWN ->
+              !isHealthy
+                  || (hasForeignContext
+                      && failure.message().contains("context has changes")
+                      && incarnation.hasStoppedNodeSince(
+                          startNanos - STALE_CHANNEL_TIME.toNanos()));
           case NO_QUORUM, OVERLOADED, DISK_FULL -> !isHealthy;
           default -> false;
         };

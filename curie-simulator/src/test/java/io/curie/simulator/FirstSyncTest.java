@@ -51,6 +51,22 @@ final class FirstSyncTest {
   }
 
   @Test
+  void nodeThatIsNotAddedYetLearnsOfTheOpening() {
+    var sites = new ScriptedCluster(4, 2, ScriptedCluster.SMALL_BOUNDS);
+    sites.update(0, "case", Update.builder().set("status", "open"));
+    sites.runSeconds(1);
+    sites.isolate(1);
+    rebuildSite(sites, 1);
+    SimulatedNode node = sites.cluster.createNode(1);
+    node.start();
+    sites.runSeconds(5);
+    sites.heal();
+
+    assertThat(awaitAnswer(sites, 1)).isInstanceOf(Response.Found.class);
+    assertThat(sites.cluster.call(node, GET)).isInstanceOf(Response.Found.class);
+  }
+
+  @Test
   void wipedSitesDoNotOpenEachOther() {
     var sites = new ScriptedCluster(4, 3, ScriptedCluster.SMALL_BOUNDS);
     sites.update(0, "case", Update.builder().set("status", "open"));

@@ -92,6 +92,21 @@ final class NodeScenarioTest {
     assertThat(record.conflicts()).isEmpty();
   }
 
+  @Test
+  void nodeWithoutAControlMajorityDoesNotCallItsOwnSiteBehind() {
+    SimulatedNode isolated = nodes.getLast();
+    cluster.getNetwork().cut((from, to) -> isolated.hasAddress(from) != isolated.hasAddress(to));
+    sites.runSeconds(3);
+    var written =
+        (Response.Written)
+            sites.call(0, createUpdate(0, Update.builder().set("status", "open"), null));
+
+    var read = new Request.After(List.of(written.version()), new Request.Get(TABLE, "k0", null));
+
+    assertThat(((Response.Failure) cluster.call(isolated, read)).code())
+        .isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
   /** The mark is that of a peer which last shared a group with the node's former disk. */
   @Test
   void markFromBeforeAnEmptyStartDoesNotRestartTheRecovery() {

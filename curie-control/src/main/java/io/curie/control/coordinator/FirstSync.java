@@ -33,16 +33,18 @@ final class FirstSync {
     for (SiteLink link : links) {
       PeerUpdate update = link.findLiveUpdate();
       if (update == null) {
-        // The site may return as another incarnation, which lacks a part of its target.
         targetsBySite.remove(link.getSite());
         continue;
       }
       lacksOwnWrites |= !coversFormerIncarnations(published, update.vector());
       if (update.isOpen() && update.vector().get(published.actor()) > 0) {
-        coversSomeTarget |=
-            published
-                .vector()
-                .covers(targetsBySite.computeIfAbsent(link.getSite(), _ -> update.vector()));
+        // The site may have become another incarnation, which lacks a part of the first target.
+        VersionVector target =
+            targetsBySite.merge(
+                link.getSite(),
+                update.vector(),
+                (first, latest) -> latest.covers(first) ? first : latest);
+        coversSomeTarget |= published.vector().covers(target);
       } else {
         targetsBySite.remove(link.getSite());
       }

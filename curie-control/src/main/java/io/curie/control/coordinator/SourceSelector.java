@@ -62,7 +62,11 @@ final class SourceSelector {
     for (SiteLink link : links) {
       PeerUpdate update = link.findLiveUpdate();
       if (update != null && sites.contains(link.getSite())) {
-        needsBySite.putIfAbsent(link.getSite(), new Need(getNowNanos(), update.vector()));
+        // A rebuilt site may never again have all that its former incarnation had.
+        needsBySite.merge(
+            link.getSite(),
+            new Need(getNowNanos(), update.vector()),
+            (first, latest) -> latest.vector().covers(first.vector()) ? first : latest);
       } else {
         needsBySite.remove(link.getSite());
       }

@@ -94,10 +94,10 @@ public final class MemoryDisk implements Disk {
 
   /**
    * Damages the latest synced writes after a {@link #crash}. That crash counts as one of the
-   * process alone, which keeps the end mark in the page cache.
+   * process alone, after which the end mark reaches the disk.
    */
   public void damage(Damage kind, RandomGenerator random) {
-    isUnsyncedEndMarkLost = false;
+    resetEndMark(endMark);
     Write write = lastWrite;
     if (write == null || !files.containsKey(write.name())) {
       return;
