@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.ControlMessage;
 import io.curie.multiraft.GroupMessage;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.IdempotencyKey;
@@ -288,6 +289,8 @@ final class SiteRecoveryTest {
 
   @Test
   void retirementDropsStagedDeltasAndFloors() {
+    int retiredActor =
+        Integer.parseInt(new SiteOperator(sites, 2).getStatus("incarnation").asString(), 16);
     increment(2, "counted", 1);
     sites.awaitQuiescence();
     dropControlMessages(2);
@@ -308,6 +311,16 @@ final class SiteRecoveryTest {
     operator.waitUntil(
         site -> site.execute("erasure.status", erased).get("state").equals(Value.of("purged")));
     operator.waitUntil(site -> site.getStatus("partitions", "backlog_bytes").asLong() == 0);
+    // A seal of the dropped epochs would make a site that still has their deltas seem diverged.
+    cluster
+        .getNetwork()
+        .addObserver(
+            (source, _, message) -> {
+              if (source.site() == 1 && message instanceof StreamMessage.Status status) {
+                assertThat(status.sealedEpochs().get(retiredActor))
+                    .isLessThanOrEqualTo(status.admittedEpochs().get(retiredActor));
+              }
+            });
     sites.heal();
     assertThat(cluster.startNodes()).isTrue();
     assertThat(sites.awaitQuiescence()).isEmpty();

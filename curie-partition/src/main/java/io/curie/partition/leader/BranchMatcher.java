@@ -70,6 +70,11 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   }
 
   @Override
+  public List<Integer> getClosedActors() {
+    return state.getClosedActors();
+  }
+
+  @Override
   public boolean verifyStatus(Status status) {
     boolean isValid = true;
     for (BranchTip tip : status.tips()) {

@@ -11,6 +11,9 @@ public interface StatusVerifier {
   /** Returns the epochs that the partition has applied. */
   VersionVector getAdmittedEpochs();
 
+  /** Returns the actors whose deltas beyond the admitted epochs have been dropped. */
+  List<Integer> getClosedActors();
+
   /** Returns whether the sender of {@code status} may exchange deltas and seals with this site. */
   boolean verifyStatus(StreamMessage.Status status);
 }

@@ -245,7 +245,11 @@ public final class StreamExchange {
   }
 
   private VersionVector getSealedEpochs() {
-    return collect(StreamReceiver::getSealedEpoch).with(localActor, localSealedEpoch);
+    VersionVector sealed = collect(StreamReceiver::getSealedEpoch);
+    for (int actor : verifier.getClosedActors()) {
+      sealed = sealed.with(actor, verifier.getAdmittedEpochs().get(actor));
+    }
+    return sealed.with(localActor, localSealedEpoch);
   }
 
   private VersionVector collect(ToLongFunction<StreamReceiver> counter) {
