@@ -36,6 +36,12 @@ in the restored site's control state does not reach the empty sites that copy fr
 written before the backup is admitted. It lists the incarnations in the backup's vector, and any of them that still runs deletes it. Causal
 order then puts that site's revocations before the confirmation.
 
+## Dropping a table
+
+A drop that removes a key range would also remove another site's concurrent writes, and a generation number in each key would change every
+stored row. So a drop deletes nothing. It is refused while the table has records, and its marker hides the table only while a scan finds
+none. The scan runs when a request names the table, so a dropped table costs no background work. The price is one ordinary delete per record.
+
 ## Count tokens
 
 Suppressing small groups returns wrong totals, and ranges still find each value by bisection. Requiring a list of fields on every token

@@ -46,6 +46,7 @@ public final class Main {
           CheckCommand.class,
           BenchCommand.class,
           TokenCommand.class,
+          RotateCommand.class,
           NodeCommand.class,
           SiteAdminCommand.class,
           BackupCommand.class);

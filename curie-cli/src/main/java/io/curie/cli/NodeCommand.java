@@ -143,7 +143,7 @@ final class NodeCommand {
           ClusterInitializer.renewCertificate(directory, siteName, id, extraHosts);
       printResult(files.certificate());
       printResult(files.privateKey());
-      printRemark("Copy both files to the node's machine and restart the node.");
+      printRemark("Copy both files to the node's machine. It needs no restart.");
     }
   }
 

@@ -12,7 +12,6 @@ import io.curie.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -54,17 +53,11 @@ final class SiteAdminCommand {
       ClusterFile cluster = ClusterFile.read(directory);
       ClusterConfig.Site site =
           InitCommand.parseSite(siteSpecification, cluster.caCertificate() == null);
-      List<Path> existingFiles = new ArrayList<>();
+      List<Path> existingFiles = cluster.listConfigFiles(directory);
       for (ClusterFile.Site existing : cluster.sites()) {
         if (existing.name().equals(site.name())) {
           throw new IllegalArgumentException("site " + site.name() + " exists");
         }
-        existing
-            .nodes()
-            .forEach(
-                node ->
-                    existingFiles.add(
-                        ClusterInitializer.getConfigFile(directory, existing.name(), node.id())));
       }
       cluster = cluster.withSite(site.name());
       for (var nodeFile : ClusterInitializer.addSite(directory, existingFiles, site)) {

@@ -1,7 +1,13 @@
 package io.curie.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -9,8 +15,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "table",
-    description = "Create and list tables.",
-    subcommands = {TableCommand.Create.class, TableCommand.ListAll.class})
+    description = "Create, list and drop tables.",
+    subcommands = {TableCommand.Create.class, TableCommand.ListAll.class, TableCommand.Drop.class})
 final class TableCommand {
   @Command(name = "create", description = "Declare a table for all sites.")
   static final class Create extends SiteCommand {
@@ -27,6 +33,41 @@ final class TableCommand {
     @Override
     void run() throws IOException {
       printResponse(ApiRequest.createTable(table, requireContext));
+    }
+  }
+
+  @Command(
+      name = "drop",
+      description =
+          "Drop an empty table in all sites. A write that this site has not seen undoes it.")
+  static final class Drop extends SiteCommand {
+    @Parameters(paramLabel = "TABLE")
+    private String table;
+
+    @Option(
+        names = "--delete-all-records",
+        description = "First delete each record as this site has it.")
+    private boolean deletesRecords;
+
+    @Override
+    void run() throws IOException {
+      if (deletesRecords) {
+        deleteRecords(connect());
+      }
+      send(ApiRequest.administer("table.drop", Map.of("table", table)));
+    }
+
+    private void deleteRecords(ApiClient client) throws IOException {
+      String cursor = null;
+      do {
+        JsonNode page = client.send(ApiRequest.scanRecords(table).withParameter("cursor", cursor));
+        List<JsonNode> deletes = new ArrayList<>();
+        for (JsonNode record : page.path("records")) {
+          deletes.add(((ObjectNode) record).retain("key", "context").put("delete", true));
+        }
+        client.writeAll(table, deletes);
+        cursor = page.path("cursor").textValue();
+      } while (cursor != null);
     }
   }
 

@@ -138,7 +138,7 @@ final class CompatibilityTest {
               List.of(new ClusterConfig.Site("site0", nodes)),
               stored.cluster().partitionCount(),
               stored.cluster().shardCount(),
-              stored.cluster().secret());
+              stored.cluster().secrets());
       NodeConfig config =
           stored
               .withCluster(cluster)

@@ -252,6 +252,31 @@ final class PromisesTest {
     assertThat(queryKeys(4, "closed").size() + queryKeys(4, "confirmed").size()).isEqualTo(2500);
   }
 
+  @Test
+  void droppedTableReturnsWithAWriteThatTheDropDidNotSee() throws IOException {
+    String target = " -d " + cluster.getDirectory();
+    String drop = "table drop --delete-all-records " + table + target;
+    setStatus(0, 0, 250, "open");
+    assertConvergence();
+    CommandResult.execute("table drop " + table + target).assertFailure(1, "has records");
+    cluster.cutGroups(List.of(List.of(0)));
+    CommandResult.execute(drop).assertSuccess();
+    assertThatThrownBy(() -> queryKeys(0, "open")).hasMessageStartingWith("unknown_table");
+    update(1, "concurrent", "{'set': {'status': 'open'}}");
+    cluster.heal();
+
+    assertConvergence();
+    assertThat(queryKeys(0, "open")).containsExactly("concurrent");
+
+    CommandResult.execute(drop).assertSuccess();
+    Polling.waitUntil(
+        "the drop reaches another site",
+        CONVERGENCE_TIMEOUT,
+        () -> !sites.get(1).send(ApiRequest.listTables()).findValuesAsText("name").contains(table));
+    sites.get(1).send(ApiRequest.createTable(table, null));
+    assertThat(sites.get(1).send(ApiRequest.listIndexes(table)).path("indexes")).isEmpty();
+  }
+
   private void assertConvergence() throws IOException {
     var verifier =
         new Verifier(Verifier.listSites(cluster.describe(), ApiClient.DEFAULT_TIMEOUT), List.of());

@@ -11,6 +11,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,11 @@ public final class Table {
 
   public CompletableFuture<Response.Done> createAsync(boolean requireContext) {
     return submitDeclaration(requireContext);
+  }
+
+  /** Drops the table, which must be empty. A write that this site has not seen undoes the drop. */
+  public void drop() {
+    client.administer("table.drop", Map.of("table", name));
   }
 
   /** Reads the whole record. */

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts contexts to and from the tokens that clients hold. A forged context could remove writes
@@ -33,8 +34,15 @@ public final class ContextAuthenticator {
   private final HashFunction sipHash;
   private final SecretKeySpec cipherKey;
   private final Cipher cipher;
+  private final @Nullable ContextAuthenticator alternate;
 
   public ContextAuthenticator(byte[] clusterSecret) {
+    this(clusterSecret, null);
+  }
+
+  /** Signs with {@code clusterSecret}, and also accepts tokens of {@code alternateSecret}. */
+  public ContextAuthenticator(byte[] clusterSecret, byte @Nullable [] alternateSecret) {
+    alternate = alternateSecret == null ? null : new ContextAuthenticator(alternateSecret);
     var derivedKey =
         new ByteReader(Hashing.hmacSha256(clusterSecret).hashString("context", UTF_8).asBytes());
     sipHash = Hashing.sipHash24(derivedKey.readLong(), derivedKey.readLong());
@@ -87,6 +95,9 @@ public final class ContextAuthenticator {
           return context;
         }
       }
+    }
+    if (alternate != null) {
+      return alternate.verify(key, token);
     }
     throw CurieException.invalidRequest("context is not from a read of this record");
   }

@@ -1,5 +1,6 @@
 package io.curie.server;
 
+import io.curie.storage.FileSync;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringReader;
@@ -7,6 +8,7 @@ import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -40,27 +42,40 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** The private authority that signs a cluster's node certificates (ECDSA P-256, PEM files). */
+/**
+ * The private authority that signs a cluster's node certificates (ECDSA P-256, PEM files). {@code
+ * ca.pem} starts with its certificate. During a rotation, that of its successor or predecessor
+ * follows.
+ */
 final class CertificateAuthority {
   static final String CERTIFICATE_FILE = "ca.pem";
+  private static final String COMMON_NAME = "Curie cluster CA";
   private static final String KEY_FILE = "ca-key.pem";
+  private static final String NODE_CERTIFICATE_FILE = "node.pem";
+  private static final String SUCCESSOR_DIRECTORY = ".next-authority";
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(20 * 365);
   private static final Duration NODE_VALIDITY = Duration.ofDays(825);
   private static final Duration CLOCK_SKEW = Duration.ofDays(1);
 
+  private final Path root;
   private final X509CertificateHolder certificate;
   private final PrivateKey key;
 
-  private CertificateAuthority(X509CertificateHolder certificate, PrivateKey key) {
+  private CertificateAuthority(Path root, X509CertificateHolder certificate, PrivateKey key) {
+    this.root = root;
     this.certificate = certificate;
     this.key = key;
   }
 
   /** Generates an authority and saves it in {@code directory}. */
   static CertificateAuthority create(Path directory) throws IOException {
+    return create(directory, COMMON_NAME);
+  }
+
+  private static CertificateAuthority create(Path directory, String commonName) throws IOException {
     try {
       KeyPair keys = generateKeys();
-      X500Name name = createName("Curie cluster CA");
+      X500Name name = createName(commonName);
       X509v3CertificateBuilder builder =
           createBuilder(name, name, keys, AUTHORITY_VALIDITY)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -68,7 +83,7 @@ final class CertificateAuthority {
       X509CertificateHolder certificate = sign(builder, keys.getPrivate());
       writePem(directory.resolve(CERTIFICATE_FILE), certificate);
       writePem(directory.resolve(KEY_FILE), new JcaPKCS8Generator(keys.getPrivate(), null));
-      return new CertificateAuthority(certificate, keys.getPrivate());
+      return new CertificateAuthority(directory, certificate, keys.getPrivate());
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("the JDK cannot create ECDSA certificates", e);
     }
@@ -77,6 +92,7 @@ final class CertificateAuthority {
   /** Loads the authority that {@link #create} saved in {@code directory}. */
   static CertificateAuthority load(Path directory) throws IOException {
     return new CertificateAuthority(
+        directory,
         (X509CertificateHolder) readPem(directory.resolve(CERTIFICATE_FILE)),
         new JcaPEMKeyConverter()
             .getPrivateKey((PrivateKeyInfo) readPem(directory.resolve(KEY_FILE))));
@@ -85,21 +101,26 @@ final class CertificateAuthority {
   /** Writes a new key, its certificate for {@code hosts}, and the authority's certificate. */
   NodeConfig.Tls issueCertificate(String nodeName, Collection<String> hosts, Path directory)
       throws IOException {
-    var files =
-        new NodeConfig.Tls(
-            directory.resolve(CERTIFICATE_FILE),
-            directory.resolve("node.pem"),
-            directory.resolve("node-key.pem"));
     var names =
         new GeneralNames(
             hosts.stream().map(CertificateAuthority::createHostName).toArray(GeneralName[]::new));
+    return issueCertificate(createName(nodeName), names, directory);
+  }
+
+  private NodeConfig.Tls issueCertificate(X500Name subject, GeneralNames names, Path directory)
+      throws IOException {
+    var files =
+        new NodeConfig.Tls(
+            directory.resolve(CERTIFICATE_FILE),
+            directory.resolve(NODE_CERTIFICATE_FILE),
+            directory.resolve("node-key.pem"));
     var purposes =
         new ExtendedKeyUsage(
             new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth});
     try {
       KeyPair keys = generateKeys();
       X509v3CertificateBuilder builder =
-          createBuilder(certificate.getSubject(), createName(nodeName), keys, NODE_VALIDITY)
+          createBuilder(certificate.getSubject(), subject, keys, NODE_VALIDITY)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, purposes)
@@ -108,13 +129,57 @@ final class CertificateAuthority {
                   Extension.authorityKeyIdentifier,
                   false,
                   new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate));
-      writePem(files.caCertificate(), certificate);
+      copyTrustedCertificates(directory);
       writePem(files.certificate(), sign(builder, key));
       writePem(files.privateKey(), new JcaPKCS8Generator(keys.getPrivate(), null));
       return files;
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("the JDK cannot create ECDSA certificates", e);
     }
+  }
+
+  /** Replaces the key and certificate in {@code directory}, and keeps the certificate's names. */
+  void reissueCertificate(Path directory) throws IOException {
+    var old = (X509CertificateHolder) readPem(directory.resolve(NODE_CERTIFICATE_FILE));
+    var names = GeneralNames.fromExtensions(old.getExtensions(), Extension.subjectAlternativeName);
+    issueCertificate(old.getSubject(), names, directory);
+  }
+
+  void copyTrustedCertificates(Path directory) throws IOException {
+    PrivateFiles.write(
+        directory.resolve(CERTIFICATE_FILE), Files.readString(root.resolve(CERTIFICATE_FILE)));
+  }
+
+  boolean hasSuccessor() {
+    return Files.exists(root.resolve(SUCCESSOR_DIRECTORY).resolve(KEY_FILE));
+  }
+
+  boolean hasPredecessor() throws IOException {
+    return !hasSuccessor()
+        && !Files.readString(root.resolve(CERTIFICATE_FILE)).equals(formatPem(certificate));
+  }
+
+  void addSuccessor() throws IOException {
+    Path directory = root.resolve(SUCCESSOR_DIRECTORY);
+    CertificateAuthority successor =
+        hasSuccessor() ? load(directory) : create(directory, COMMON_NAME + " " + Instant.now());
+    writePem(root.resolve(CERTIFICATE_FILE), certificate, successor.certificate);
+  }
+
+  void switchToSuccessor() throws IOException {
+    if (hasSuccessor()) {
+      CertificateAuthority successor = load(root.resolve(SUCCESSOR_DIRECTORY));
+      if (!successor.certificate.equals(certificate)) {
+        writePem(root.resolve(CERTIFICATE_FILE), successor.certificate, certificate);
+      }
+      Files.move(
+          successor.root.resolve(KEY_FILE), root.resolve(KEY_FILE), StandardCopyOption.ATOMIC_MOVE);
+      FileSync.syncPath(root);
+    }
+  }
+
+  void removePredecessor() throws IOException {
+    writePem(root.resolve(CERTIFICATE_FILE), certificate);
   }
 
   private static KeyPair generateKeys() throws GeneralSecurityException {
@@ -154,12 +219,18 @@ final class CertificateAuthority {
     return new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
   }
 
-  private static void writePem(Path file, Object content) throws IOException {
+  private static void writePem(Path file, Object... contents) throws IOException {
+    PrivateFiles.write(file, formatPem(contents));
+  }
+
+  private static String formatPem(Object... contents) throws IOException {
     var text = new StringWriter();
     try (var writer = new JcaPEMWriter(text)) {
-      writer.writeObject(content);
+      for (Object content : contents) {
+        writer.writeObject(content);
+      }
     }
-    PrivateFiles.write(file, text.toString());
+    return text.toString();
   }
 
   private static Object readPem(Path file) throws IOException {

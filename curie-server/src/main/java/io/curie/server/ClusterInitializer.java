@@ -108,9 +108,7 @@ public final class ClusterInitializer {
       sites.removeLast(); // An interrupted attempt has already rewritten the template.
     }
     sites.add(site);
-    var after =
-        new ClusterConfig(
-            List.copyOf(sites), before.partitionCount(), before.shardCount(), before.secret());
+    ClusterConfig after = before.withSites(sites);
     // Writing the new nodes validates the site before any existing file changes.
     List<NodeFile> nodes = new ArrayList<>();
     for (ClusterConfig.Node node : site.nodes()) {
@@ -137,14 +135,7 @@ public final class ClusterInitializer {
       ClusterConfig cluster = config.cluster();
       List<ClusterConfig.Site> sites = new ArrayList<>(cluster.sites());
       sites.set(config.site(), new ClusterConfig.Site(sites.get(config.site()).name(), founders));
-      config
-          .withCluster(
-              new ClusterConfig(
-                  List.copyOf(sites),
-                  cluster.partitionCount(),
-                  cluster.shardCount(),
-                  cluster.secret()))
-          .write(files.get(index));
+      config.withCluster(cluster.withSites(sites)).write(files.get(index));
     }
   }
 
@@ -200,7 +191,7 @@ public final class ClusterInitializer {
     return authority.issueCertificate(nodeName, hosts, PrivateFiles.getDirectory(configFile));
   }
 
-  private static byte[] generateSecret() {
+  static byte[] generateSecret() {
     byte[] secret = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(secret);
     return secret;

@@ -78,7 +78,8 @@ final class DataDirectory implements AutoCloseable {
   }
 
   private static List<String> describeIdentity(NodeConfig config) {
-    String secretHash = Credential.hashToken(HexFormat.of().formatHex(config.cluster().secret()));
+    String secretHash =
+        Credential.hashToken(HexFormat.of().formatHex(config.cluster().secrets().founding()));
     return List.of(
         "cluster.secret.fingerprint=" + secretHash.substring(0, 16),
         "cluster.partition_count=" + config.cluster().partitionCount(),

@@ -1,16 +1,19 @@
 package io.curie.server;
 
 import io.curie.runtime.ClusterConfig;
+import io.curie.runtime.ClusterSecrets;
 import io.curie.server.NodeConfig.DialOverride;
 import io.curie.server.NodeConfig.Tls;
 import io.curie.server.net.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.Dump;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.api.Load;
@@ -82,7 +85,23 @@ final class NodeConfigFile {
     }
     int partitionCount = section.readInt("partition_count", 1, MAX_PARTITION_COUNT);
     int shardCount = section.readInt("shard_count", 1, Math.min(partitionCount, MAX_SHARD_COUNT));
-    return new ClusterConfig(sites, partitionCount, shardCount, read256Bits(section, "secret"));
+    return new ClusterConfig(sites, partitionCount, shardCount, readSecrets(section));
+  }
+
+  private static ClusterSecrets readSecrets(ConfigSection section) {
+    if (section.has("next_secret") && section.has("previous_secret")) {
+      throw section.createError("next_secret", "cannot be combined with previous_secret");
+    }
+    byte[] current = read256Bits(section, "secret");
+    return new ClusterSecrets(
+        current,
+        section.has("next_secret") ? read256Bits(section, "next_secret") : null,
+        section.has("previous_secret") ? read256Bits(section, "previous_secret") : null,
+        section.has("founding_secret") ? read256Bits(section, "founding_secret") : current);
+  }
+
+  private static @Nullable String formatSecret(byte @Nullable [] secret) {
+    return secret == null ? null : HexFormat.of().formatHex(secret);
   }
 
   private static ClusterConfig.Site readSite(ConfigSection section) {
@@ -157,10 +176,15 @@ final class NodeConfigFile {
               "certificate", formatPath(tls.certificate(), directory),
               "private_key", formatPath(tls.privateKey(), directory)));
     }
+    ClusterSecrets secrets = config.cluster().secrets();
+    boolean isReplaced = !Arrays.equals(secrets.current(), secrets.founding());
     tree.put(
         "cluster",
         createMapping(
-            "secret", HexFormat.of().formatHex(config.cluster().secret()),
+            "secret", formatSecret(secrets.current()),
+            "next_secret", formatSecret(secrets.next()),
+            "previous_secret", formatSecret(secrets.previous()),
+            "founding_secret", isReplaced ? formatSecret(secrets.founding()) : null,
             "partition_count", config.cluster().partitionCount(),
             "shard_count", config.cluster().shardCount(),
             "sites", sites.stream().map(NodeConfigFile::formatSite).toList()));
@@ -211,10 +235,12 @@ final class NodeConfigFile {
     return (isInside ? directory.relativize(absolute) : absolute).toString();
   }
 
-  private static Map<String, Object> createMapping(Object... namesAndValues) {
+  private static Map<String, Object> createMapping(@Nullable Object... namesAndValues) {
     Map<String, Object> mapping = new LinkedHashMap<>();
     for (int i = 0; i < namesAndValues.length; i += 2) {
-      mapping.put((String) namesAndValues[i], namesAndValues[i + 1]);
+      if (namesAndValues[i + 1] != null) {
+        mapping.put((String) namesAndValues[i], namesAndValues[i + 1]);
+      }
     }
     return mapping;
   }

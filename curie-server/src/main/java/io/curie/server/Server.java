@@ -159,14 +159,8 @@ public final class Server implements AutoCloseable {
     if (files == null) {
       return null;
     }
-    try {
-      var contexts =
-          new TlsContexts(files.caCertificate(), files.certificate(), files.privateKey());
-      contexts.checkOwnCertificate(Endpoint.parse(config.node().peerEndpoint()));
-      return contexts;
-    } catch (IOException | IllegalArgumentException e) {
-      throw new ConfigurationException("tls: " + e.getMessage(), e);
-    }
+    Endpoint ownEndpoint = Endpoint.parse(config.node().peerEndpoint());
+    return register(new CertificateReloader(files, ownEndpoint)).getContexts();
   }
 
   private List<ShardHost> startShards(DataDirectory directory, PeerTransport transport)

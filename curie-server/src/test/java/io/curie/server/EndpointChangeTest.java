@@ -42,7 +42,7 @@ final class EndpointChangeTest {
             Server.start(
                 config
                     .withNode(0, node, config.dataDirectory())
-                    .withCluster(new ClusterConfig(sites, 2, 1, config.cluster().secret()))));
+                    .withCluster(new ClusterConfig(sites, 2, 1, config.cluster().secrets()))));
       }
       waitUntil(
           "the site is healthy and lists " + nodes,

@@ -126,7 +126,8 @@ final class NodeConfigTest {
         .content()
         .contains(Credential.hashToken(result.adminToken()))
         .doesNotContain(result.adminToken());
-    assertThat(added.cluster().secret()).isEqualTo(first.config().cluster().secret());
+    assertThat(added.cluster().secrets().current())
+        .isEqualTo(first.config().cluster().secrets().current());
     assertThat(added.tls().caCertificate()).hasSameTextualContentAs(result.caCertificate());
     assertThatThrownBy(() -> ClusterInitializer.initialize(directory, sites, 4, 1, true))
         .isInstanceOf(FileAlreadyExistsException.class);

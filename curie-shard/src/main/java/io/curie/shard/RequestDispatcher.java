@@ -13,6 +13,7 @@ import io.curie.shard.admin.CatalogService;
 import io.curie.shard.admin.CredentialService;
 import io.curie.shard.admin.MaintenanceService;
 import io.curie.shard.admin.SiteVerification;
+import io.curie.shard.admin.TableDropService;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
 import io.curie.shard.query.ChangeFeedRead;
@@ -37,6 +38,7 @@ final class RequestDispatcher {
   private final WriteService writes;
   private final QueryService queries;
   private final CatalogService catalogService;
+  private final TableDropService drops;
   private final CredentialService credentials;
   private final MaintenanceService maintenance;
 
@@ -56,6 +58,7 @@ final class RequestDispatcher {
     writes = new WriteService(siteClient, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
     catalogService = new CatalogService(siteClient, catalogs, writes);
+    drops = new TableDropService(catalogService, queries);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
     maintenance = new MaintenanceService(siteClient, directory);
@@ -65,6 +68,7 @@ final class RequestDispatcher {
   static boolean serves(Request.Admin request) {
     return request.operation().startsWith("credential.")
         || request.operation().equals("verify")
+        || request.operation().equals("table.drop")
         || MaintenanceService.serves(request.operation());
   }
 
@@ -72,12 +76,16 @@ final class RequestDispatcher {
   void dispatch(Request request, boolean allowsStaleness, Consumer<Response> callback) {
     try {
       switch (request) {
-        case Request.PutTable put -> catalogService.putTable(put, callback);
+        case Request.PutTable put ->
+            drops.withResolvedDrops(
+                put.table()::equals,
+                callback,
+                catalog -> catalogService.putTable(catalog, put, callback));
         case Request.TableRequest tableRequest ->
             resolveTable(tableRequest, allowsStaleness, callback);
         case Request.ListTables _ ->
-            catalogService.withCurrentCatalog(
-                callback, catalog -> callback.accept(describeTables(catalog)));
+            drops.withResolvedDrops(
+                _ -> true, callback, catalog -> callback.accept(describeTables(catalog)));
         case Request.Admin admin -> executeAdmin(admin, callback);
         case Request.After _, Request.GetTopology _ ->
             throw new IllegalArgumentException("the router serves " + request.getClass());
@@ -90,6 +98,8 @@ final class RequestDispatcher {
   private void executeAdmin(Request.Admin request, Consumer<Response> callback) {
     if (request.operation().equals("verify")) {
       SiteVerification.start(siteClient, callback);
+    } else if (request.operation().equals("table.drop")) {
+      drops.dropTable(new AdminArguments(request.arguments()), callback);
     } else if (request.operation().startsWith("credential.")) {
       credentials.execute(request.operation(), new AdminArguments(request.arguments()), callback);
     } else {
@@ -110,19 +120,24 @@ final class RequestDispatcher {
     if (catalogs.isFresh() && canUseCached(cached, request)) {
       execute(cached, request, allowsStaleness, callback);
     } else {
-      catalogService.withCurrentCatalog(
-          callback, catalog -> execute(catalog, request, allowsStaleness, callback));
+      drops.withResolvedDrops(
+          request.table()::equals,
+          callback,
+          catalog -> execute(catalog, request, allowsStaleness, callback));
     }
   }
 
   /** A name that the cached catalog lacks may be new, and reads of definitions are never stale. */
   private static boolean canUseCached(Catalog catalog, Request.TableRequest request) {
+    if (catalog.findTable(request.table()) == null) {
+      return false;
+    }
     return switch (request) {
       case Request.Query query -> catalog.findIndex(query.table(), query.index()) != null;
       case Request.Count count -> catalog.findIndex(count.table(), count.index()) != null;
       case Request.GetTable _, Request.GetIndex _, Request.DropIndex _, Request.ListIndexes _ ->
           false;
-      default -> catalog.findTable(request.table()) != null;
+      default -> true;
     };
   }
 
@@ -131,11 +146,7 @@ final class RequestDispatcher {
       Request.TableRequest request,
       boolean allowsStaleness,
       Consumer<Response> callback) {
-    Catalog.Table table = catalog.findTable(request.table());
-    if (table == null) {
-      throw new CurieException(
-          ErrorCode.UNKNOWN_TABLE, "table " + request.table() + " is not declared");
-    }
+    Catalog.Table table = catalog.getTable(request.table());
     switch (request) {
       case Request.Get get -> gets.getRecord(get, callback);
       case Request.RecordWrite write -> writes.write(table, write, callback);
@@ -150,7 +161,7 @@ final class RequestDispatcher {
       case Request.ReadChanges read ->
           new ChangeFeedRead(siteClient, tokens, directory.getLayout().actor(), read, callback)
               .startRound();
-      case Request.PutTable put -> catalogService.putTable(put, callback);
+      case Request.PutTable put -> catalogService.putTable(catalog, put, callback);
       case Request.GetTable _ -> callback.accept(describeTable(table));
       case Request.PutIndex put -> catalogService.putIndex(put, callback);
       case Request.DropIndex drop ->

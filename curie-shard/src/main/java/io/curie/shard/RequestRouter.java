@@ -15,6 +15,7 @@ import io.curie.records.IndexDefinition;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
+import io.curie.runtime.ClusterSecrets;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.memory.MemoryBudget;
@@ -104,7 +105,8 @@ public final class RequestRouter {
     Scheduler scheduler = environment.scheduler();
     MemoryBudget memory = environment.tuning().getMemory();
     admission = new AdmissionControl(memory.getRequestLimit());
-    tokens = new Tokens(cluster.secret());
+    ClusterSecrets secrets = cluster.secrets();
+    tokens = new Tokens(secrets.current(), secrets.getAlternate());
     versionWaiter = new VersionWaiter(scheduler, epochs);
 
     ReplyLimits limits = ReplyLimits.of(environment);
@@ -121,7 +123,8 @@ public final class RequestRouter {
 
     List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
     var renderer =
-        new RecordRenderer(siteNames, new ContextAuthenticator(cluster.secret()), tokens);
+        new RecordRenderer(
+            siteNames, new ContextAuthenticator(secrets.current(), secrets.getAlternate()), tokens);
     var monitor = new ReplicaMonitor(scheduler, partitions);
     var readBatcher = new ReadBatcher(environment, monitor);
     executor =

@@ -217,7 +217,8 @@ final class WriteTest {
     VersionVector remote = VersionVector.EMPTY.with(1 << 27, 7);
     var get = new Request.Get(TABLE, "key", null);
     var after =
-        new Request.After(List.of(new Tokens(site.cluster.secret()).signVersion(remote)), get);
+        new Request.After(
+            List.of(new Tokens(site.cluster.secrets().current()).signVersion(remote)), get);
     var foreign = new Request.After(List.of(new Tokens(new byte[32]).signVersion(remote)), get);
 
     assertThat(site.executeFailing(foreign)).isEqualTo(ErrorCode.INVALID_REQUEST);

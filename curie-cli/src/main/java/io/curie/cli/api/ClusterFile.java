@@ -1,6 +1,7 @@
 package io.curie.cli.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.curie.server.ClusterInitializer;
 import io.curie.server.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -102,5 +103,17 @@ public record ClusterFile(String token, @Nullable String caCertificate, List<Sit
               .formatted(nameOrIndex, sites.size() - 1, names));
     }
     return index;
+  }
+
+  /** Returns the configuration file of every node, in the cluster's {@code directory}. */
+  public List<Path> listConfigFiles(Path directory) {
+    return sites.stream()
+        .flatMap(
+            site ->
+                site.nodes().stream()
+                    .map(
+                        node ->
+                            ClusterInitializer.getConfigFile(directory, site.name(), node.id())))
+        .toList();
   }
 }

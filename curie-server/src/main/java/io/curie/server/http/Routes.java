@@ -7,9 +7,11 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import io.curie.protocol.Request;
+import io.curie.protocol.Value;
 import io.curie.server.json.JsonRequests;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The operations under {@code /v1}. A test compares them with {@code openapi.json}. */
@@ -84,6 +86,10 @@ final class Routes {
               TABLE,
               in -> JsonRequests.parseTableDefinition(in.getTable(), in.parseOptionalBody())),
           new Route(GET, TABLE, in -> new Request.GetTable(in.getTable())),
+          new Route(
+              DELETE,
+              TABLE,
+              in -> new Request.Admin("table.drop", Value.from(Map.of("table", in.getTable())))),
           new Route(GET, "/v1/tables", in -> new Request.ListTables()),
           new Route(
               PUT,

@@ -23,10 +23,10 @@ import java.util.stream.Stream;
 
 /** TLS for each role of a node. Netty uses BoringSSL if it is available, and the JDK otherwise. */
 public final class TlsContexts {
-  private final SslContext clientAcceptor;
-  private final SslContext peerAcceptor;
-  private final SslContext peerDialer;
-  private final Instant certificateExpiry;
+  private volatile SslContext clientAcceptor;
+  private volatile SslContext peerAcceptor;
+  private volatile SslContext peerDialer;
+  private volatile Instant certificateExpiry;
 
   /**
    * Loads the PEM files.
@@ -83,6 +83,14 @@ public final class TlsContexts {
         channel.releaseOutbound();
       }
     }
+  }
+
+  /** Makes new connections use the certificates of {@code other}. Thread-safe. */
+  public void replaceWith(TlsContexts other) {
+    clientAcceptor = other.clientAcceptor;
+    peerAcceptor = other.peerAcceptor;
+    peerDialer = other.peerDialer;
+    certificateExpiry = other.certificateExpiry;
   }
 
   private static void forwardMessages(EmbeddedChannel source, EmbeddedChannel destination) {

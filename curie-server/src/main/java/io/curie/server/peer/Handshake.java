@@ -121,10 +121,11 @@ final class Handshake {
       throw new RefusedException(
           "cluster.sites of node %d of site %d lacks %s".formatted(node, site, hello.source()));
     }
+    byte[] secret = cluster.secrets().current();
     var writer = new ByteWriter().writeVarInt(version).writeRaw(generateNonce());
     byte[] challenge =
-        writer.writeRaw(computeMac('A', helloBytes, writer.toByteArray())).toByteArray();
-    return new Acceptance(hello, challenge, computeMac('D', helloBytes, challenge));
+        writer.writeRaw(computeMac(secret, 'A', helloBytes, writer.toByteArray())).toByteArray();
+    return new Acceptance(hello, challenge, computeMac(secret, 'D', helloBytes, challenge));
   }
 
   /** Authenticates the acceptor and returns the dialer's proof. */
@@ -135,18 +136,25 @@ final class Handshake {
     }
     reader.skip(NONCE_BYTES);
     byte[] signedPart = new ByteReader(challenge).readRaw(reader.position());
-    checkMac(computeMac('A', helloBytes, signedPart), reader.readRaw(reader.remaining()));
-    return computeMac('D', helloBytes, challenge);
+    byte[] mac = reader.readRaw(reader.remaining());
+    // The acceptor's secret applies, which during a rotation may be this node's alternate.
+    byte[] secret = cluster.secrets().getAlternate();
+    if (secret == null
+        || !MessageDigest.isEqual(computeMac(secret, 'A', helloBytes, signedPart), mac)) {
+      secret = cluster.secrets().current();
+      checkMac(computeMac(secret, 'A', helloBytes, signedPart), mac);
+    }
+    return computeMac(secret, 'D', helloBytes, challenge);
   }
 
   private boolean isInCluster(Address address) {
     return address.site() < cluster.sites().size() && address.shard() < cluster.shardCount();
   }
 
-  private byte[] computeMac(char role, byte[] hello, byte[] reply) {
+  private static byte[] computeMac(byte[] secret, char role, byte[] hello, byte[] reply) {
     try {
       Mac mac = Mac.getInstance(MAC_ALGORITHM);
-      mac.init(new SecretKeySpec(cluster.secret(), MAC_ALGORITHM));
+      mac.init(new SecretKeySpec(secret, MAC_ALGORITHM));
       return mac.doFinal(
           new ByteWriter()
               .writeInt(MAGIC)

@@ -375,7 +375,7 @@ final class PeerTransportTest {
                       0,
                       own.node(),
                       own.dataDirectory(),
-                      new ClusterConfig(sites, 8, 2, own.cluster().secret()),
+                      new ClusterConfig(sites, 8, 2, own.cluster().secrets()),
                       null,
                       null,
                       own.tls(),

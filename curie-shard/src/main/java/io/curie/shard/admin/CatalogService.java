@@ -7,6 +7,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
@@ -16,8 +17,10 @@ import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -58,19 +61,29 @@ public final class CatalogService {
         });
   }
 
-  public void putTable(Request.PutTable request, Consumer<Response> callback) {
+  /** Declares a table, given the current {@code catalog}. */
+  public void putTable(Catalog catalog, Request.PutTable request, Consumer<Response> callback) {
     var table = new Catalog.Table(request.table(), !Boolean.FALSE.equals(request.requireContext()));
     boolean isDefault = request.requireContext() == null;
-    withCurrentCatalog(
-        callback,
-        catalog -> {
-          Catalog.Table existing = catalog.findTable(table.name());
-          if (existing != null && (isDefault || existing.equals(table))) {
-            syncAndRespond(callback);
-          } else {
-            declareTable(table, isDefault, callback);
-          }
-        });
+    Catalog.Table existing = catalog.findTable(table.name());
+    if (existing != null && (isDefault || existing.equals(table))) {
+      syncAndRespond(callback);
+    } else if (catalog.getDroppedTables().contains(table.name())) {
+      applyChanges(listRecreationChanges(catalog, table), callback);
+    } else {
+      declareTable(table, isDefault, callback);
+    }
+  }
+
+  private static List<CatalogChange> listRecreationChanges(Catalog catalog, Catalog.Table table) {
+    List<CatalogChange> changes = new ArrayList<>();
+    catalog.getIndexes().stream()
+        .filter(index -> index.table().equals(table.name()))
+        .map(index -> CatalogChange.delete(Catalog.getIndexKey(index.table(), index.name())))
+        .forEach(changes::add);
+    changes.add(CatalogChange.put(Catalog.getTableKey(table.name()), Catalog.toDefinition(table)));
+    changes.add(CatalogChange.delete(Catalog.getDropKey(table.name())));
+    return changes;
   }
 
   /**
@@ -154,6 +167,16 @@ public final class CatalogService {
             applyChanges(changes.subList(1, changes.size()), callback);
           }
         });
+  }
+
+  /** Applies the {@code changes} of an administrative operation that returns {@code result}. */
+  void applyChanges(
+      List<CatalogChange> changes, Map<String, ?> result, Consumer<Response> callback) {
+    applyChanges(
+        changes,
+        response ->
+            callback.accept(
+                response instanceof Failure ? response : new Response.Admin(Value.from(result))));
   }
 
   private void syncAndRespond(Consumer<Response> callback) {

@@ -9,7 +9,6 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
-import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.runtime.Clock;
 import io.curie.shard.catalog.Catalog;
@@ -63,13 +62,7 @@ public final class CredentialService {
                 case "credential.list" -> new Plan(List.of(), describeAll(current));
                 default -> throw CurieException.invalidRequest("unknown operation " + operation);
               };
-          catalogService.applyChanges(
-              plan.changes(),
-              response ->
-                  callback.accept(
-                      response instanceof Failure
-                          ? response
-                          : new Response.Admin(Value.from(plan.result()))));
+          catalogService.applyChanges(plan.changes(), plan.result(), callback);
         });
   }
 

@@ -2,6 +2,8 @@ package io.curie.shard.catalog;
 
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * table/NAME        [requiresContext]
+ * drop/TABLE        []
  * index/TABLE/NAME  [field, ...]
  * </pre>
  *
@@ -42,6 +45,7 @@ public final class Catalog {
   private final Map<String, Table> tables = new LinkedHashMap<>();
   private final Map<String, Map<String, IndexDefinition>> indexesByTable = new HashMap<>();
   private final List<IndexDefinition> indexes = new ArrayList<>();
+  private final List<String> droppedTables = new ArrayList<>();
   private final Credentials credentials = new Credentials();
 
   /** Parses {@code definitions}, the union of {@link #listDefinitions} of all records. */
@@ -50,6 +54,7 @@ public final class Catalog {
     definitions
         .asMap()
         .forEach((key, value) -> addDefinition(key.split(VALUE_SEPARATOR, -1)[0], value.asList()));
+    droppedTables.forEach(tables::remove);
   }
 
   /**
@@ -77,6 +82,7 @@ public final class Catalog {
     String[] key = recordKey.split("/", -1);
     switch (key[0]) {
       case "table" -> tables.put(key[1], new Table(key[1], items.getFirst().asBoolean()));
+      case "drop" -> droppedTables.add(key[1]);
       case "index" -> {
         var index = new IndexDefinition(key[1], key[2], FieldPath.parseAll(toStrings(items)));
         indexes.add(index);
@@ -88,6 +94,19 @@ public final class Catalog {
 
   public @Nullable Table findTable(String name) {
     return tables.get(name);
+  }
+
+  public Table getTable(String name) {
+    Table table = findTable(name);
+    if (table == null) {
+      throw new CurieException(ErrorCode.UNKNOWN_TABLE, "table " + name + " is not declared");
+    }
+    return table;
+  }
+
+  /** Returns the tables that are hidden while they are empty. Their indexes stay defined. */
+  public List<String> getDroppedTables() {
+    return Collections.unmodifiableList(droppedTables);
   }
 
   public @Nullable IndexDefinition findIndex(String table, String name) {
@@ -118,6 +137,10 @@ public final class Catalog {
 
   public static String getTableKey(String name) {
     return "table/" + name;
+  }
+
+  public static String getDropKey(String table) {
+    return "drop/" + table;
   }
 
   public static String getIndexKey(String table, String name) {

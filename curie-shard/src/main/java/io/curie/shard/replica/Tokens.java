@@ -31,11 +31,18 @@ public final class Tokens {
   private record CachedVersion(VersionVector vector, byte[] token) {}
 
   private final Mac mac;
+  private final @Nullable Tokens alternate;
 
   /** Direct-mapped. All reads of a partition in one epoch share a version. */
   private final @Nullable CachedVersion[] versionCache = new CachedVersion[VERSION_CACHE_SIZE];
 
   public Tokens(byte[] clusterSecret) {
+    this(clusterSecret, null);
+  }
+
+  /** Signs with {@code clusterSecret}, and also accepts tokens of {@code alternateSecret}. */
+  public Tokens(byte[] clusterSecret, byte @Nullable [] alternateSecret) {
+    alternate = alternateSecret == null ? null : new Tokens(alternateSecret);
     try {
       mac = Mac.getInstance(ALGORITHM);
       mac.init(new SecretKeySpec(clusterSecret, ALGORITHM));
@@ -63,6 +70,9 @@ public final class Tokens {
         || !MessageDigest.isEqual(
             computeMac(scope, token, signedLength),
             Arrays.copyOfRange(token, signedLength, token.length))) {
+      if (alternate != null) {
+        return alternate.verify(scope, token, errorMessage);
+      }
       throw CurieException.invalidRequest(errorMessage);
     }
     return new ByteReader(token, 1, signedLength - 1);

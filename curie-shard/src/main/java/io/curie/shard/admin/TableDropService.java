@@ -1,0 +1,105 @@
+package io.curie.shard.admin;
+
+import io.curie.control.api.AdminArguments;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Value;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.query.QueryService;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drops tables. A drop deletes no record: it hides a table for as long as the table is empty. So a
+ * write that the drop did not see, in any site, brings the table back with its indexes.
+ */
+public record TableDropService(CatalogService catalogService, QueryService queries) {
+  public void dropTable(AdminArguments arguments, Consumer<Response> callback) {
+    arguments.checkNames("table");
+    String table = arguments.getString("table");
+    var marker = CatalogChange.put(Catalog.getDropKey(table), Value.from(List.of()));
+    var refusal =
+        new Failure(
+            ErrorCode.PRECONDITION_FAILED, "table " + table + " has records; delete them first");
+    withResolvedDrops(
+        table::equals,
+        callback,
+        catalog ->
+            checkEmpty(
+                catalog.getTable(table).name(),
+                null,
+                callback,
+                isEmpty -> {
+                  if (isEmpty) {
+                    catalogService.applyChanges(List.of(marker), Map.of(), callback);
+                  } else {
+                    callback.accept(refusal);
+                  }
+                }));
+  }
+
+  /**
+   * Like {@link CatalogService#withCurrentCatalog}, but first undoes the drop of each of {@code
+   * tables} that has a record.
+   */
+  public void withResolvedDrops(
+      Predicate<String> tables, Consumer<Response> callback, Consumer<Catalog> action) {
+    catalogService.withCurrentCatalog(
+        callback,
+        catalog -> {
+          String table =
+              catalog.getDroppedTables().stream().filter(tables).findFirst().orElse(null);
+          if (table == null) {
+            action.accept(catalog);
+          } else {
+            Predicate<String> otherTables = tables.and(Predicate.not(table::equals));
+            resolveDrop(table, callback, () -> withResolvedDrops(otherTables, callback, action));
+          }
+        });
+  }
+
+  private void resolveDrop(String table, Consumer<Response> onFailure, Runnable onSuccess) {
+    checkEmpty(
+        table,
+        null,
+        onFailure,
+        isEmpty -> {
+          if (isEmpty) {
+            onSuccess.run();
+            return;
+          }
+          catalogService.applyChanges(
+              List.of(CatalogChange.delete(Catalog.getDropKey(table))),
+              response -> {
+                if (response instanceof Failure) {
+                  onFailure.accept(response);
+                } else {
+                  onSuccess.run();
+                }
+              });
+        });
+  }
+
+  private void checkEmpty(
+      String table,
+      byte @Nullable [] cursor,
+      Consumer<Response> onFailure,
+      Consumer<Boolean> onSuccess) {
+    queries.scan(
+        new Request.Scan(table, 1, cursor, null),
+        response -> {
+          if (!(response instanceof Response.RecordPage page)) {
+            onFailure.accept(response);
+          } else if (page.records().isEmpty() && page.cursor() != null) {
+            checkEmpty(table, page.cursor(), onFailure, onSuccess);
+          } else {
+            onSuccess.accept(page.records().isEmpty());
+          }
+        });
+  }
+}
