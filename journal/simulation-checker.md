@@ -17,7 +17,7 @@ network tracks as one time per pair of sites, narrowed by every read that shows 
 
 ## Bugs in the system
 
-The first 1,000 seeds had 8 failures. A run of 100,800 seeds at `7f12b16` had 9, and two of those were the same stale read. No run has shown a lost write.
+The first 1,000 seeds had 8 failures. A run of 100,800 seeds at `7f12b16` had 9, and two of those were the same stale read.
 
 | Bug | Found by | Fix | Regression test |
 | --- | --- | --- | --- |
@@ -32,8 +32,10 @@ The first 1,000 seeds had 8 failures. A run of 100,800 seeds at `7f12b16` had 9,
 | An added node had no layout for 8 s. All configured nodes had been removed, so it had to be told, and `node.add` was twice sent to that very node, which took 4 s each time to give up. | `availability`, seed 7573562 at `081981d` | A node without a layout refuses at once | `nodeWithoutALayoutRefusesAnOperationWithoutDelay` |
 | A partition with two intact replicas elected no leader. One had been filled by a snapshot at index 0, which its empty log "matched", so it kept its empty membership: for 34 s it replicated normally, but could neither vote nor campaign. | `availability`, seed 10013430 at `c89dafc` | A snapshot always sets the membership | `emptyReplicaLearnsMembershipFromSnapshotAtIndexZero` |
 | While the control group shrank from 5 to 3, one crash stopped all writes until that node returned. The leaving nodes were out of the Raft group before they were out of the register, so they never learned its next configuration. | A suspicion, then a scripted test: 8 of 12 crash times. Random runs missed it, because every crash ended. | A node leaves the register first | `siteAcceptsWritesAfterACrashWhileItsControlGroupShrinks` |
-
-Not fixed: a vanished site's staged deltas themselves stay. Dropping them needs all sites to agree on the dead incarnation's last epoch.
+| A refilled node recovered twice. Its empty start had not counted as a loss of data, so a peer that remembered its old disk put all its replicas into recovery 22 s later, while a second replica was down. | `availability`, seed 40000812 at `f8d63bc` | A shard that joins empty ignores older marks | `markFromBeforeAnEmptyStartDoesNotRestartTheRecovery` |
+| A site never started a catch-up. It waited for a source with the epochs that a peer had named, but the peer was rebuilt before the link timed out. The first sync had the same flaw. | `liveness`, 1 of about 23,000 seeds | A target that the peer no longer covers is replaced | `ReplacedPeerTest` |
+| A site went on sealing a retired actor's epochs after it had dropped their deltas. | The new matching of branches, 2 of those seeds | Such seals end at the admitted epoch | `retirementDropsStagedDeltasAndFloors` |
+| A salvage stopped the only surviving node. As a deposed leader it had logged the admission of a catch-up that only its successor had staged. | A suspicion, then a scripted test | The salvage ends before that entry | `salvageOfADeposedLeaderEndsBeforeAnEntryThatCannotCommit` |
 
 ## Large runs
 
@@ -47,19 +49,27 @@ A seed replays only at its own commit.
 | With the lasting outage, before site operations | 9,000 | None |
 | With the first site operations | An estimated 14,000, in batches that were stopped early | 14: one in the checker's handling of `node.add` (below), and 13 during restores, rollbacks and site additions. Four were traced and fixed, in the system or its checker; the other nine preceded those fixes and were not traced |
 | `9e103d5`, and without site operations shortly before it | 2,200, and 5,000 | None |
-| `f8d63bc` | 35,996 completed; about 20,000 more, by the rate, were stopped | No wrong answer. One availability failure, and four seeds that did not end; see below. |
+| `f8d63bc` | 35,996 completed; about 20,000 more, by the rate, were stopped | No wrong answer. One availability failure, and four seeds that [did not end](#seeds-that-did-not-end). |
 
 Another 12,000 seeds shortly before that commit, and 1,500 at `698e740`, had no failure.
 
-Not fixed at `f8d63bc`:
+## Seeds that did not end
 
-- **Seed 40000812: a refilled node recovers twice.** A node started with an empty disk and was refilled. Twenty-two seconds later a replica
-  move made it talk to a peer that still remembered its old disk. The empty start had not counted as a loss of data, so the node put all of
-  that shard's replicas into recovery again. A second replica was down, and the partition waited for it. The likely fix is to ignore marks from before an
-  empty start unless the node has founding replicas. It touches the detection of rollbacks, so it needs a large run of its own.
-- **Four batches of 1,000 each had one seed still running**, minutes after others had ended. The runner does not print which. Two were in the rolling restart
-  of a site addition, where `node.ok_to_stop` never agreed, so these are probably liveness failures. A partition that is written faster than it can be
-  copied is known never to finish its move, and may be the cause. The other two were in the ordinary workload.
+Four seeds were still running minutes after their batches, and the runner did not name them. Two were waiting for `node.ok_to_stop`, so the guess was
+a liveness failure. That was wrong: this wait fails after 4 simulated minutes, so simulated time itself had to be slow. With a watchdog, about 29,000 seeds
+gave five that exceeded 3 minutes, and all five stacks were in the field checker. It compared every pair of a key's writes at every read, and a site addition
+under a dense workload puts a thousand writes on one key. It now tries the newest removal first, with the same predicate, and the one seed that was replayed
+passes in 45 s. The original four could not be replayed, because their numbers are unknown.
+
+## Review of three allowances
+
+Each was removed, and what then failed was examined.
+
+| Allowance | Finding | Now |
+| --- | --- | --- |
+| `a215241`: a healthy site may answer `outcome_unknown` with "context has changes" | The answer is right, but the allowance was too wide. Without it 3 of 7,200 seeds failed, each just after a graceful stop. One attempt went to the node that exited, and `site_behind` of the next is not recorded, so a late first attempt could still apply. Recording it would make the client's own retry fail for good. | Only for a context from another site, when a node exits during the request or within 0.4 s before it |
+| A wiped or added site may answer `site_behind` for ever | It hid a fault. Nodes learn of the opening at different times, so one refused after another had served. A node that was not added yet never learned of it. | Only before the site's first answer, or during a local fault. A node asks the coordinator before it refuses. |
+| Any request with a version or context may get `site_behind` | It hid a wrong error: a node that could not read the epoch called its site behind the site's own version. | Only for tokens from another site. That node answers `no_quorum`. |
 
 ## Bugs in the checker
 
@@ -68,6 +78,10 @@ Not fixed at `f8d63bc`:
 - **Two allowances hid a fault of the system.** A write with the context of a re-created record, in a site that lacked the
   delete, gave a "lost edit" in 1 of 4,000 seeds. The checker was taught to accept that, and then a second symptom. Both came from
   a context that [did not name the delete](contexts.md), and both allowances are gone.
+- **A second crash undid the premise of log damage.** The damage is meant to follow a process crash, which keeps the end mark. Crashing the stopped node again discarded
+  that mark, and 2 of about 23,000 seeds then lost committed entries. That is the [stated limit](log-tail.md#what-remains) of the log, and it is real: damage to the
+  last frames, a power loss, and no reachable witness. The simulated damage now syncs the mark.
+- **Conflict ids change when a rejoin renames dots.** Reads with the same updates are now compared without them. Converged sites must still agree on them.
 - **Stopping a removed node** leaves its requests unanswered, which the availability check blamed on the site.
 - **A write still in flight** completed during the final check, which then required it in every site at once.
 
