@@ -25,6 +25,10 @@ public final class SequenceLog {
     int entryCount;
     long byteCount;
     @Nullable PackedEntries entries;
+
+/** The start of the only entry of an oversized chunk, once it has been read. */
+byte @Nullable [] head;
+
     boolean isDirty;
     boolean isStored;
 
@@ -37,7 +41,9 @@ public final class SequenceLog {
     }
   }
 
-  private final Store store;
+  private static final int HEAD_BYTES = 16;
+
+private final Store store;
   private final byte[] keyPrefix;
   private final int chunkBytes;
   private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
@@ -115,15 +121,25 @@ public final class SequenceLog {
 
   /** Like {@link #get}, without a copy. The bytes are valid until {@link #truncateSuffix}. */
   public ByteReader read(long sequence) {
-    Chunk chunk = lastChunk;
-    if (chunk == null || sequence < chunk.firstSequence) {
-      chunk = Objects.requireNonNull(chunks.floorEntry(sequence), "entry is truncated").getValue();
-    }
+ Chunk chunk = findChunk(sequence);
     ByteReader entry = loadEntries(chunk).read(Math.toIntExact(sequence - chunk.firstSequence));
     if (!chunk.isDirty && isOversized(chunk)) {
       chunk.entries = null;
     }
     return entry;
+  }
+
+  /** Like {@link #read}, but may end after 16 bytes, so that a large entry is not loaded again. */
+  public ByteReader readHead(long sequence) {
+    Chunk chunk = findChunk(sequence);
+    if (!isOversized(chunk)) {
+      return read(sequence);
+    }
+    if (chunk.head == null) {
+      ByteReader entry = read(sequence);
+      chunk.head = entry.readRaw(Math.min(HEAD_BYTES, entry.remaining()));
+    }
+    return new ByteReader(chunk.head);
   }
 
   /** Appends {@code entry}. Its {@code sequence} must exceed {@link #getLastSequence}. */
@@ -165,6 +181,23 @@ public final class SequenceLog {
       }
     }
     return 0;
+  }
+
+  /**
+   * Returns the end of the chunk with which the chunks that start after {@code sequence} reach {@code
+   * maxBytes}, or {@code Long.MAX_VALUE} if they are smaller.
+   */
+  public long findEnd(long sequence, long maxBytes) {
+    long seenBytes = 0;
+    if (byteCount >= maxBytes) {
+      for (Chunk chunk : chunks.tailMap(sequence, false).values()) {
+        seenBytes += chunk.byteCount;
+        if (seenBytes >= maxBytes) {
+          return chunk.getLastSequence();
+        }
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   /** Removes the entries up to and including {@code sequence}. */
@@ -210,6 +243,12 @@ public final class SequenceLog {
       store.put(StoreTable.STREAMS, keyPrefix, directory.toByteArray());
       isDirty = false;
     }
+  }
+
+  private Chunk findChunk(long sequence) {
+    return lastChunk != null && sequence >= lastChunk.firstSequence
+        ? lastChunk
+        : Objects.requireNonNull(chunks.floorEntry(sequence), "entry is truncated").getValue();
   }
 
   /** A shard has hundreds of logs, so none may keep an entry of megabytes in memory. */

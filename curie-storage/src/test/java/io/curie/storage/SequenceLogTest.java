@@ -90,6 +90,32 @@ final class SequenceLogTest {
     assertThat(log.read(1).array()).isSameAs(log.read(1).array());
   }
 
+  @Test
+  void headOfALargeEntryIsLoadedOnce() {
+    Store store = new MemoryStorage().openStore(Runnable::run);
+    var log = new SequenceLog(store, KEY_PREFIX, 40);
+    byte[] entry = new byte[41];
+    entry[0] = 7;
+    log.append(1, entry);
+    log.save();
+
+    assertThat(log.readHead(1).readByte()).isEqualTo(7);
+    store.deletePrefix(StoreTable.STREAMS, KEY_PREFIX);
+    assertThat(log.readHead(1).readByte()).isEqualTo(7);
+  }
+
+  @Test
+  void endIsTheChunkThatReachesTheRequestedBytes() {
+    var log = new SequenceLog(new MemoryStorage().openStore(Runnable::run), KEY_PREFIX, 40);
+    for (long sequence = 1; sequence <= 4; sequence++) {
+      log.append(sequence, new byte[100]);
+    }
+
+    assertThat(log.findEnd(1, 1)).isEqualTo(2);
+    assertThat(log.findEnd(1, 101)).isEqualTo(3);
+    assertThat(log.findEnd(1, 301)).isEqualTo(Long.MAX_VALUE);
+  }
+
   private static void verifyContents(
       SequenceLog log, TreeMap<Long, byte[]> expected, long point, String description) {
     long byteCount = 0;

@@ -48,6 +48,12 @@ public final class CatchUpSource {
     pinnedStates.keySet().removeIf(pinId -> !isListed(pinId));
   }
 
+  /** Ends the transfers of a leadership, which would otherwise keep their part of the windows. */
+  public void closeSenders() {
+    senders.values().forEach(RowSender::close);
+    senders.clear();
+  }
+
   public boolean isListed(long pinId) {
     return pins.stream().anyMatch(pin -> pin.catchUpId() == pinId);
   }

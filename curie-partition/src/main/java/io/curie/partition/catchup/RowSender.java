@@ -24,7 +24,10 @@ final class RowSender {
   /** Belongs to the reading thread while {@link #isReading}. */
   private @Nullable ChunkReader reader;
 
-  private boolean isQueued;
+  /** Chunks that were read while the flow became suspended. Each repeated request retries them. */
+ private List<RowChunk> unsentChunks = List.of();
+
+private boolean isQueued;
   private boolean isReading;
   private boolean isClosed;
 
@@ -62,13 +65,14 @@ final class RowSender {
   void acknowledge(long rowCount) {
     if (!isClosed) {
       flow.acknowledge(rowCount);
-      queueRead();
+ if (unsentChunks.isEmpty()) { queueRead(); } else { sendChunks(unsentChunks); }
     }
   }
 
   void close() {
     if (!isClosed) {
       isClosed = true;
+unsentChunks = List.of();
       flow.close();
     }
     if (!isReading && reader != null) {
@@ -85,8 +89,7 @@ final class RowSender {
   }
 
   private void startRead() {
-    isQueued = false;
-    if (!isClosed) {
+    isQueued = false; if (!isClosed && !flow.isSuspended()) {
       isReading = true;
       long maxBytes = Math.min(flow.getAvailableBytes(), environment.tuning().chunkBytes());
       work.runOffThread(
@@ -106,6 +109,8 @@ final class RowSender {
 
   private void sendChunks(List<RowChunk> chunks) {
     isReading = false;
+unsentChunks = !isClosed && flow.isSuspended() ? chunks : List.of();
+if (!unsentChunks.isEmpty()) { return; }
     if (!isClosed) {
       for (RowChunk chunk : chunks) {
         flow.recordTransmission(chunk.end().rowCount(), chunk.rows().length);

@@ -156,7 +156,7 @@ public final class DeltaLog implements DeltaLogView {
       long sequence = appliedSequences.get(actor);
       long stagedSequence = log.getContiguousEnd(sequence);
       while (sequence < stagedSequence
-          && StreamEntry.readEpoch(log.read(sequence + 1)) <= epochs.getCounter(index)) {
+          && getEpoch(actor, sequence + 1) <= epochs.getCounter(index)) {
         StreamEntry entry = StreamEntry.decode(log.read(++sequence));
         admitted.add(entry);
         if (sequence > uncounted.get(actor)) {
@@ -265,8 +265,11 @@ public final class DeltaLog implements DeltaLogView {
   }
 
   @Override
-  public long getEpoch(int actor, long sequence) {
-    return StreamEntry.readEpoch(getLog(actor).read(sequence));
+  public long findUnappliedEnd(int actor, long maxBytes) { return getLog(actor).findEnd(appliedSequences.get(actor), maxBytes); }
+
+@Override
+public long getEpoch(int actor, long sequence) {
+    return StreamEntry.readEpoch(getLog(actor).readHead(sequence));
   }
 
   @Override

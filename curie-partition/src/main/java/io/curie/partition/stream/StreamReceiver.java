@@ -20,6 +20,9 @@ final class StreamReceiver {
   /** Beyond the window of epochs, at most this many deltas are admissible at a time. */
   private static final int MAX_ADMISSION_DELTA_COUNT = 64;
 
+  /** An admission holds its deltas in memory, so it ends with the epoch that reaches this size. */
+  private static final int MAX_ADMISSION_BYTES = 1 << 20;
+
   /** Deltas that stay staged this long wait for something else than a new epoch. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -87,6 +90,12 @@ final class StreamReceiver {
    * so a partition that cannot keep up slows the replay of a backlog.
    */
   long getAdmissibleEpoch(double backgroundShare) {
+    long epoch = getEpochWithinDeltaCount(backgroundShare);
+    long endSequence = deltas.findUnappliedEnd(actor, MAX_ADMISSION_BYTES);
+    return endSequence > deltas.getStagedSequence(actor) ? epoch : Math.min(epoch, deltas.getEpoch(actor, endSequence));
+  }
+
+  private long getEpochWithinDeltaCount(double backgroundShare) {
     int deltaCount = (int) (MAX_ADMISSION_DELTA_COUNT * backgroundShare);
     long nextSequence = deltas.getAppliedSequences().get(actor) + 1;
     if (deltas.getStagedSequence(actor) < nextSequence + deltaCount) {
