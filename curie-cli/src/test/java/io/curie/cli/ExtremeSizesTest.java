@@ -36,16 +36,16 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Sends requests whose sizes are each legal but multiply, to two sites with 256 MiB of heap per node.
- * Meanwhile another client writes and reads through every node of both sites, and must not fail.
- * {@code -Dseed=N} draws other sizes.
+ * Sends requests whose sizes are each legal but multiply, to two sites with 256 MiB of heap per
+ * node. Meanwhile another client writes and reads through every node of both sites, and must not
+ * fail. {@code -Dseed=N} draws other sizes.
  */
 @Timeout(300)
 final class ExtremeSizesTest {
   private static final long SEED = Long.getLong("seed", 1);
   private static final int SITE_COUNT = 2;
   private static final int PARTITION_COUNT = 48;
-private static final int MIB = 1 << 20;
+  private static final int MIB = 1 << 20;
   private static final String PROBE_TABLE = "probes";
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -61,7 +61,10 @@ private static final int MIB = 1 << 20;
 
   @BeforeAll
   static void startCluster() throws IOException {
-    cluster = DevCluster.create(directory, new ClusterShape(SITE_COUNT, 3, PARTITION_COUNT, 1, false, ClusterShape.ANY_PORT));
+    cluster =
+        DevCluster.create(
+            directory,
+            new ClusterShape(SITE_COUNT, 3, PARTITION_COUNT, 1, false, ClusterShape.ANY_PORT));
     cluster.start(RunOptions.SMALL);
     local = cluster.connectToSite(0);
     remote = cluster.connectToSite(1);
@@ -89,15 +92,18 @@ private static final int MIB = 1 << 20;
     List<Integer> elements = createList(3 * MIB / nameLength, index -> index);
     Map<String, Integer> members = createMembers(elements.size(), index -> 1);
     IntFunction<Map<String, ?>> update =
-        index -> index % 2 == 0
+        index ->
+            index % 2 == 0
                 ? Map.of("key", "k" + index, "add", Map.of(name, elements))
                 : Map.of("key", "k" + index, "set", Map.of(name, members));
 
-    runWithProbes(() -> {
+    runWithProbes(
+        () -> {
           assertThatThrownBy(() -> writeBulk(90, update)).hasMessageStartingWith("too_large");
           writeBulk(40, update);
           awaitReplication();
-          assertThat(getRemoteRecord("k39").path("fields").path(name).size()).isEqualTo(elements.size());
+          assertThat(getRemoteRecord("k39").path("fields").path(name).size())
+              .isEqualTo(elements.size());
           writeBulk(40, index -> Map.of("key", "k" + index, "delete", true));
         });
   }
@@ -124,11 +130,23 @@ private static final int MIB = 1 << 20;
     int termCount = drawSize(1, 1024);
     int recordCount = 64 * MIB / 2048 / (250 + keyPrefix.length());
 
-    runWithProbes(() -> {
-          writeBulk(recordCount, index -> Map.of("key", keyPrefix + index, "set",
-              Map.of("a", createList(termCount, _ -> drawText(120)), "b", createList(1024 / termCount, _ -> drawText(120)))));
+    runWithProbes(
+        () -> {
+          writeBulk(
+              recordCount,
+              index ->
+                  Map.of(
+                      "key",
+                      keyPrefix + index,
+                      "set",
+                      Map.of(
+                          "a",
+                          createList(termCount, _ -> drawText(120)),
+                          "b",
+                          createList(1024 / termCount, _ -> drawText(120)))));
           awaitReplication();
-          assertThat(remote.send(createCount(Map.of("a", Map.of("gte", "")))).path("count").asInt()).isEqualTo(recordCount);
+          assertThat(remote.send(createCount(Map.of("a", Map.of("gte", "")))).path("count").asInt())
+              .isEqualTo(recordCount);
         });
   }
 
@@ -136,11 +154,16 @@ private static final int MIB = 1 << 20;
   void longPrefixTimesLongList() throws IOException {
     Map<String, ?> list = Map.of("in", createList(10_000, index -> index));
 
-    runWithProbes(() -> {
+    runWithProbes(
+        () -> {
           for (int length : List.of(drawSize(4000, 8000), drawSize(50_000, MIB))) {
             String prefix = drawText(length);
-            writeBulk(3, index -> Map.of("key", "k" + index, "set", Map.of("a", prefix, "b", index * 5000)));
-            assertThat(local.send(createCount(Map.of("a", prefix, "b", list))).path("count").asInt()).isEqualTo(2);
+            writeBulk(
+                3,
+                index -> Map.of("key", "k" + index, "set", Map.of("a", prefix, "b", index * 5000)));
+            assertThat(
+                    local.send(createCount(Map.of("a", prefix, "b", list))).path("count").asInt())
+                .isEqualTo(2);
           }
           assertTooLarge(createCount(Map.of("a", drawText(3 * MIB), "b", list)));
         });
@@ -151,12 +174,17 @@ private static final int MIB = 1 << 20;
     int termLength = drawSize(1000, 100_000);
     int bulkSize = 2 * MIB / termLength;
 
-    runWithProbes(() -> {
+    runWithProbes(
+        () -> {
           for (int bulk = 0; bulk < 20; bulk++) {
-            writeBulk(bulkSize, _ -> Map.of("key", drawText(16), "set", Map.of("a", drawText(termLength))));
+            writeBulk(
+                bulkSize,
+                _ -> Map.of("key", drawText(16), "set", Map.of("a", drawText(termLength))));
           }
-          assertThat(local.send(createCount(Map.of())).path("count").asInt()).isEqualTo(20 * bulkSize);
-          Parallel.runForRange(16, 16, _ -> assertTooLarge(createCount(Map.of()).withParameter("group_by", "a")));
+          assertThat(local.send(createCount(Map.of())).path("count").asInt())
+              .isEqualTo(20 * bulkSize);
+          Parallel.runForRange(
+              16, 16, _ -> assertTooLarge(createCount(Map.of()).withParameter("group_by", "a")));
         });
   }
 
@@ -167,8 +195,13 @@ private static final int MIB = 1 << 20;
     updateRecord("k", Map.of("status", "open"));
     String context = local.send(ApiRequest.getRecord(table, "k")).path("context").asText();
 
-    runWithProbes(() -> {
-          writeBulk(objectCount, index -> Map.of("key", "k", "context", context, "set", Map.of("visit", Map.of("id", index))));
+    runWithProbes(
+        () -> {
+          writeBulk(
+              objectCount,
+              index ->
+                  Map.of(
+                      "key", "k", "context", context, "set", Map.of("visit", Map.of("id", index))));
           updateRecord("k", Map.of("visit.note", note));
           awaitReplication();
           JsonNode record = getRemoteRecord("k");
@@ -185,18 +218,26 @@ private static final int MIB = 1 << 20;
             .withParameter("limit", 10_000)
             .withParameter("fields", createList(10_000, index -> prefix + index));
 
-    runWithProbes(() -> {
-          writeBulk(10_000, index -> Map.of("key", "k" + index, "set", Map.of("a", 1, prefix + index, 1)));
-          assertThat(local.send(query).path("records")).hasSize(10_000).allMatch(record -> record.path("fields").size() == 1);
+    runWithProbes(
+        () -> {
+          writeBulk(
+              10_000,
+              index -> Map.of("key", "k" + index, "set", Map.of("a", 1, prefix + index, 1)));
+          assertThat(local.send(query).path("records"))
+              .hasSize(10_000)
+              .allMatch(record -> record.path("fields").size() == 1);
         });
   }
 
   @Test
   void manyValuesInOneUpdate() throws IOException {
-    runWithProbes(() -> {
+    runWithProbes(
+        () -> {
           updateRecord("members", Map.of("m", createMembers(199_000, index -> index)));
           updateRecord("array", Map.of("a", Collections.nCopies(drawSize(400_000, 600_000), 7)));
-          assertThatThrownBy(() -> updateRecord("array", Map.of("a", Collections.nCopies(1_990_000, 1_234_567))))
+          assertThatThrownBy(
+                  () ->
+                      updateRecord("array", Map.of("a", Collections.nCopies(1_990_000, 1_234_567))))
               .hasMessageStartingWith("too_large");
         });
   }
@@ -206,11 +247,13 @@ private static final int MIB = 1 << 20;
   void escapedTextTimesFullPage() throws IOException {
     int length = drawSize(MIB / 2, 2 * MIB);
 
-    runWithProbes(() -> {
+    runWithProbes(
+        () -> {
           for (int index = 0; index < 14 * MIB / length; index++) {
             updateRecord("k" + index, Map.of("text", "\1".repeat(length)));
           }
-          assertThat(local.send(ApiRequest.scanRecords(table)).path("records").size()).isGreaterThan(8 * MIB / length);
+          assertThat(local.send(ApiRequest.scanRecords(table)).path("records").size())
+              .isGreaterThan(8 * MIB / length);
         });
   }
 
@@ -223,7 +266,8 @@ private static final int MIB = 1 << 20;
         actions.add(() -> probeNode(node, isDone));
       }
     }
-    actions.add(() -> {
+    actions.add(
+        () -> {
           scenario.run();
           awaitReplication();
           isDone.set(true);
@@ -233,32 +277,38 @@ private static final int MIB = 1 << 20;
 
   private static void probeNode(NodeId node, AtomicBoolean isDone) throws IOException {
     ApiClient client = cluster.connectToNode(node, PROBE_TIMEOUT);
-    long max = 0; // TEMP
     for (int index = 0; !isDone.get(); index++) {
-      long t0 = System.nanoTime(); // TEMP
       String key = node + "-" + index;
-      client.send(ApiRequest.updateRecord(PROBE_TABLE, key, Json.toTree(Map.of("set", Map.of("n", index)))));
-      assertThat(client.send(ApiRequest.getRecord(PROBE_TABLE, key)).at("/fields/n").asInt()).isEqualTo(index);
-      max = Math.max(max, System.nanoTime() - t0); // TEMP
+      client.send(
+          ApiRequest.updateRecord(
+              PROBE_TABLE, key, Json.toTree(Map.of("set", Map.of("n", index)))));
+      assertThat(client.send(ApiRequest.getRecord(PROBE_TABLE, key)).at("/fields/n").asInt())
+          .isEqualTo(index);
       Polling.sleep(Duration.ofMillis(20));
     }
-    System.out.println("PROBE " + node + " " + max / 1000000); // TEMP
   }
 
   private void awaitReplication() throws IOException {
-    System.out.println("PROBE " + table); // TEMP
-    ApiRequest marker = ApiRequest.updateRecord(PROBE_TABLE, "marker", Json.toTree(Map.of("increment", Map.of("n", 1))));
+    ApiRequest marker =
+        ApiRequest.updateRecord(
+            PROBE_TABLE, "marker", Json.toTree(Map.of("increment", Map.of("n", 1))));
     String version = local.send(marker).path("version").asText();
-    cluster.connectToNode(new NodeId(1, 0), Duration.ofMinutes(2)).send(ApiRequest.getRecord(PROBE_TABLE, "marker").withAfter(version));
+    cluster
+        .connectToNode(new NodeId(1, 0), Duration.ofMinutes(2))
+        .send(ApiRequest.getRecord(PROBE_TABLE, "marker").withAfter(version));
   }
 
   private void defineIndex(String name, List<String> fields) throws IOException {
     local.send(ApiRequest.createIndex(table, name, fields));
     awaitReplication();
-    Polling.waitUntil("the index is ready", Duration.ofMinutes(1), () -> local.isIndexReady(table, name) && remote.isIndexReady(table, name));
+    Polling.waitUntil(
+        "the index is ready",
+        Duration.ofMinutes(1),
+        () -> local.isIndexReady(table, name) && remote.isIndexReady(table, name));
   }
 
-  private void writeBulk(int operationCount, IntFunction<Map<String, ?>> operation) throws IOException {
+  private void writeBulk(int operationCount, IntFunction<Map<String, ?>> operation)
+      throws IOException {
     local.writeAll(table, createList(operationCount, index -> Json.toTree(operation.apply(index))));
   }
 
@@ -294,6 +344,8 @@ private static final int MIB = 1 << 20;
   }
 
   private static Map<String, Integer> createMembers(int size, IntFunction<Integer> value) {
-    return IntStream.range(0, size).boxed().collect(Collectors.toMap(String::valueOf, value::apply));
+    return IntStream.range(0, size)
+        .boxed()
+        .collect(Collectors.toMap(String::valueOf, value::apply));
   }
 }

@@ -26,8 +26,8 @@ public final class SequenceLog {
     long byteCount;
     @Nullable PackedEntries entries;
 
-/** The start of the only entry of an oversized chunk, once it has been read. */
-byte @Nullable [] head;
+    /** The start of the only entry of an oversized chunk, once it has been read. */
+    byte @Nullable [] head;
 
     boolean isDirty;
     boolean isStored;
@@ -43,7 +43,7 @@ byte @Nullable [] head;
 
   private static final int HEAD_BYTES = 16;
 
-private final Store store;
+  private final Store store;
   private final byte[] keyPrefix;
   private final int chunkBytes;
   private final TreeMap<Long, Chunk> chunks = new TreeMap<>();
@@ -121,7 +121,7 @@ private final Store store;
 
   /** Like {@link #get}, without a copy. The bytes are valid until {@link #truncateSuffix}. */
   public ByteReader read(long sequence) {
- Chunk chunk = findChunk(sequence);
+    Chunk chunk = findChunk(sequence);
     ByteReader entry = loadEntries(chunk).read(Math.toIntExact(sequence - chunk.firstSequence));
     if (!chunk.isDirty && isOversized(chunk)) {
       chunk.entries = null;
@@ -184,8 +184,8 @@ private final Store store;
   }
 
   /**
-   * Returns the end of the chunk with which the chunks that start after {@code sequence} reach {@code
-   * maxBytes}, or {@code Long.MAX_VALUE} if they are smaller.
+   * Returns the end of the chunk with which the chunks that start after {@code sequence} reach
+   * {@code maxBytes}, or {@code Long.MAX_VALUE} if they are smaller.
    */
   public long findEnd(long sequence, long maxBytes) {
     long seenBytes = 0;

@@ -25,9 +25,9 @@ final class RowSender {
   private @Nullable ChunkReader reader;
 
   /** Chunks that were read while the flow became suspended. Each repeated request retries them. */
- private List<RowChunk> unsentChunks = List.of();
+  private List<RowChunk> unsentChunks = List.of();
 
-private boolean isQueued;
+  private boolean isQueued;
   private boolean isReading;
   private boolean isClosed;
 
@@ -65,14 +65,18 @@ private boolean isQueued;
   void acknowledge(long rowCount) {
     if (!isClosed) {
       flow.acknowledge(rowCount);
- if (unsentChunks.isEmpty()) { queueRead(); } else { sendChunks(unsentChunks); }
+      if (unsentChunks.isEmpty()) {
+        queueRead();
+      } else {
+        sendChunks(unsentChunks);
+      }
     }
   }
 
   void close() {
     if (!isClosed) {
       isClosed = true;
-unsentChunks = List.of();
+      unsentChunks = List.of();
       flow.close();
     }
     if (!isReading && reader != null) {
@@ -89,7 +93,8 @@ unsentChunks = List.of();
   }
 
   private void startRead() {
-    isQueued = false; if (!isClosed && !flow.isSuspended()) {
+    isQueued = false;
+    if (!isClosed && !flow.isSuspended()) {
       isReading = true;
       long maxBytes = Math.min(flow.getAvailableBytes(), environment.tuning().chunkBytes());
       work.runOffThread(
@@ -109,8 +114,10 @@ unsentChunks = List.of();
 
   private void sendChunks(List<RowChunk> chunks) {
     isReading = false;
-unsentChunks = !isClosed && flow.isSuspended() ? chunks : List.of();
-if (!unsentChunks.isEmpty()) { return; }
+    unsentChunks = !isClosed && flow.isSuspended() ? chunks : List.of();
+    if (!unsentChunks.isEmpty()) {
+      return;
+    }
     if (!isClosed) {
       for (RowChunk chunk : chunks) {
         flow.recordTransmission(chunk.end().rowCount(), chunk.rows().length);

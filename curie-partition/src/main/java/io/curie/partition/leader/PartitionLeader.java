@@ -98,7 +98,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
 
   public void close() {
     isClosed = true;
-catchUpSource.closeSenders();
+    catchUpSource.closeSenders();
     completeWatchers(Long.MAX_VALUE);
   }
 

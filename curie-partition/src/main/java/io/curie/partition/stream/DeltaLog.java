@@ -265,10 +265,12 @@ public final class DeltaLog implements DeltaLogView {
   }
 
   @Override
-  public long findUnappliedEnd(int actor, long maxBytes) { return getLog(actor).findEnd(appliedSequences.get(actor), maxBytes); }
+  public long findUnappliedEnd(int actor, long maxBytes) {
+    return getLog(actor).findEnd(appliedSequences.get(actor), maxBytes);
+  }
 
-@Override
-public long getEpoch(int actor, long sequence) {
+  @Override
+  public long getEpoch(int actor, long sequence) {
     return StreamEntry.readEpoch(getLog(actor).readHead(sequence));
   }
 

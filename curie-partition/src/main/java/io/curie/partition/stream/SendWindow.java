@@ -17,16 +17,18 @@ public final class SendWindow {
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
   /**
-   * A flow may exceed its share by one transmission, which can be a record of megabytes. Those count
-   * toward one bound for all flows, because the receiver holds them in memory.
+   * A flow may exceed its share by one transmission, which can be a record of megabytes. Those
+   * count toward one bound for all flows, because the receiver holds them in memory.
    */
   private static final int LARGE_TRANSMISSION_BYTES = 256 << 10;
 
   private static final int MAX_LARGE_IN_FLIGHT_BYTES = 3 << 20;
 
   private record Transmission(long lastSequence, int byteCount, long sendNanos) {
- int getLargeBytes() { return byteCount >= LARGE_TRANSMISSION_BYTES ? byteCount : 0; }
-}
+    int getLargeBytes() {
+      return byteCount >= LARGE_TRANSMISSION_BYTES ? byteCount : 0;
+    }
+  }
 
   /** One sequence of transmissions, which are acknowledged in order. */
   public final class Flow {
@@ -51,7 +53,7 @@ public final class SendWindow {
     public void recordTransmission(long lastSequence, int byteCount) {
       transmissions.add(new Transmission(lastSequence, byteCount, clock.getMonotonicNanos()));
       inFlightBytes += byteCount;
-largeInFlightBytes += transmissions.getLast().getLargeBytes();
+      largeInFlightBytes += transmissions.getLast().getLargeBytes();
     }
 
     /** Releases the transmissions that end at or before {@code sequence}. */
@@ -61,7 +63,7 @@ largeInFlightBytes += transmissions.getLast().getLargeBytes();
       while (!transmissions.isEmpty() && transmissions.getFirst().lastSequence() <= sequence) {
         newest = transmissions.removeFirst();
         byteCount += newest.byteCount();
-largeInFlightBytes -= newest.getLargeBytes();
+        largeInFlightBytes -= newest.getLargeBytes();
       }
       if (newest != null) {
         boolean isHalfUsed = inFlightBytes >= getAvailableBytes();
@@ -73,7 +75,7 @@ largeInFlightBytes -= newest.getLargeBytes();
     /** Leaves this flow's share to the others. No call may follow. */
     public void close() {
       transmissions.forEach(each -> largeInFlightBytes -= each.getLargeBytes());
-flowCount--;
+      flowCount--;
       lastCloseNanos = clock.getMonotonicNanos();
     }
   }
@@ -83,7 +85,7 @@ flowCount--;
   private final long minBytes;
   private final long maxBytes;
   private long windowBytes;
-private long largeInFlightBytes;
+  private long largeInFlightBytes;
   private long leastRoundTripNanos = Long.MAX_VALUE;
   private int flowCount;
   private long lastCloseNanos;

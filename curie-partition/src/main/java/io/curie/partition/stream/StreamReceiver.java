@@ -92,7 +92,9 @@ final class StreamReceiver {
   long getAdmissibleEpoch(double backgroundShare) {
     long epoch = getEpochWithinDeltaCount(backgroundShare);
     long endSequence = deltas.findUnappliedEnd(actor, MAX_ADMISSION_BYTES);
-    return endSequence > deltas.getStagedSequence(actor) ? epoch : Math.min(epoch, deltas.getEpoch(actor, endSequence));
+    return endSequence > deltas.getStagedSequence(actor)
+        ? epoch
+        : Math.min(epoch, deltas.getEpoch(actor, endSequence));
   }
 
   private long getEpochWithinDeltaCount(double backgroundShare) {
