@@ -39,6 +39,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [heap-and-collector](heap-and-collector.md) | Keeping long-lived data away from the garbage collector |
 | | [reads-from-disk](reads-from-disk.md) | Announcing reads a round trip early when the data exceeds the memory |
 | | [memory-bounds](memory-bounds.md) | Bounding the memory of a shard, and the size of an update |
+| | [products-of-sizes](products-of-sizes.md) | Small requests that expanded, one memory budget, and overload |
 | | [purging-erased-data](purging-erased-data.md) | Removing erased bytes from every file |
 | | [backups](backups.md) | A backup is a catch-up |
 | Indexes | [posting-layout](posting-layout.md) | The first layout of postings, since replaced |

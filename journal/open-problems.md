@@ -7,3 +7,9 @@
 - In that state, reads stop if the healthy node [restarts with uncommitted entries](damaged-replicas.md#a-full-follower-blocked-reads).
 - After a power loss, the [end mark](log-tail.md#what-remains) is up to 200 ms behind.
 - [Two processes of one node](bad-nodes.md#what-remains) that start together can each be accepted by another peer.
+
+## Large requests and overload
+
+- One update at the limits is still [parsed and applied in one step](products-of-sizes.md#what-remains), which can cause an election.
+- The memory budget's shares fit in the heap, but its [overshoots and guarantees](products-of-sizes.md#what-remains) together do not.
+- Three times the capacity was [measured](products-of-sizes.md#overload) only for writes through the Java client.
