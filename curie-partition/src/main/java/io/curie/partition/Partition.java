@@ -3,6 +3,7 @@ package io.curie.partition;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.state.WriteResult;
 import io.curie.records.RecordBatch;
@@ -41,11 +42,8 @@ public interface Partition {
    */
   void awaitReadable(@Nullable RecordKey key, Consumer<Boolean> callback);
 
-  /**
-   * Runs {@code callback} on the leader at the moment when the state is exactly the end of the
-   * future epoch {@code epoch}. It receives false if that moment was missed.
-   */
-  void runAtEndOfEpoch(long epoch, Consumer<Boolean> callback);
+  /** Returns the holds of the current leadership, or null if this replica does not lead. */
+  @Nullable WriteHolds findWriteHolds();
 
   /** Announces a {@link #getRecord}, so that the disk can serve it meanwhile. */
   default void prefetchRecord(RecordKey key) {}

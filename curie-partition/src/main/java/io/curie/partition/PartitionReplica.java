@@ -14,6 +14,7 @@ import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.leader.BranchIndex;
 import io.curie.partition.leader.PartitionLeader;
 import io.curie.partition.leader.RestartDetector;
+import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.scrub.ReplicaScrub;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.PartitionSnapshot;
@@ -151,9 +152,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     }
     WriteResult result = null;
     switch (command) {
-      case Command.Advance advance -> {
+      case Command.Advance _ -> {
         if (leader != null) {
-          leader.prepareAdvance(advance.epoch());
           // Reads on the followers wait in ReadGate until this entry is applied there.
           group.announceCommitIndex();
         }
@@ -281,12 +281,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
-  public void runAtEndOfEpoch(long epoch, Consumer<Boolean> callback) {
-    if (leader == null || epoch < state.getEpochNumber()) {
-      callback.accept(false);
-    } else {
-      leader.runAtEndOfEpoch(epoch, callback);
-    }
+  public @Nullable WriteHolds findWriteHolds() {
+    return leader == null ? null : leader.getWriteHolds();
   }
 
   @Override

@@ -28,6 +28,7 @@ record ReplicaExecutor(
     switch (request) {
       case ReplicaRequest.WriteRecord write -> records.writeRecord(write, callback);
       case ReplicaRequest.GetRecord get -> records.getRecord(get, callback);
+      case ReplicaRequest.HoldWrites hold -> callback.accept(records.holdWrites(hold));
       case ReplicaRequest.ReadRecords read -> records.readRecords(read, callback);
       case ReplicaRequest.CheckRecords check -> records.checkRecords(check, callback);
       case ReplicaRequest.ReadPage read -> queries.readPage(read, callback);

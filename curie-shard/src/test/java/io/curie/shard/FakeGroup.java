@@ -5,6 +5,7 @@ import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
+import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.state.WriteResult;
 import io.curie.protocol.CurieException;
@@ -28,12 +29,14 @@ final class FakeGroup {
   private final List<RecordKey> changes = new ArrayList<>();
   private final Map<List<?>, Outcome> outcomes = new HashMap<>();
 
+  private final WriteHolds writeHolds;
   long oldestChangePosition;
 
   FakeGroup(FakeSite site, int id, List<Integer> nodes) {
     this.site = site;
     this.id = id;
     this.nodes = nodes;
+    writeHolds = new WriteHolds(site.scheduler);
   }
 
   int getLeaderNode() {
@@ -101,11 +104,12 @@ final class FakeGroup {
         callback.accept(new WriteResult.NotLeader());
         return;
       }
-      site.runAfterLatency(
+      Runnable commit =
           () -> {
             WriteResult result = apply(command);
             callback.accept(site.losesLeadership() ? new WriteResult.Unknown() : result);
-          });
+          };
+      writeHolds.runAfterHolds(command.key(), () -> site.runAfterLatency(commit));
     }
 
     @Override
@@ -118,12 +122,9 @@ final class FakeGroup {
     }
 
     @Override
-    public void runAtEndOfEpoch(long epoch, Consumer<Boolean> callback) {
-      if (isLeader() && epoch >= site.getLatestEpoch().number()) {
-        site.runAtEndOfEpoch(epoch, () -> callback.accept(true));
-      } else {
-        callback.accept(false);
-      }
+    public WriteHolds findWriteHolds() {
+      site.holdAccessCount++;
+      return isLeader() ? writeHolds : null;
     }
 
     @Override

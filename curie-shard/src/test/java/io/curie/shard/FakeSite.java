@@ -66,13 +66,12 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   /** The calls other than periodic polls. */
   int callCount;
 
-  int endOfEpochReadCount;
+  int holdAccessCount;
 
   private final SiteLayout layout;
   private final Map<Address, RequestRouter> routers = new HashMap<>();
   private final Map<Address, Store> stores = new HashMap<>();
   private final Map<Address, RecordStore> recordStores = new HashMap<>();
-  private final Map<Long, List<Runnable>> tasksByEndingEpoch = new HashMap<>();
   private final List<Consumer<Epoch>> listeners = new ArrayList<>();
   private long epochNumber = 1;
   private long nowNanos;
@@ -222,11 +221,6 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
     scheduler.schedule(Duration.ofNanos(random.nextLong(2_000_000)), task);
   }
 
-  void runAtEndOfEpoch(long epoch, Runnable task) {
-    endOfEpochReadCount++;
-    tasksByEndingEpoch.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(task);
-  }
-
   boolean isLive(int node) {
     return !stoppedNodes.contains(node);
   }
@@ -236,10 +230,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   }
 
   private void endEpoch() {
-    List<Runnable> tasks = tasksByEndingEpoch.remove(epochNumber++);
-    if (tasks != null) {
-      tasks.forEach(Runnable::run);
-    }
+    epochNumber++;
     Epoch epoch = getLatestEpoch();
     listeners.forEach(listener -> listener.accept(epoch));
   }

@@ -37,7 +37,7 @@ final class MultiGetTest {
         .extracting(record -> record == null ? null : record.key())
         .containsExactly(null, "a", null, "a");
     assertThat(multiGet(List.of())).isEmpty();
-    assertThat(site.endOfEpochReadCount).isZero();
+    assertThat(site.holdAccessCount).isZero();
   }
 
   @Test
@@ -52,7 +52,7 @@ final class MultiGetTest {
               .summaryStatistics();
       assertThat(steps.getMax() - steps.getMin()).isEqualTo(KEYS.size() - 1);
     }
-    assertThat(site.endOfEpochReadCount).isPositive();
+    assertThat(site.holdAccessCount).isPositive();
   }
 
   @Test

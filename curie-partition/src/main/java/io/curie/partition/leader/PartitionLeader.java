@@ -26,7 +26,6 @@ import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -37,8 +36,6 @@ import org.jspecify.annotations.Nullable;
  * the partition to the coordinator and to other sites. Once closed, it proposes nothing.
  */
 public final class PartitionLeader implements CatchUpReceiver.Proposer {
-
-  private record EpochWatcher(long epoch, Consumer<Boolean> callback) {}
 
   private final LeaderServices services;
   private final Group<Optional<WriteResult>> group;
@@ -52,7 +49,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
   private final RequestMeter requestMeter;
   private final StepProposer stepProposer;
   private final Runnable update;
-  private final List<EpochWatcher> watchers = new ArrayList<>();
+  private final WriteHolds writeHolds;
   private Epoch latestEpoch;
   private long proposedEpoch;
   private @Nullable CatchUpReceiver catchUp;
@@ -75,6 +72,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     this.latestEpoch = latestEpoch;
     proposedEpoch = state.getEpochNumber();
     update = services.environment().scheduler().createTrigger(this::update);
+    writeHolds = new WriteHolds(services.environment().scheduler());
     sealer = new Sealer(group, update);
     requestMeter = new RequestMeter(services.environment().clock());
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);
@@ -99,7 +97,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
   public void close() {
     isClosed = true;
     catchUpSource.closeSenders();
-    completeWatchers(Long.MAX_VALUE);
+    writeHolds.releaseAll();
   }
 
   public void recordRead() {
@@ -116,13 +114,15 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     } else {
       // The read starts after both the request and the election, so the write follows its causes
       // and every epoch that an earlier leader sealed.
-      services.epochs().readCurrentEpoch(epoch -> proposeWrite(epoch, command, callback));
+      writeHolds.runAfterHolds(
+          command.key(),
+          () ->
+              services.epochs().readCurrentEpoch(epoch -> proposeWrite(epoch, command, callback)));
     }
   }
 
-  public void runAtEndOfEpoch(long epoch, Consumer<Boolean> callback) {
-    watchers.add(new EpochWatcher(epoch, callback));
-    learnEpoch(latestEpoch);
+  public WriteHolds getWriteHolds() {
+    return writeHolds;
   }
 
   /** See {@link Maintenance#stageRestoredChunk}. */
@@ -148,7 +148,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
 
   public void learnEpoch(Epoch epoch) {
     latestEpoch = epoch;
-    if (!watchers.isEmpty() || state.needsAdvance(epoch)) {
+    if (state.needsAdvance(epoch)) {
       proposeAdvance();
     }
     update.run();
@@ -163,11 +163,6 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
       default -> {}
     }
     update.run();
-  }
-
-  /** Called before the state leaves its epoch for {@code next}. */
-  public void prepareAdvance(Epoch next) {
-    completeWatchers(next.number());
   }
 
   /** Called after each command is applied. */
@@ -271,19 +266,6 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
         });
   }
 
-  /** Completes the watchers of the epochs before {@code endEpoch}. */
-  private void completeWatchers(long endEpoch) {
-    if (watchers.isEmpty()) {
-      return;
-    }
-    List<EpochWatcher> due =
-        watchers.stream().filter(watcher -> watcher.epoch() < endEpoch).toList();
-    watchers.removeIf(watcher -> watcher.epoch() < endEpoch);
-    due.forEach(
-        watcher ->
-            watcher.callback().accept(!isClosed && watcher.epoch() == state.getEpochNumber()));
-  }
-
   /** Acts on whatever changed in the current batch of events. */
   private void update() {
     if (isClosed) {
@@ -341,9 +323,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     StagedRowsView rows = state.getRows();
     VersionVector admissibleEpochs = streams.getAdmissibleEpochs(services.work().getShare());
     boolean hasWork =
-        state.getLastWriteEpoch() >= latestEpoch.number()
-            || !watchers.isEmpty()
-            || streams.isAwaitingAdmission();
+        state.getLastWriteEpoch() >= latestEpoch.number() || streams.isAwaitingAdmission();
     return new PartitionProgress(
         group.getId(),
         latestEpoch.number(),

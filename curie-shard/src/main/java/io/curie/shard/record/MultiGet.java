@@ -2,12 +2,12 @@ package io.curie.shard.record;
 
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
+import io.curie.crdt.VersionVector;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
-import io.curie.runtime.Address;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.StampedRecord;
@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +34,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It reads all keys, then checks that none has changed. If so, all values held together at the
  * instant between the two rounds, and the site's state is causally closed at every instant. Keys
- * that keep changing are instead read by their leaders at the end of one future epoch.
+ * that keep changing get a {@link HeldRead} instead.
  */
 public final class MultiGet {
   private static final int OPTIMISTIC_ATTEMPT_COUNT = 2;
-  private static final long MAX_EPOCH_LEAD = 32;
   private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
   private final SiteClient siteClient;
@@ -51,9 +51,7 @@ public final class MultiGet {
   private final BitSet partitions;
   private final Map<PartitionKey, StampedRecord> results = new HashMap<>();
   private int attemptCount;
-  private long epochLead = 2;
-  private int pendingLeaderCount;
-  private @Nullable ReplicaReply leaderRefusal;
+  private VersionVector knownVersion = VersionVector.EMPTY;
 
   public MultiGet(
       SiteClient siteClient,
@@ -82,28 +80,29 @@ public final class MultiGet {
   public void startAttempt() {
     results.clear();
     reservation.shrinkTo(0);
-    Epoch epoch = epochs.getLatestEpoch();
     if (keys.isEmpty()) {
       respond();
     } else if (siteClient.hasPassed(deadlineNanos)) {
       callback.accept(
-          new Failure(ErrorCode.NO_QUORUM, "the keys keep changing and the site ends no epoch"));
-    } else if (++attemptCount % (OPTIMISTIC_ATTEMPT_COUNT + 1) == 0 && epoch != null) {
-      readAtEndOfEpoch(epoch.number() + epochLead);
+          new Failure(
+              ErrorCode.NO_QUORUM,
+              "the keys keep changing, and their leaders did not answer in time"));
+    } else if (++attemptCount % (OPTIMISTIC_ATTEMPT_COUNT + 1) == 0) {
+      startHeldRead();
     } else {
       Scatter.start(
           siteClient,
           reservation,
           partitions,
           ReplicaReply.Records.class,
-          subset -> createRead(subset, ReplicaRequest.ReadRecords.NOW),
+          this::createRead,
           this::onRead,
           callback);
     }
   }
 
   private void onRead(List<Part<ReplicaReply.Records>> parts) {
-    parts.forEach(part -> addResults(part.partitions(), part.reply()));
+    parts.forEach(part -> addResults(selectKeys(part.partitions()), part.reply()));
     if (partitions.cardinality() == 1) {
       respond(); // One partition is read in one step.
       return;
@@ -124,49 +123,45 @@ public final class MultiGet {
         callback);
   }
 
-  private void readAtEndOfEpoch(long epoch) {
-    epochLead = Math.min(2 * epochLead, MAX_EPOCH_LEAD);
-    leaderRefusal = null;
-    pendingLeaderCount = partitions.cardinality();
-    long callDeadlineNanos = siteClient.getDeadlineNanos(TIMEOUT.dividedBy(4));
-    for (int partition : partitions.stream().toArray()) {
-      var subset = new BitSet();
-      subset.set(partition);
-      Address leader = siteClient.selector().selectLeader(partition);
-      siteClient
-          .calls()
-          .call(
-              leader,
-              createRead(subset, epoch),
-              callDeadlineNanos,
-              reply -> onLeaderReply(subset, leader, reply));
+  private void startHeldRead() {
+    Epoch epoch = epochs.getLatestEpoch();
+    if (epoch != null) {
+      knownVersion = knownVersion.max(epoch.vector());
     }
+    long holdId = siteClient.environment().random().nextLong() | 1;
+    List<ReplicaRequest.ReadRecords> reads =
+        distinctKeys.stream()
+            .collect(Collectors.groupingBy(PartitionKey::partition))
+            .values()
+            .stream()
+            .map(group -> new ReplicaRequest.ReadRecords(group, request.fields(), holdId))
+            .toList();
+    new HeldRead(siteClient, knownVersion, this::tryAddResults, this::onHeldRead).start(reads);
   }
 
-  private void onLeaderReply(BitSet subset, Address leader, ReplicaReply reply) {
-    if (reply instanceof ReplicaReply.Records records) {
-      Failure refusal = reservation.tryAdd(records.getSizeBytes());
-      if (refusal == null) {
-        addResults(subset, records);
-      } else {
-        leaderRefusal = new ReplicaReply.Failed(refusal);
-      }
+  private @Nullable Failure tryAddResults(
+      ReplicaRequest.ReadRecords read, ReplicaReply.Records reply) {
+    Failure refusal = reservation.tryAdd(reply.getSizeBytes());
+    if (refusal == null) {
+      addResults(read.keys(), reply);
+    }
+    return refusal;
+  }
+
+  private void onHeldRead(HeldRead.Outcome outcome) {
+    knownVersion = outcome.version();
+    if (outcome.failure() != null) {
+      callback.accept(outcome.failure());
+    } else if (outcome.isConsistent()) {
+      respond();
     } else {
-      leaderRefusal = reply;
-      siteClient.selector().reportLeaderMiss(subset.nextSetBit(0), leader, reply);
-    }
-    if (--pendingLeaderCount > 0) {
-      return;
-    }
-    switch (leaderRefusal) {
-      case null -> respond();
-      case ReplicaReply.Failed(Failure failure) -> callback.accept(failure);
-      default -> startAttempt();
+      startAttempt();
     }
   }
 
-  private ReplicaRequest createRead(BitSet subset, long epoch) {
-    return new ReplicaRequest.ReadRecords(selectKeys(subset), request.fields(), epoch);
+  private ReplicaRequest createRead(BitSet subset) {
+    return new ReplicaRequest.ReadRecords(
+        selectKeys(subset), request.fields(), ReplicaRequest.ReadRecords.NO_HOLD);
   }
 
   private ReplicaRequest createCheck(BitSet subset) {
@@ -179,8 +174,7 @@ public final class MultiGet {
     return distinctKeys.stream().filter(key -> subset.get(key.partition())).toList();
   }
 
-  private void addResults(BitSet subset, ReplicaReply.Records reply) {
-    List<PartitionKey> selectedKeys = selectKeys(subset);
+  private void addResults(List<PartitionKey> selectedKeys, ReplicaReply.Records reply) {
     for (int index = 0; index < selectedKeys.size(); index++) {
       results.put(selectedKeys.get(index), reply.records().get(index));
     }

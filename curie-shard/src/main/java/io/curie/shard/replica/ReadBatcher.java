@@ -5,6 +5,7 @@ import io.curie.runtime.Clock;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Scheduler;
 import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,8 +16,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs reads of whole partitions once all of them are readable. The reads that arrive in one batch
- * of events share one barrier per partition.
+ * Runs reads of several partitions once all of them are readable. The reads that arrive in one
+ * batch of events share one barrier per partition.
  */
 public final class ReadBatcher {
   /** After this long, the other reads of a round wait until the shard has polled its network. */
@@ -96,6 +97,60 @@ public final class ReadBatcher {
     }
   }
 
+  /** A read of named keys. Unlike a {@link Round}, it waits for no change to any other key. */
+  private final class KeyRead {
+    final Replicas replicas = new Replicas(partitionCount);
+    final BitSet unreadable = new BitSet();
+    final List<PartitionKey> keys;
+    final Consumer<ReplicaReply> callback;
+    final Function<Replicas, ReplicaReply> reader;
+    int pendingKeyCount;
+
+    KeyRead(
+        List<PartitionKey> keys,
+        Consumer<ReplicaReply> callback,
+        Function<Replicas, ReplicaReply> reader) {
+      this.keys = keys;
+      this.callback = callback;
+      this.reader = reader;
+      pendingKeyCount = keys.size();
+    }
+
+    void start() {
+      finishIfReady();
+      for (PartitionKey key : keys) {
+        monitor.awaitReplica(
+            key.partition(), key.key(), replica -> onBarrier(key.partition(), replica));
+      }
+    }
+
+    void onBarrier(int partition, @Nullable Partition replica) {
+      if (replica == null) {
+        unreadable.set(partition);
+      } else {
+        replicas.replicas[partition] = replica;
+      }
+      pendingKeyCount--;
+      finishIfReady();
+    }
+
+    void finishIfReady() {
+      if (pendingKeyCount == 0) {
+        scheduler.defer(this::finish);
+      }
+    }
+
+    void finish() {
+      for (PartitionKey key : keys) {
+        if (!unreadable.get(key.partition()) && !replicas.get(key.partition()).isIntact()) {
+          unreadable.set(key.partition());
+        }
+      }
+      callback.accept(
+          unreadable.isEmpty() ? reader.apply(replicas) : new ReplicaReply.Unreadable(unreadable));
+    }
+  }
+
   private final Scheduler scheduler;
   private final Clock clock;
   private final ReplicaMonitor monitor;
@@ -113,6 +168,14 @@ public final class ReadBatcher {
   public void read(
       BitSet partitions, Consumer<ReplicaReply> callback, Function<Replicas, ReplicaReply> reader) {
     await(partitions, callback, replicas -> callback.accept(reader.apply(replicas)));
+  }
+
+  /** Like {@link #read}, for a {@code reader} that reads only the records of {@code keys}. */
+  public void readKeys(
+      List<PartitionKey> keys,
+      Consumer<ReplicaReply> callback,
+      Function<Replicas, ReplicaReply> reader) {
+    new KeyRead(keys, callback, reader).start();
   }
 
   /** Runs {@code action} in a later task, or else tells {@code callback} why it cannot run. */

@@ -6,6 +6,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
+import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.WriteResult;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -23,6 +24,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Executes writes and reads of named records on this shard's replicas. */
 public final class RecordExecutor {
@@ -86,38 +88,49 @@ public final class RecordExecutor {
         });
   }
 
-  public void readRecords(ReplicaRequest.ReadRecords request, Consumer<ReplicaReply> callback) {
-    request.keys().forEach(this::prefetchRecord);
-    if (request.epoch() == ReplicaRequest.ReadRecords.NOW) {
-      readBatcher.read(
-          getPartitions(request.keys()), callback, replicas -> render(request, replicas::get));
-      return;
+  public ReplicaReply holdWrites(ReplicaRequest.HoldWrites request) {
+    WriteHolds holds = findWriteHolds(request.partition());
+    if (holds == null) {
+      return createNotLeader(request.partition());
     }
-    Partition replica = partitions.get(request.keys().getFirst().partition());
-    if (replica == null) {
-      callback.accept(new ReplicaReply.NotLeader(-1));
-      return;
-    }
-    replica.runAtEndOfEpoch(
-        request.epoch(),
-        isAtEnd ->
-            callback.accept(
-                isAtEnd
-                    ? render(request, _ -> replica)
-                    : new ReplicaReply.NotLeader(replica.getLeaderNode())));
+    holds.addHold(request.holdId(), request.keys());
+    return new ReplicaReply.WritesHeld();
   }
 
-  private void prefetchRecord(PartitionKey key) {
-    Partition replica = partitions.get(key.partition());
-    if (replica != null) {
-      replica.prefetchRecord(key.key());
+  public void readRecords(ReplicaRequest.ReadRecords request, Consumer<ReplicaReply> callback) {
+    readBatcher.readKeys(
+        request.keys(),
+        reply -> callback.accept(releaseHold(request, reply)),
+        replicas -> render(request, replicas::get));
+  }
+
+  /** Returns {@code reply}, or a refusal if the request's hold ended before the read. */
+  private ReplicaReply releaseHold(ReplicaRequest.ReadRecords request, ReplicaReply reply) {
+    if (request.holdId() == ReplicaRequest.ReadRecords.NO_HOLD || request.keys().isEmpty()) {
+      return reply;
     }
+    int partition = request.keys().getFirst().partition();
+    WriteHolds holds = findWriteHolds(partition);
+    return holds != null && holds.releaseHold(request.holdId())
+        ? reply
+        : createNotLeader(partition);
+  }
+
+  private @Nullable WriteHolds findWriteHolds(int partition) {
+    Partition replica = partitions.get(partition);
+    return replica == null ? null : replica.findWriteHolds();
+  }
+
+  private ReplicaReply createNotLeader(int partition) {
+    Partition replica = partitions.get(partition);
+    return new ReplicaReply.NotLeader(replica == null ? -1 : replica.getLeaderNode());
   }
 
   private ReplicaReply render(ReplicaRequest.ReadRecords request, IntFunction<Partition> replicas) {
     List<StampedRecord> records = new ArrayList<>(request.keys().size());
     Projection projection = Projection.of(request.fields());
     long storedBytes = 0;
+    VersionVector version = VersionVector.EMPTY;
     long sizeBytes = 0;
     for (PartitionKey key : request.keys()) {
       Partition replica = replicas.apply(key.partition());
@@ -132,17 +145,18 @@ public final class RecordExecutor {
       }
       RecordData data = renderer.render(replica, key.key(), record, projection);
       records.add(new StampedRecord(data, RecordStamp.of(replica, record)));
+      version = version.max(replica.getVersion());
       sizeBytes += ReplicaReply.estimateRowBytes(data);
       if (sizeBytes > limits.maxResponseBytes()) {
         return new ReplicaReply.Failed(limits.createTooLargeFailure());
       }
     }
-    return new ReplicaReply.Records(records);
+    return new ReplicaReply.Records(records, version);
   }
 
   public void checkRecords(ReplicaRequest.CheckRecords request, Consumer<ReplicaReply> callback) {
-    readBatcher.read(
-        getPartitions(request.keys()),
+    readBatcher.readKeys(
+        request.keys(),
         callback,
         replicas -> new ReplicaReply.Checked(areUnchanged(request, replicas)));
   }

@@ -54,7 +54,8 @@ public interface ReplicaReply {
       case 40 -> new TimedOut(CallCodecs.readPartitions(reader));
       case 6 -> new Written(reader.readBytes());
       case 7 -> new Found(RecordData.decode(reader));
-      case 8 -> new Records(reader.readList(StampedRecord::decode));
+      case 8 -> new Records(reader.readList(StampedRecord::decode), VersionVector.decode(reader));
+      case 39 -> new WritesHeld();
       case 9 -> new Checked(reader.readBoolean());
       case 10 -> new Page(reader.readList(Row::decode), reader.readNullable(IndexHit::decode));
       case 11 -> Counts.decodeFields(reader);
@@ -185,8 +186,12 @@ public interface ReplicaReply {
     }
   }
 
-  /** One element for each requested key, in order. */
-  record Records(List<StampedRecord> records) implements ReplicaReply {
+  /**
+   * The records of the requested keys, in their order.
+   *
+   * @param version the vector of the newest epoch that any of their partitions had reached
+   */
+  record Records(List<StampedRecord> records, VersionVector version) implements ReplicaReply {
     @Override
     public long getSizeBytes() {
       return records.stream().mapToLong(each -> estimateRowBytes(each.record())).sum();
@@ -194,7 +199,15 @@ public interface ReplicaReply {
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(8).writeList(records, StampedRecord::encode);
+      version.encode(writer.writeByte(8).writeList(records, StampedRecord::encode));
+    }
+  }
+
+  /** The leader has started the hold. */
+  record WritesHeld() implements ReplicaReply {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(39);
     }
   }
 

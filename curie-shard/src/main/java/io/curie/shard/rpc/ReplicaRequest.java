@@ -29,7 +29,7 @@ public sealed interface ReplicaRequest {
           new ReadRecords(
               reader.readList(PartitionKey::decode),
               CallCodecs.readFields(reader),
-              reader.readVarLong());
+              reader.readLong());
       case 3 ->
           new CheckRecords(
               reader.readList(PartitionKey::decode), reader.readList(RecordStamp::decode));
@@ -59,6 +59,9 @@ public sealed interface ReplicaRequest {
               CallCodecs.readPartitions(reader),
               reader.readLong(),
               reader.readNullable(ReadTerms.Scan::decode));
+      case 19 ->
+          new HoldWrites(
+              reader.readVarInt(), reader.readList(RecordKey::decode), reader.readLong());
       case 20 ->
           new ReadBackupPage(
               reader.readVarInt(),
@@ -102,20 +105,32 @@ public sealed interface ReplicaRequest {
     }
   }
 
+  /** Asks the leader to defer later writes to {@code keys}; {@link ReplicaReply.WritesHeld}. */
+  record HoldWrites(int partition, List<RecordKey> keys, long holdId) implements ReplicaRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer
+          .writeByte(19)
+          .writeVarInt(partition)
+          .writeList(keys, RecordKey::encode)
+          .writeLong(holdId);
+    }
+  }
+
   /**
    * Reads several records; {@link ReplicaReply.Records}.
    *
-   * @param epoch {@link #NOW}, or a future epoch at whose end the leader of the keys' one partition
-   *     is to read them
+   * @param holdId {@link #NO_HOLD}, or a hold in the keys' one partition, which the read requires
+   *     and releases
    */
-  record ReadRecords(List<PartitionKey> keys, @Nullable List<FieldPath> fields, long epoch)
+  record ReadRecords(List<PartitionKey> keys, @Nullable List<FieldPath> fields, long holdId)
       implements ReplicaRequest {
-    public static final long NOW = 0;
+    public static final long NO_HOLD = 0;
 
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(2).writeList(keys, PartitionKey::encode);
-      CallCodecs.writeFields(fields, writer).writeVarLong(epoch);
+      CallCodecs.writeFields(fields, writer).writeLong(holdId);
     }
   }
 

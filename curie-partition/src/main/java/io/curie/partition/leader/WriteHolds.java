@@ -1,0 +1,75 @@
+package io.curie.partition.leader;
+
+import io.curie.crdt.RecordKey;
+import io.curie.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Defers the writes to keys that multi-gets are about to read. A write waits only for the holds
+ * that exist when it arrives, and a hold waits for nothing, so there is no starvation and no
+ * deadlock.
+ */
+public final class WriteHolds {
+  /** Ends the hold of a reader that has failed. A reader that is merely slow has to retry. */
+  private static final Duration TIMEOUT = Duration.ofMillis(400);
+
+  private record Hold(Set<RecordKey> keys, List<DeferredWrite> writes) {}
+
+  private static final class DeferredWrite {
+    final Runnable action;
+    int holdCount;
+
+    DeferredWrite(Runnable action) {
+      this.action = action;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Map<Long, Hold> holds = new LinkedHashMap<>();
+
+  public WriteHolds(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  public void addHold(long holdId, List<RecordKey> keys) {
+    holds.putIfAbsent(holdId, new Hold(Set.copyOf(keys), new ArrayList<>()));
+    scheduler.schedule(TIMEOUT, () -> releaseHold(holdId));
+  }
+
+  /** Returns whether the hold had lasted until this call. */
+  public boolean releaseHold(long holdId) {
+    Hold hold = holds.remove(holdId);
+    if (hold == null) {
+      return false;
+    }
+    for (DeferredWrite write : hold.writes()) {
+      if (--write.holdCount == 0) {
+        write.action.run();
+      }
+    }
+    return true;
+  }
+
+  void releaseAll() {
+    List.copyOf(holds.keySet()).forEach(this::releaseHold);
+  }
+
+  /** Runs {@code action} when the present holds on {@code key} have ended, possibly at once. */
+  public void runAfterHolds(RecordKey key, Runnable action) {
+    var write = new DeferredWrite(action);
+    for (Hold hold : holds.values()) {
+      if (hold.keys().contains(key)) {
+        hold.writes().add(write);
+        write.holdCount++;
+      }
+    }
+    if (write.holdCount == 0) {
+      action.run();
+    }
+  }
+}
