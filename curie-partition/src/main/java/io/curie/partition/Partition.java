@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * becomes newer, unless {@link #isIntact} turns false.
  */
 public interface Partition {
+  /** Makes {@link #awaitEpoch} wait for {@link Freshness#CURRENT}. */
+  long CURRENT_EPOCH = Long.MAX_VALUE;
+
   boolean isLeader();
 
   /** Returns the leader's node id, or -1 if it is unknown. */
@@ -34,13 +37,25 @@ public interface Partition {
   void write(WriteCommand command, Consumer<WriteResult> callback);
 
   /**
-   * Waits until this replica, leader or follower, holds everything that was visible in the site
-   * before this call.
+   * Waits until this replica, leader or follower, holds every change to {@code key} that was
+   * visible in the site before this call.
    *
-   * @param key the key to be read, or null for all keys
    * @param callback receives false if the replica cannot serve now
    */
-  void awaitReadable(@Nullable RecordKey key, Consumer<Boolean> callback);
+  void awaitReadable(RecordKey key, Consumer<Boolean> callback);
+
+  /**
+   * Waits until all records and postings of this replica reflect the local writes that were visible
+   * before this call, and the admissions up to {@code minEpoch}.
+   *
+   * @param minEpoch a published epoch, or {@link #CURRENT_EPOCH}
+   */
+  void awaitEpoch(long minEpoch, Consumer<Freshness> callback);
+
+  /**
+   * Returns false only if no remote change to {@code key} is staged, or admitted but not merged.
+   */
+  boolean mayHavePendingChange(RecordKey key);
 
   /** Returns the holds of the current leadership, or null if this replica does not lead. */
   @Nullable WriteHolds findWriteHolds();

@@ -270,14 +270,25 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
-  public void awaitReadable(@Nullable RecordKey key, Consumer<Boolean> callback) {
-    if (leader != null && key != null) {
+  public void awaitReadable(RecordKey key, Consumer<Boolean> callback) {
+    if (leader != null) {
       leader.recordRead();
     }
-    if (key != null) {
-      prefetchRecord(key);
-    }
-    readGate.await(key, key == null ? callback : measureDelay(callback));
+    prefetchRecord(key);
+    readGate.await(
+        key,
+        CURRENT_EPOCH,
+        measureDelay(freshness -> callback.accept(freshness == Freshness.CURRENT)));
+  }
+
+  @Override
+  public void awaitEpoch(long minEpoch, Consumer<Freshness> callback) {
+    readGate.await(null, minEpoch, callback);
+  }
+
+  @Override
+  public boolean mayHavePendingChange(RecordKey key) {
+    return state.mayHavePendingChange(key);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.curie.control.api.Epoch;
 import io.curie.crdt.RecordKey;
 import io.curie.multiraft.BarrierListener;
 import io.curie.multiraft.Group;
+import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.state.PartitionView;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadGate {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record WaitingRead(Epoch epoch, long deadlineNanos, Consumer<Boolean> callback) {}
+  private record WaitingRead(Epoch epoch, long deadlineNanos, Consumer<Freshness> callback) {}
 
   private final ShardServices services;
   private final Group<?> group;
@@ -36,11 +37,11 @@ final class ReadGate {
     this.state = state;
   }
 
-  /** See {@link Partition#awaitReadable}. */
-  void await(@Nullable RecordKey key, Consumer<Boolean> callback) {
-    var read = new Read(key, callback);
+  /** See {@link Partition#awaitEpoch}. A null {@code key} stands for all keys. */
+  void await(@Nullable RecordKey key, long minEpoch, Consumer<Freshness> callback) {
+    var read = new Read(key, minEpoch, callback);
     group.awaitReadBarrier(read);
-    if (!isClosed && state.mayHaveStagedChange(key)) {
+    if (!isClosed && minEpoch == Partition.CURRENT_EPOCH && state.mayHaveStagedChange(key)) {
       read.requestEpoch();
     }
   }
@@ -59,7 +60,10 @@ final class ReadGate {
       if (!isReadable && !isClosed && nowNanos < read.deadlineNanos()) {
         return;
       }
-      waitingReads.remove().callback().accept(isReadable);
+      waitingReads
+          .remove()
+          .callback()
+          .accept(isReadable ? Freshness.CURRENT : Freshness.UNREADABLE);
     }
   }
 
@@ -74,14 +78,31 @@ final class ReadGate {
         || (epoch.number() > previousEpochNumber && state.hasUnfinishedCommand());
   }
 
-  private void awaitAdvance(@Nullable Epoch epoch, Consumer<Boolean> callback) {
+  /**
+   * Returns whether all admissions up to {@code minEpoch} are merged, and no later one can be that
+   * of a catch-up.
+   */
+  private boolean includesEpoch(long minEpoch) {
+    if (minEpoch == Partition.CURRENT_EPOCH
+        || state.getRows().getPhase() == StagedRows.Phase.STAGED) {
+      return false;
+    }
+    if (state.hasUnfinishedCommand()) {
+      return previousEpochNumber >= minEpoch;
+    }
+    Epoch latest = services.epochs().getLatestEpoch();
+    return state.getEpochNumber() >= minEpoch
+        || (latest != null && latest.number() >= minEpoch && !state.isChangedBy(latest));
+  }
+
+  private void awaitAdvance(@Nullable Epoch epoch, Consumer<Freshness> callback) {
     if (epoch == null || isClosed) {
-      callback.accept(false);
+      callback.accept(Freshness.UNREADABLE);
     } else if (isBehind(epoch)) {
       long deadlineNanos = services.environment().clock().getMonotonicNanos() + TIMEOUT_NANOS;
       waitingReads.add(new WaitingRead(epoch, deadlineNanos, callback));
     } else {
-      callback.accept(true);
+      callback.accept(Freshness.CURRENT);
     }
   }
 
@@ -91,14 +112,16 @@ final class ReadGate {
    */
   private final class Read implements BarrierListener {
     private final @Nullable RecordKey key;
-    private final Consumer<Boolean> callback;
+    private final long minEpoch;
+    private final Consumer<Freshness> callback;
     private boolean isEpochRequested;
     private boolean hasEpochResult;
     private boolean isAwaitingEpoch;
     private @Nullable Epoch epoch;
 
-    Read(@Nullable RecordKey key, Consumer<Boolean> callback) {
+    Read(@Nullable RecordKey key, long minEpoch, Consumer<Freshness> callback) {
       this.key = key;
+      this.minEpoch = minEpoch;
       this.callback = callback;
     }
 
@@ -112,7 +135,9 @@ final class ReadGate {
     @Override
     public void onReady() {
       if (isClosed || !state.mayHaveStagedChange(key)) {
-        callback.accept(!isClosed);
+        callback.accept(isClosed ? Freshness.UNREADABLE : Freshness.CURRENT);
+      } else if (includesEpoch(minEpoch)) {
+        callback.accept(Freshness.RECENT);
       } else if (hasEpochResult) {
         awaitAdvance(epoch, callback);
       } else {
@@ -123,7 +148,7 @@ final class ReadGate {
 
     @Override
     public void onFailed() {
-      callback.accept(false);
+      callback.accept(Freshness.UNREADABLE);
     }
 
     private void onEpoch(@Nullable Epoch result) {

@@ -4,6 +4,7 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.Freshness;
 import io.curie.partition.Partition;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.WriteCommand;
@@ -119,6 +120,18 @@ final class FakeGroup {
       } else {
         site.runAfterLatency(() -> callback.accept(isIntact()));
       }
+    }
+
+    @Override
+    public void awaitEpoch(long minEpoch, Consumer<Freshness> callback) {
+      awaitReadable(
+          null,
+          isReadable -> callback.accept(isReadable ? Freshness.CURRENT : Freshness.UNREADABLE));
+    }
+
+    @Override
+    public boolean mayHavePendingChange(RecordKey key) {
+      return false;
     }
 
     @Override

@@ -229,6 +229,10 @@ public final class PartitionState implements PartitionView {
         || (key == null ? deltas.hasUnapplied() : deltas.mayHaveStaged(key));
   }
 
+  public boolean mayHavePendingChange(RecordKey key) {
+    return mayHaveStagedChange(key) || admittedDeltas.contains(key);
+  }
+
   @Override
   public boolean holdsOnlyErasure(RecordKey key) {
     return records.get(partition, key).isErased()

@@ -1,5 +1,6 @@
 package io.curie.shard.query;
 
+import io.curie.partition.Partition;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Response.Failure;
 import io.curie.records.HitOrder;
@@ -31,7 +32,16 @@ import org.jspecify.annotations.Nullable;
 final class PageRead {
   /** What to read. Rows have the {@code fields} of their records if {@code includesRecords}. */
   record Parameters(
-      PageSource source, int limit, boolean includesRecords, @Nullable List<FieldPath> fields) {}
+      PageSource source,
+      int limit,
+      boolean includesRecords,
+      @Nullable List<FieldPath> fields,
+      long minEpoch) {
+    Parameters(
+        PageSource source, int limit, boolean includesRecords, @Nullable List<FieldPath> fields) {
+      this(source, limit, includesRecords, fields, Partition.CURRENT_EPOCH);
+    }
+  }
 
   /**
    * A page, which is short only at the end or at the size limit of a response.
@@ -105,7 +115,8 @@ final class PageRead {
                 after,
                 getPartRowCount(rowCount, subset),
                 parameters.includesRecords(),
-                parameters.fields()),
+                parameters.fields(),
+                parameters.minEpoch()),
         this::mergeParts,
         onFailure);
   }

@@ -11,12 +11,12 @@ import io.curie.protocol.Response;
 import io.curie.records.HitOrder;
 import io.curie.records.IndexDefinition;
 import io.curie.runtime.ClusterConfig;
+import io.curie.shard.query.QueryEpochs.Bound;
 import io.curie.shard.replica.Tokens;
 import io.curie.shard.routing.TermRouter;
 import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.ReplicaReply;
-import io.curie.shard.rpc.ReplicaReply.Route;
 import io.curie.shard.rpc.ReplicaReply.Row;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.SiteClient;
@@ -43,7 +43,7 @@ public final class QueryService {
   }
 
   private final SiteClient siteClient;
-  private final EpochService epochs;
+  private final QueryEpochs epochs;
   private final Tokens tokens;
   private final SiteCounter counter;
   private final TermRouter router;
@@ -53,7 +53,7 @@ public final class QueryService {
   public QueryService(
       SiteClient siteClient, EpochService epochs, Tokens tokens, SiteCounter counter) {
     this.siteClient = siteClient;
-    this.epochs = epochs;
+    this.epochs = new QueryEpochs(siteClient, epochs);
     this.tokens = tokens;
     this.counter = counter;
     router = new TermRouter(siteClient);
@@ -65,19 +65,33 @@ public final class QueryService {
       boolean allowsStaleness,
       Consumer<Response> callback) {
     request.where().resolve(index.fields());
+    Bound bound = epochs.selectBound(allowsStaleness);
     if (request.cursor() == null
         && allowsStaleness
         && isLargeSite()
         && router.isSelective(index, request.where())) {
       router.findRoute(
-          index, request.where(), route -> readMatches(index, request, route, callback), callback);
+          index,
+          request.where(),
+          route ->
+              readMatches(
+                  index,
+                  request,
+                  route.partitions(),
+                  bound.limitAsOf(route.asOfMillis()),
+                  callback),
+          callback);
     } else {
-      readMatches(index, request, createFullRoute(), callback);
+      readMatches(index, request, siteClient.getAllPartitions(), bound, callback);
     }
   }
 
   private void readMatches(
-      IndexDefinition index, Request.Query request, Route route, Consumer<Response> callback) {
+      IndexDefinition index,
+      Request.Query request,
+      BitSet partitions,
+      Bound bound,
+      Consumer<Response> callback) {
     HitOrder order =
         switch (request.order()) {
           case ANY -> HitOrder.UNORDERED;
@@ -87,8 +101,9 @@ public final class QueryService {
     boolean includesRecords = request.fields() != null;
     var source = new PageSource.Matches(index, request.where(), order);
     readPage(
-        new PageRead.Parameters(source, request.limit(), includesRecords, request.fields()),
-        openCursor(source, request.cursor(), route.partitions()),
+        new PageRead.Parameters(
+            source, request.limit(), includesRecords, request.fields(), bound.minEpoch()),
+        openCursor(source, request.cursor(), partitions),
         callback,
         (page, cursor) -> {
           if (cursor != null && page.rows().size() < request.limit()) {
@@ -104,7 +119,7 @@ public final class QueryService {
               includesRecords ? getRecords(page) : null,
               cursor,
               /* indexing= */ false,
-              nameSites(route.asOfMillis()));
+              nameSites(bound.asOfMillis()));
         });
   }
 
@@ -144,11 +159,17 @@ public final class QueryService {
     }
     var query = new CountQuery(index, request.where(), groupFieldIndex);
     Consumer<ReplicaReply> onReply = reply -> callback.accept(createResponse(query, reply));
+    Bound bound = epochs.selectBound(allowsStaleness);
     if (!allowsStaleness || !isLargeSite()) {
-      counter.count(query, createFullRoute(), onReply);
+      counter.count(query, siteClient.getAllPartitions(), bound, onReply);
     } else if (router.isSelective(index, request.where())) {
       router.findRoute(
-          index, request.where(), route -> counter.count(query, route, onReply), callback);
+          index,
+          request.where(),
+          route ->
+              counter.count(
+                  query, route.partitions(), bound.limitAsOf(route.asOfMillis()), onReply),
+          callback);
     } else {
       counter.countShared(query, onReply);
     }
@@ -171,10 +192,6 @@ public final class QueryService {
 
   private boolean isLargeSite() {
     return siteClient.selector().getNodeCount() >= MIN_ROUTING_NODE_COUNT;
-  }
-
-  private Route createFullRoute() {
-    return new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis());
   }
 
   private void readPage(

@@ -7,10 +7,10 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Response.Failure;
 import io.curie.records.GroupCounts;
+import io.curie.shard.query.QueryEpochs.Bound;
 import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Counts;
-import io.curie.shard.rpc.ReplicaReply.Route;
 import io.curie.shard.rpc.ReplicaReply.SiteCounts;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
@@ -18,6 +18,7 @@ import io.curie.shard.rpc.Scatter;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -48,14 +49,14 @@ public final class SiteCounter {
 
   /** Adds each shard's counts on arrival, so that its size does not grow with the site. */
   private static final class Sum {
-    final Route route;
+    final List<Long> asOfMillis;
     final Reservation reservation;
     final Consumer<ReplicaReply> callback;
     GroupCounts groups = new GroupCounts();
     long total;
 
-    Sum(Route route, Reservation reservation, Consumer<ReplicaReply> callback) {
-      this.route = route;
+    Sum(List<Long> asOfMillis, Reservation reservation, Consumer<ReplicaReply> callback) {
+      this.asOfMillis = asOfMillis;
       this.reservation = reservation;
       this.callback = callback;
     }
@@ -71,7 +72,7 @@ public final class SiteCounter {
     }
 
     void complete() {
-      respond(new SiteCounts(Counts.of(total, groups.asMap()), route.asOfMillis(), 0));
+      respond(new SiteCounts(Counts.of(total, groups.asMap()), asOfMillis, 0));
     }
 
     void respond(ReplicaReply reply) {
@@ -92,14 +93,15 @@ public final class SiteCounter {
     this.epochs = epochs;
   }
 
-  /** Counts in the partitions of {@code route}; calls back with {@link SiteCounts} or a failure. */
-  void count(CountQuery query, Route route, Consumer<ReplicaReply> callback) {
-    var sum = new Sum(route, siteClient.replies().createBoundedReservation(), callback);
+  /** Counts in {@code partitions}; calls back with {@link SiteCounts} or a failure. */
+  void count(CountQuery query, BitSet partitions, Bound bound, Consumer<ReplicaReply> callback) {
+    var sum =
+        new Sum(bound.asOfMillis(), siteClient.replies().createBoundedReservation(), callback);
     Scatter.consume(
         siteClient,
-        route.partitions(),
+        partitions,
         Counts.class,
-        subset -> new ReplicaRequest.CountMatches(subset, query),
+        subset -> new ReplicaRequest.CountMatches(subset, query, bound.minEpoch()),
         part -> sum.add(part.reply()),
         sum::complete,
         failure -> sum.respond(new ReplicaReply.Failed(failure)));
@@ -149,7 +151,8 @@ public final class SiteCounter {
     putEntry(key, entry);
     count(
         query,
-        new Route(siteClient.getAllPartitions(), epochs.getAsOfMillis()),
+        siteClient.getAllPartitions(),
+        Bound.createCurrent(epochs),
         reply -> {
           entries.remove(key, entry);
           ReplicaReply result = reply;

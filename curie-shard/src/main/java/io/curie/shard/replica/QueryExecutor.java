@@ -27,6 +27,7 @@ import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Row;
 import io.curie.shard.rpc.ReplicaRequest.CountMatches;
+import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import io.curie.shard.rpc.ReplicaRequest.ReadPage;
 import io.curie.shard.rpc.ReplyBudget;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
@@ -34,6 +35,7 @@ import io.curie.shard.rpc.ReplyLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +88,7 @@ public final class QueryExecutor {
               source.index(),
               source.where(),
               partitions,
+              request.minEpoch(),
               callback,
               replicas -> new MatchSlice(request, source, replicas, callback).start());
       case PageSource.AllRecords(String table) ->
@@ -103,6 +106,7 @@ public final class QueryExecutor {
         query.index(),
         query.where(),
         request.partitions(),
+        request.minEpoch(),
         callback,
         replicas -> {
           IndexCount count =
@@ -158,6 +162,7 @@ public final class QueryExecutor {
       IndexDefinition index,
       Where where,
       BitSet partitions,
+      long minEpoch,
       Consumer<ReplicaReply> callback,
       Consumer<Replicas> action) {
     indexes.prefetch(index, where);
@@ -174,13 +179,13 @@ public final class QueryExecutor {
           }
         };
     if (isDefined(index)) {
-      readBatcher.await(partitions, callback, checkedAction);
+      readBatcher.await(partitions, minEpoch, callback, checkedAction);
       return;
     }
     catalogs.refresh(
         isCurrent -> {
           if (isCurrent) {
-            readBatcher.await(partitions, callback, checkedAction);
+            readBatcher.await(partitions, minEpoch, callback, checkedAction);
           } else {
             callback.accept(new ReplicaReply.Unreadable(partitions));
           }
@@ -321,27 +326,52 @@ public final class QueryExecutor {
       IndexQuery query = indexes.createQuery(source.index(), source.where(), request.partitions());
       IndexPage page =
           query.startPage(source.order(), request.after(), Math.min(request.limit(), maxLimit));
-      runSteps(
-          page,
-          callback,
-          isDelayed -> {
-            if (!request.includesRecords()) {
-              page.getHits().forEach(hit -> rows.add(new Row(hit, null)));
-              callback.accept(finish(page.getEnd()));
-            } else if (isDelayed) {
-              // The records may have changed, and the replicas may be gone.
-              readBatcher.read(
-                  request.partitions(), callback, current -> readRecords(query, page, current));
-            } else {
-              callback.accept(readRecords(query, page, replicas));
-            }
-          });
+      runSteps(page, callback, isDelayed -> verifyHits(query, page, isDelayed));
     }
 
-    /** Adds the records of the hits that still match, until this slice is full. */
-    private ReplicaReply readRecords(IndexQuery query, IndexPage page, Replicas current) {
-      page.getHits().forEach(hit -> records.prefetch(hit.partition(), hit.key()));
+    /** A hit with a pending change is checked against its record, which is read as by a get. */
+    private void verifyHits(IndexQuery query, IndexPage page, boolean isDelayed) {
+      boolean includesRecords = request.includesRecords();
+      if (isDelayed && !includesRecords && !replicas.areCurrent(request.partitions())) {
+        // A change that was pending when its key was listed may have been merged since.
+        readBatcher.await(
+            request.partitions(),
+            callback,
+            current -> new MatchSlice(request, source, current, callback).start());
+        return;
+      }
+      List<IndexHit> uncertainHits =
+          page.getHits().stream()
+              .filter(hit -> replicas.mayBeStale(hit.partition(), hit.key()))
+              .toList();
+      if (includesRecords && (isDelayed || !uncertainHits.isEmpty())) {
+        // After a delay the records may have changed, and the replicas may be gone.
+        uncertainHits = page.getHits();
+      }
+      List<PartitionKey> awaitedKeys =
+          uncertainHits.stream().map(hit -> new PartitionKey(hit.partition(), hit.key())).toList();
+      if (awaitedKeys.isEmpty()) {
+        callback.accept(collectRows(query, page, Set.of(), replicas));
+      } else {
+        readBatcher.readKeys(
+            awaitedKeys,
+            callback,
+            current -> collectRows(query, page, Set.copyOf(awaitedKeys), current));
+      }
+    }
+
+    /** Adds the hits that still match, until this slice is full. */
+    private ReplicaReply collectRows(
+        IndexQuery query, IndexPage page, Set<PartitionKey> uncertainKeys, Replicas current) {
+      if (request.includesRecords()) {
+        page.getHits().forEach(hit -> records.prefetch(hit.partition(), hit.key()));
+      }
       for (IndexHit hit : page.getHits()) {
+        if (!request.includesRecords()
+            && !uncertainKeys.contains(new PartitionKey(hit.partition(), hit.key()))) {
+          rows.add(new Row(hit, null));
+          continue;
+        }
         CrdtRecord record = current.get(hit.partition()).getRecord(hit.key());
         if (query.getTermQuery().matches(record)) {
           add(hit, record, current);

@@ -1,5 +1,7 @@
 package io.curie.shard.replica;
 
+import io.curie.crdt.RecordKey;
+import io.curie.partition.Freshness;
 import io.curie.partition.Partition;
 import io.curie.runtime.Clock;
 import io.curie.runtime.Environment;
@@ -9,7 +11,9 @@ import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,6 +30,7 @@ public final class ReadBatcher {
   /** The local replicas that one barrier round has found readable. */
   public static final class Replicas {
     private final @Nullable Partition[] replicas;
+    private final BitSet recentPartitions = new BitSet();
 
     private Replicas(int partitionCount) {
       replicas = new Partition[partitionCount];
@@ -33,6 +38,16 @@ public final class ReadBatcher {
 
     public Partition get(int partition) {
       return Objects.requireNonNull(replicas[partition]);
+    }
+
+    /** Returns whether none of {@code partitions} is merely {@link Freshness#RECENT}. */
+    public boolean areCurrent(BitSet partitions) {
+      return !recentPartitions.intersects(partitions);
+    }
+
+    /** Returns whether the postings of {@code key} may lack a change that preceded the round. */
+    public boolean mayBeStale(int partition, RecordKey key) {
+      return recentPartitions.get(partition) && get(partition).mayHavePendingChange(key);
     }
 
     /** Returns those of {@code partitions} that cannot be read. */
@@ -58,17 +73,19 @@ public final class ReadBatcher {
     final Runnable finishTrigger = scheduler.createTrigger(this::finishReads);
     List<Read> reads = new ArrayList<>();
 
-    void start() {
+    void start(long minEpoch) {
       finishTrigger.run(); // A read of no partitions gets no barrier callback.
 
       for (int id = pending.nextSetBit(0); id >= 0; id = pending.nextSetBit(id + 1)) {
         int partition = id;
-        monitor.awaitReplica(partition, null, replica -> onBarrier(partition, replica));
+        monitor.awaitEpoch(
+            partition, minEpoch, (replica, freshness) -> onBarrier(partition, replica, freshness));
       }
     }
 
-    void onBarrier(int partition, @Nullable Partition replica) {
+    void onBarrier(int partition, @Nullable Partition replica, Freshness freshness) {
       replicas.replicas[partition] = replica;
+      replicas.recentPartitions.set(partition, freshness == Freshness.RECENT);
       pending.clear(partition);
       finishTrigger.run();
     }
@@ -155,7 +172,9 @@ public final class ReadBatcher {
   private final Clock clock;
   private final ReplicaMonitor monitor;
   private final int partitionCount;
-  private @Nullable Round nextRound;
+
+  /** The rounds that have not started, by their minimum epoch. */
+  private final Map<Long, Round> nextRounds = new HashMap<>();
 
   public ReadBatcher(Environment environment, ReplicaMonitor monitor) {
     this.monitor = monitor;
@@ -180,23 +199,31 @@ public final class ReadBatcher {
 
   /** Runs {@code action} in a later task, or else tells {@code callback} why it cannot run. */
   public void await(BitSet partitions, Consumer<ReplicaReply> callback, Consumer<Replicas> action) {
+    await(partitions, Partition.CURRENT_EPOCH, callback, action);
+  }
+
+  /** Like the other overload, but the replicas may lack the admissions after {@code minEpoch}. */
+  public void await(
+      BitSet partitions,
+      long minEpoch,
+      Consumer<ReplicaReply> callback,
+      Consumer<Replicas> action) {
     if (partitions.length() > partitionCount) {
       callback.accept(new ReplicaReply.Unreadable(partitions));
       return;
     }
-    Round round = nextRound;
-    if (round == null) {
-      round = new Round();
-      nextRound = round;
-      scheduler.defer(this::startRound);
-    }
+    Round round = nextRounds.computeIfAbsent(minEpoch, this::createRound);
     round.pending.or(partitions);
     round.reads.add(new Read(partitions, callback, action));
   }
 
-  private void startRound() {
-    Round round = Objects.requireNonNull(nextRound);
-    nextRound = null;
-    round.start();
+  private Round createRound(long minEpoch) {
+    var round = new Round();
+    scheduler.defer(
+        () -> {
+          nextRounds.remove(minEpoch);
+          round.start(minEpoch);
+        });
+    return round;
   }
 }

@@ -1,11 +1,13 @@
 package io.curie.shard.replica;
 
 import io.curie.crdt.RecordKey;
+import io.curie.partition.Freshness;
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
 import io.curie.runtime.Scheduler;
 import io.curie.shard.rpc.SiteClient;
 import java.util.BitSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,26 +27,45 @@ public final class ReplicaMonitor {
   }
 
   /**
-   * Calls back with the local replica of {@code partition} once it is readable, or else with null.
-   *
-   * @param key the key to be read, or null for all keys
+   * Calls back with the local replica of {@code partition} once {@code key} is readable, or else
+   * with null.
    */
-  public void awaitReplica(
-      int partition, @Nullable RecordKey key, Consumer<@Nullable Partition> callback) {
-    Partition replica = partitions.get(partition);
-    if (replica == null || failing.get(partition)) {
+  public void awaitReplica(int partition, RecordKey key, Consumer<@Nullable Partition> callback) {
+    Partition replica = findUsableReplica(partition);
+    if (replica == null) {
       callback.accept(null);
-      return;
+    } else {
+      replica.awaitReadable(
+          key, isReadable -> callback.accept(recordOutcome(partition, replica, isReadable)));
     }
-    replica.awaitReadable(
-        key,
-        isReadable -> {
-          if (!isReadable && !failing.get(partition)) {
-            failing.set(partition);
-            scheduleProbe(partition);
-          }
-          callback.accept(isReadable ? replica : null);
-        });
+  }
+
+  /** Like {@link #awaitReplica}, for {@link Partition#awaitEpoch}. */
+  public void awaitEpoch(
+      int partition, long minEpoch, BiConsumer<@Nullable Partition, Freshness> callback) {
+    Partition replica = findUsableReplica(partition);
+    if (replica == null) {
+      callback.accept(null, Freshness.UNREADABLE);
+    } else {
+      replica.awaitEpoch(
+          minEpoch,
+          freshness ->
+              callback.accept(
+                  recordOutcome(partition, replica, freshness != Freshness.UNREADABLE), freshness));
+    }
+  }
+
+  private @Nullable Partition findUsableReplica(int partition) {
+    return failing.get(partition) ? null : partitions.get(partition);
+  }
+
+  /** Returns {@code replica} if it is readable, and otherwise opens the circuit breaker. */
+  private @Nullable Partition recordOutcome(int partition, Partition replica, boolean isReadable) {
+    if (!isReadable && !failing.get(partition)) {
+      failing.set(partition);
+      scheduleProbe(partition);
+    }
+    return isReadable ? replica : null;
   }
 
   private void scheduleProbe(int partition) {

@@ -40,8 +40,11 @@ public sealed interface ReplicaRequest {
               reader.readNullable(IndexHit::decode),
               reader.readVarInt(),
               reader.readBoolean(),
-              CallCodecs.readFields(reader));
-      case 5 -> new CountMatches(CallCodecs.readPartitions(reader), CountQuery.decode(reader));
+              CallCodecs.readFields(reader),
+              reader.readVarLong());
+      case 5 ->
+          new CountMatches(
+              CallCodecs.readPartitions(reader), CountQuery.decode(reader), reader.readVarLong());
       case 6 ->
           new ReadChanges(
               CallCodecs.readPartitions(reader),
@@ -145,28 +148,35 @@ public sealed interface ReplicaRequest {
     }
   }
 
-  /** Lists up to {@code limit} hits that follow {@code after}; {@link ReplicaReply.Page}. */
+  /**
+   * Lists up to {@code limit} hits that follow {@code after}; {@link ReplicaReply.Page}.
+   *
+   * @param minEpoch see {@link io.curie.partition.Partition#awaitEpoch}
+   */
   record ReadPage(
       BitSet partitions,
       PageSource source,
       @Nullable IndexHit after,
       int limit,
       boolean includesRecords,
-      @Nullable List<FieldPath> fields)
+      @Nullable List<FieldPath> fields,
+      long minEpoch)
       implements ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
       source.encode(CallCodecs.writePartitions(partitions, writer.writeByte(4)));
       writer.writeNullable(after, IndexHit::encode).writeVarInt(limit);
-      CallCodecs.writeFields(fields, writer.writeBoolean(includesRecords));
+      CallCodecs.writeFields(fields, writer.writeBoolean(includesRecords)).writeVarLong(minEpoch);
     }
   }
 
   /** Counts in {@code partitions}; {@link ReplicaReply.Counts}. */
-  record CountMatches(BitSet partitions, CountQuery query) implements ReplicaRequest {
+  record CountMatches(BitSet partitions, CountQuery query, long minEpoch)
+      implements ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {
       query.encode(CallCodecs.writePartitions(partitions, writer.writeByte(5)));
+      writer.writeVarLong(minEpoch);
     }
   }
 

@@ -1,0 +1,82 @@
+package io.curie.shard.query;
+
+import io.curie.control.api.Epoch;
+import io.curie.control.api.EpochService;
+import io.curie.partition.Partition;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the epoch that a query must include: one that the replicas have very likely applied, and
+ * that was still current less than {@link SiteClient#MAX_STALENESS} ago. An announcement may be
+ * late, so only a read of the register proves the latter. Queries start such reads, but never wait
+ * for them.
+ */
+final class QueryEpochs {
+  private static final Duration REFRESH_INTERVAL = SiteClient.MAX_STALENESS.dividedBy(4);
+
+  /** The argument of {@link Partition#awaitEpoch}, and the times that an answer then includes. */
+  record Bound(long minEpoch, List<Long> asOfMillis) {
+    /**
+     * Returns this bound for an answer that also relies on information as of {@code otherMillis}.
+     */
+    Bound limitAsOf(List<Long> otherMillis) {
+      return new Bound(
+          minEpoch,
+          IntStream.range(0, Math.min(asOfMillis.size(), otherMillis.size()))
+              .mapToObj(site -> Math.min(asOfMillis.get(site), otherMillis.get(site)))
+              .toList());
+    }
+
+    static Bound createCurrent(EpochService epochs) {
+      return new Bound(Partition.CURRENT_EPOCH, epochs.getAsOfMillis());
+    }
+  }
+
+  private final SiteClient siteClient;
+  private final EpochService epochs;
+  private @Nullable Epoch latest;
+  private @Nullable Epoch required;
+  private long nextRefreshNanos = Long.MIN_VALUE;
+  private long expiryNanos = Long.MIN_VALUE;
+
+  QueryEpochs(SiteClient siteClient, EpochService epochs) {
+    this.siteClient = siteClient;
+    this.epochs = epochs;
+    epochs.addListener(
+        epoch -> {
+          requireEpoch(latest);
+          latest = epoch;
+        });
+  }
+
+  Bound selectBound(boolean allowsStaleness) {
+    if (allowsStaleness && siteClient.hasPassed(nextRefreshNanos)) {
+      startRefresh();
+    }
+    return allowsStaleness && required != null && !siteClient.hasPassed(expiryNanos)
+        ? new Bound(required.number(), required.asOfMillis())
+        : Bound.createCurrent(epochs);
+  }
+
+  private void startRefresh() {
+    nextRefreshNanos = siteClient.getDeadlineNanos(REFRESH_INTERVAL);
+    long newExpiryNanos = siteClient.getDeadlineNanos(SiteClient.MAX_STALENESS);
+    epochs.readCurrentEpoch(
+        epoch -> {
+          if (epoch != null) {
+            requireEpoch(epoch);
+            expiryNanos = newExpiryNanos;
+          }
+        });
+  }
+
+  private void requireEpoch(@Nullable Epoch epoch) {
+    if (epoch != null && (required == null || epoch.number() > required.number())) {
+      required = epoch;
+    }
+  }
+}
