@@ -58,7 +58,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   /** The leadership that the state machine was told about. */
   private @Nullable Leader leadership;
 
-  /** The class of the last applied entry while the state machine has work left for it. */
+  /** The class of the applied entry for which the state machine has work left. */
   private @Nullable WorkClass unfinishedClass;
 
   private long lostLeadershipCount;
@@ -112,21 +112,34 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   void applyEntries(BooleanSupplier hasTime) {
     while (hasUnappliedEntries()) {
       long startNanos = clock.getMonotonicNanos();
-      boolean isResumed = unfinishedClass != null;
-      WorkClass workClass = unfinishedClass != null ? unfinishedClass : applyNextEntry();
-      if (isResumed || getStateMachine().hasUnfinishedCommand()) {
-        getStateMachine().continueCommand(hasTime);
+      WorkClass workClass = unfinishedClass;
+      if (workClass == null || mayNextEntryOvertake()) {
+        workClass = applyNextEntry();
+        if (unfinishedClass == null && getStateMachine().hasUnfinishedCommand()) {
+          unfinishedClass = workClass;
+        }
+      } else {
+        getStateMachine().continueCommand(() -> hasNextEntry() && hasTime.getAsBoolean());
+        unfinishedClass = getStateMachine().hasUnfinishedCommand() ? workClass : null;
       }
-      unfinishedClass = getStateMachine().hasUnfinishedCommand() ? workClass : null;
       grantor.chargeEntry(getAppliedIndex(), workClass, clock.getMonotonicNanos() - startNanos);
-      if (isResumed) {
-        // Every slice may end inside an entry, so reads must also get their turn in between.
-        completeBarriers();
-      }
-      if (!hasTime.getAsBoolean()) {
+      // Work that delays no entry gives way to the other groups after each part.
+      if (!hasNextEntry() || !hasTime.getAsBoolean()) {
         break;
       }
     }
+  }
+
+  private boolean hasNextEntry() {
+    return stored.appliedIndex < raft.getCommitIndex();
+  }
+
+  private boolean mayNextEntryOvertake() {
+    if (!hasNextEntry()) {
+      return false;
+    }
+    Entry next = raft.getLog().getEntry(stored.appliedIndex + 1);
+    return next.type() == Entry.Type.COMMAND && getStateMachine().mayOvertake(next.data());
   }
 
   boolean hasUnappliedEntries() {
@@ -407,7 +420,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   private long getReadableIndex() {
-    return hasState() && !isRecovering() && unfinishedClass == null ? getAppliedIndex() : -1;
+    return hasState() && !isRecovering() ? getAppliedIndex() : -1;
   }
 
   private void appendCommand(

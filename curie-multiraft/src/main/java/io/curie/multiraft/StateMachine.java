@@ -22,10 +22,19 @@ public interface StateMachine<R> {
   R apply(byte[] command);
 
   /**
-   * Returns whether the last command has left work for {@link #continueCommand}. Meanwhile no
-   * command is applied, no read barrier completes, and the state is not saved.
+   * Returns whether the last command has left work for {@link #continueCommand}. Meanwhile the
+   * state is not saved, and only commands that {@link #mayOvertake} are applied. Read barriers do
+   * complete, so the state machine must account for that work in its reads.
    */
   default boolean hasUnfinishedCommand() {
+    return false;
+  }
+
+  /**
+   * Returns whether applying {@code command} before the rest of the unfinished one gives the same
+   * result and state as applying it afterward. Such a command leaves no work of its own.
+   */
+  default boolean mayOvertake(byte[] command) {
     return false;
   }
 

@@ -144,7 +144,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   public Optional<WriteResult> apply(byte[] bytes) {
     Command command = Command.fromBytes(bytes);
     isInReplacedSuffix |=
-        command instanceof Command.Advance(Epoch next)
+        command instanceof Command.Advance(Epoch next, _)
             && !group.hasState()
             && !state.canAdvanceTo(next);
     if (isInReplacedSuffix) {
@@ -186,9 +186,16 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
+  public boolean mayOvertake(byte[] command) {
+    return Command.isWriteOrStreamCommand(command) && state.mayMergeInAnyOrder();
+  }
+
+  @Override
   public void continueCommand(BooleanSupplier hasTime) {
     state.continueCommand(hasTime);
-    releaseReads.run();
+    if (!state.hasUnfinishedCommand()) {
+      releaseReads.run();
+    }
   }
 
   @Override

@@ -19,12 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class ReadGate {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record WaitingRead(Epoch epoch, long deadlineNanos, Consumer<Freshness> callback) {}
-
   private final ShardServices services;
   private final Group<?> group;
   private final PartitionView state;
-  private final Queue<WaitingRead> waitingReads = new ArrayDeque<>();
+  private final Queue<Read> waitingKeyReads = new ArrayDeque<>();
+  private final Queue<Read> waitingRangeReads = new ArrayDeque<>();
 
   /** The epoch before the last {@link Command.Advance}. */
   private long previousEpochNumber;
@@ -53,17 +52,18 @@ final class ReadGate {
 
   /** Completes the reads whose epoch the state has reached, or whose deadline has passed. */
   void releaseReads() {
-    long nowNanos = services.environment().clock().getMonotonicNanos();
-    while (!waitingReads.isEmpty()) {
-      WaitingRead read = waitingReads.element();
-      boolean isReadable = !isClosed && !isBehind(read.epoch());
-      if (!isReadable && !isClosed && nowNanos < read.deadlineNanos()) {
+    releaseReads(waitingKeyReads);
+    releaseReads(waitingRangeReads);
+  }
+
+  private void releaseReads(Queue<Read> reads) {
+    while (!reads.isEmpty()) {
+      Read read = reads.element();
+      boolean isReadable = !isClosed && !read.isBehind();
+      if (!isReadable && !isClosed && getNowNanos() < read.deadlineNanos) {
         return;
       }
-      waitingReads
-          .remove()
-          .callback()
-          .accept(isReadable ? Freshness.CURRENT : Freshness.UNREADABLE);
+      reads.remove().callback.accept(isReadable ? Freshness.CURRENT : Freshness.UNREADABLE);
     }
   }
 
@@ -71,11 +71,6 @@ final class ReadGate {
   void close() {
     isClosed = true;
     releaseReads();
-  }
-
-  private boolean isBehind(Epoch epoch) {
-    return state.isChangedBy(epoch)
-        || (epoch.number() > previousEpochNumber && state.hasUnfinishedCommand());
   }
 
   /**
@@ -95,15 +90,8 @@ final class ReadGate {
         || (latest != null && latest.number() >= minEpoch && !state.isChangedBy(latest));
   }
 
-  private void awaitAdvance(@Nullable Epoch epoch, Consumer<Freshness> callback) {
-    if (epoch == null || isClosed) {
-      callback.accept(Freshness.UNREADABLE);
-    } else if (isBehind(epoch)) {
-      long deadlineNanos = services.environment().clock().getMonotonicNanos() + TIMEOUT_NANOS;
-      waitingReads.add(new WaitingRead(epoch, deadlineNanos, callback));
-    } else {
-      callback.accept(Freshness.CURRENT);
-    }
+  private long getNowNanos() {
+    return services.environment().clock().getMonotonicNanos();
   }
 
   /**
@@ -115,9 +103,11 @@ final class ReadGate {
     private final long minEpoch;
     private final Consumer<Freshness> callback;
     private boolean isEpochRequested;
-    private boolean hasEpochResult;
+    private boolean hasEpochFailed;
     private boolean isAwaitingEpoch;
-    private @Nullable Epoch epoch;
+    private @Nullable Epoch currentEpoch;
+    private long requiredEpochNumber;
+    private long deadlineNanos;
 
     Read(@Nullable RecordKey key, long minEpoch, Consumer<Freshness> callback) {
       this.key = key;
@@ -134,16 +124,7 @@ final class ReadGate {
 
     @Override
     public void onReady() {
-      if (isClosed || !state.mayHaveStagedChange(key)) {
-        callback.accept(isClosed ? Freshness.UNREADABLE : Freshness.CURRENT);
-      } else if (includesEpoch(minEpoch)) {
-        callback.accept(Freshness.RECENT);
-      } else if (hasEpochResult) {
-        awaitAdvance(epoch, callback);
-      } else {
-        isAwaitingEpoch = true;
-        requestEpoch();
-      }
+      continueAfterBarrier();
     }
 
     @Override
@@ -152,11 +133,41 @@ final class ReadGate {
     }
 
     private void onEpoch(@Nullable Epoch result) {
-      hasEpochResult = true;
-      epoch = result;
-      if (isAwaitingEpoch) {
-        awaitAdvance(result, callback);
+      if (currentEpoch == null) {
+        hasEpochFailed = result == null;
+        currentEpoch = result;
       }
+      if (isAwaitingEpoch) {
+        continueAfterBarrier();
+      }
+    }
+
+    private void continueAfterBarrier() {
+      boolean needsEpoch = !isClosed && currentEpoch == null && state.mayHaveStagedChange(key);
+      requiredEpochNumber = currentEpoch == null ? state.getEpochNumber() : currentEpoch.number();
+      if (isClosed || (needsEpoch && hasEpochFailed)) {
+        callback.accept(Freshness.UNREADABLE);
+      } else if (!needsEpoch && !isBehind()) {
+        callback.accept(Freshness.CURRENT);
+      } else if (includesEpoch(minEpoch)) {
+        callback.accept(Freshness.RECENT);
+      } else if (needsEpoch) {
+        isAwaitingEpoch = true;
+        requestEpoch();
+      } else {
+        deadlineNanos = getNowNanos() + TIMEOUT_NANOS;
+        (key == null ? waitingRangeReads : waitingKeyReads).add(this);
+      }
+    }
+
+    /** The read of one key merges that key itself, if the order of merges is free. */
+    private boolean isBehind() {
+      return (currentEpoch != null
+              && state.mayHaveStagedChange(key)
+              && state.isChangedBy(currentEpoch))
+          || (state.hasUnfinishedCommand()
+              && requiredEpochNumber > previousEpochNumber
+              && (key == null || !state.mayMergeInAnyOrder()));
     }
   }
 }

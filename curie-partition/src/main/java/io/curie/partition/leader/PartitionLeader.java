@@ -242,7 +242,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
   private void proposeAdvance() {
     if (latestEpoch.number() > proposedEpoch) {
       proposedEpoch = latestEpoch.number();
-      propose(new Command.Advance(latestEpoch));
+      propose(new Command.Advance(latestEpoch, /* isVersion1= */ false));
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * The deltas of the admission in progress that are not merged yet. All deltas of one key are merged
@@ -38,7 +39,7 @@ final class AdmittedDeltas {
     return !isEmpty() && deltasByKey.containsKey(key);
   }
 
-  /** Merges one key, and further ones while {@code hasTime}. Every replica uses the same order. */
+  /** Merges one key, and further ones while {@code hasTime}. */
   void merge(BooleanSupplier hasTime) {
     for (boolean isFirst = true;
         !isEmpty() && (isFirst || hasTime.getAsBoolean());
@@ -46,6 +47,17 @@ final class AdmittedDeltas {
       Map.Entry<RecordKey, List<Delta>> first = deltasByKey.pollFirstEntry();
       first.getValue().forEach(delta -> merger.accept(first.getKey(), delta));
     }
+  }
+
+  void mergeKey(RecordKey key) {
+    List<Delta> deltas = isEmpty() ? null : deltasByKey.remove(key);
+    if (deltas != null) {
+      deltas.forEach(delta -> merger.accept(key, delta));
+    }
+  }
+
+  void forEachKey(Consumer<RecordKey> visitor) {
+    deltasByKey.keySet().forEach(visitor);
   }
 
   void mergeAll() {

@@ -22,8 +22,13 @@ public sealed interface Command {
   /** Evaluates a client's write. The timestamp only chooses which concurrent value is displayed. */
   record Write(WriteCommand write, long timestampMillis) implements Command {}
 
-  /** Moves the partition to {@code epoch}, through every admission and pin on the way. */
-  record Advance(Epoch epoch) implements Command {}
+  /**
+   * Moves the partition to {@code epoch}, through every admission and pin on the way.
+   *
+   * @param isVersion1 whether the change feed gets an entry per delta that changes its record, as
+   *     in format version 1, instead of one per admitted key
+   */
+  record Advance(Epoch epoch, boolean isVersion1) implements Command {}
 
   /** Stages deltas of another site's stream. */
   record StageDeltas(DeltaRun run) implements Command {}
@@ -83,7 +88,8 @@ public sealed interface Command {
         write.encode(writer.writeByte(0));
         writer.writeSignedVarLong(timestampMillis);
       }
-      case Advance(Epoch epoch) -> epoch.encode(writer.writeByte(1));
+      case Advance(Epoch epoch, boolean isVersion1) ->
+          epoch.encode(writer.writeByte(isVersion1 ? 1 : 10));
       case StageDeltas(DeltaRun run) -> run.encode(writer.writeByte(2));
       case StageRows(RowChunk chunk) -> chunk.encode(writer.writeByte(8));
       case StageVersion1Rows(RowChunk chunk) -> chunk.encode(writer.writeByte(3));
@@ -115,13 +121,18 @@ public sealed interface Command {
   /** Returns the class of the encoded command. */
   static WorkClass getWorkClass(byte[] bytes) {
     return switch (bytes[0]) {
-      case 1, 2 -> WorkClass.REMOTE_APPLY;
+      case 1, 2, 10 -> WorkClass.REMOTE_APPLY;
       case 3, 8, 9 -> WorkClass.CATCH_UP_RECEIVE;
       case 4 -> WorkClass.WRITE_BACK;
       case 6 -> WorkClass.CLEANUP;
       case 16 -> WorkClass.SCRUB;
       default -> WorkClass.LOG_APPLY;
     };
+  }
+
+  /** Returns whether the encoded command is a write, or only appends or drops deltas. */
+  static boolean isWriteOrStreamCommand(byte[] bytes) {
+    return bytes[0] == 0 || bytes[0] == 2 || bytes[0] == 5;
   }
 
   /** Returns the keys whose records the encoded command reads, now or at its admission. */
@@ -143,7 +154,7 @@ public sealed interface Command {
     var reader = new ByteReader(bytes);
     return switch (reader.readByte()) {
       case 0 -> new Write(WriteCommand.decode(reader), reader.readSignedVarLong());
-      case 1 -> new Advance(Epoch.decode(reader));
+      case 1 -> new Advance(Epoch.decode(reader), true);
       case 2 -> new StageDeltas(DeltaRun.decode(reader));
       case 3 -> new StageVersion1Rows(RowChunk.decode(reader));
       case 4 -> new ApplyRows(reader.readVarInt(), false);
@@ -154,6 +165,7 @@ public sealed interface Command {
       case 7 -> new RotateIdempotency();
       case 8 -> new StageRows(RowChunk.decode(reader));
       case 9 -> new ApplyRows(reader.readVarInt(), true);
+      case 10 -> new Advance(Epoch.decode(reader), false);
       case 16 ->
           new Scrub(reader.readLong(), reader.readVarInt(), reader.readNullable(RecordKey::decode));
       case 17 -> new Discard(reader.readVarInt());

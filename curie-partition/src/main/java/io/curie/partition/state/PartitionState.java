@@ -76,6 +76,7 @@ public final class PartitionState implements PartitionView {
   private @Nullable Epoch epoch;
 
   private long lastWriteEpoch;
+  private boolean isVersion1Admission;
 
   /**
    * The start of the last branch that may follow a rollback. No counter run continues across it.
@@ -143,12 +144,20 @@ public final class PartitionState implements PartitionView {
     admittedDeltas.merge(hasTime);
   }
 
-  /** Returns the record with all admitted changes, for which it may finish the last command. */
+  @Override
+  public boolean mayMergeInAnyOrder() {
+    StagedRows.Phase phase = rows.getPhase();
+    return !isVersion1Admission
+        && !rows.hasUnjoinedRows()
+        && (phase == StagedRows.Phase.IDLE || phase == StagedRows.Phase.APPLYING);
+  }
+
+  /** Returns the record with all admitted changes, which it merges if necessary. */
   public CrdtRecord getRecord(RecordKey key) {
-    // Only a read that passed the gate before the admission began can get here during it.
-    if (admittedDeltas.contains(key)) {
+    if (admittedDeltas.contains(key) && !mayMergeInAnyOrder()) {
       admittedDeltas.mergeAll();
     }
+    admittedDeltas.mergeKey(key);
     return rows.read(key);
   }
 
@@ -273,7 +282,10 @@ public final class PartitionState implements PartitionView {
       case Command.Write(WriteCommand write, long timestampMillis) -> {
         return applyWrite(write, timestampMillis);
       }
-      case Command.Advance(Epoch next) -> advance(next);
+      case Command.Advance(Epoch next, boolean isVersion1) -> {
+        isVersion1Admission = isVersion1;
+        advance(next);
+      }
       case Command.StartFeedBranch(long id) -> feedLineage.startBranch(feed.getPosition(), id);
       case Command.StartBranch start -> startBranch(start);
       case Command.StageDeltas(DeltaRun run) -> {
@@ -293,6 +305,7 @@ public final class PartitionState implements PartitionView {
   }
 
   private WriteResult applyWrite(WriteCommand write, long timestampMillis) {
+    admittedDeltas.mergeKey(write.key());
     WriteId id = write.id();
     OutcomeGroup outcomes = idempotency.openGroup(id.group());
     Outcome outcome = outcomes.find(id.slot());
@@ -350,7 +363,9 @@ public final class PartitionState implements PartitionView {
       return rejection;
     }
     if (!delta.isEmpty()) {
-      applyDelta(key, before, delta);
+      if (applyDelta(key, before, delta)) {
+        feed.append(key);
+      }
       deltas.appendLocal(new StreamEntry(current.number(), current.vector().getSum(), key, delta));
       lastWriteEpoch = current.number();
     }
@@ -386,7 +401,7 @@ public final class PartitionState implements PartitionView {
       rows.expect(id, listed == null ? 0 : listed.pinId());
     }
     newPins.stream().filter(pin -> pin.epoch() >= admittedEpoch).forEach(this::advanceToPin);
-    admittedDeltas.addAll(deltas.admit(next.vector()));
+    startAdmission(next.vector());
     if (!next.closedActors().equals(getClosedActors())
         && deltas.dropUnapplied(next.closedActors())) {
       // The dropped deltas may name an erased key.
@@ -428,12 +443,21 @@ public final class PartitionState implements PartitionView {
   }
 
   private void admitDeltas(VersionVector epochs) {
-    admittedDeltas.addAll(deltas.admit(epochs));
+    startAdmission(epochs);
     admittedDeltas.mergeAll();
   }
 
+  private void startAdmission(VersionVector epochs) {
+    admittedDeltas.addAll(deltas.admit(epochs));
+    if (!isVersion1Admission) {
+      admittedDeltas.forEachKey(feed::append);
+    }
+  }
+
   private void mergeDelta(RecordKey key, Delta delta) {
-    applyDelta(key, rows.readForUpdate(key), delta);
+    if (applyDelta(key, rows.readForUpdate(key), delta) && isVersion1Admission) {
+      feed.append(key);
+    }
   }
 
   private void pruneFloors(Command.PruneFloors prune) {
@@ -453,12 +477,11 @@ public final class PartitionState implements PartitionView {
     }
   }
 
-  private void applyDelta(RecordKey key, CrdtRecord before, Delta delta) {
+  /** Returns whether {@code delta} has changed the record. */
+  private boolean applyDelta(RecordKey key, CrdtRecord before, Delta delta) {
     CrdtRecord after = rows.applyDelta(key, before, delta);
     purgeIfErased(after);
-    if (!after.equals(before)) {
-      feed.append(key);
-    }
+    return !after.equals(before);
   }
 
   private final class RowEffects implements StagedRows.Listener {

@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Read access to a {@link PartitionState}. */
 public interface PartitionView {
-  /** Returns whether a part of the last {@link Command.Advance} must precede the next command. */
+  /** Returns whether a part of the last {@link Command.Advance} is not merged yet. */
   boolean hasUnfinishedCommand();
+
+  /**
+   * Returns whether replicas that merge the admitted keys in different orders reach the same state.
+   * While a catch-up is being prepared, a merge can append to the change feed.
+   */
+  boolean mayMergeInAnyOrder();
 
   DeltaLogView getDeltas();
 

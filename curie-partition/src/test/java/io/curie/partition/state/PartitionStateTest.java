@@ -31,7 +31,7 @@ final class PartitionStateTest implements PartitionState.Listener {
   void stageCatchUp() {
     Store store = new MemoryStorage().openStore(Runnable::run);
     state = new PartitionState(new RecordStore(store, 1 << 16), 0, 1, Tuning.DEFAULT, this);
-    state.apply(new Command.Advance(createEpoch(1, createCatchUp(CATCH_UP_ID, 0))));
+    state.apply(new Command.Advance(createEpoch(1, createCatchUp(CATCH_UP_ID, 0)), false));
     var end = new Position(0, null, false, true);
     state.apply(
         new Command.StageRows(
@@ -63,7 +63,8 @@ final class PartitionStateTest implements PartitionState.Listener {
     CatchUp admitted = createCatchUp(CATCH_UP_ID, 3);
 
     state.apply(
-        new Command.Advance(new Epoch(4, ACTOR, vector, pins, admitted, List.of(), List.of())));
+        new Command.Advance(
+            new Epoch(4, ACTOR, vector, pins, admitted, List.of(), List.of()), false));
 
     assertThat(phasesAtPins).containsExactly(Phase.STAGED, Phase.APPLYING);
   }
