@@ -15,6 +15,7 @@ import io.curie.control.coordinator.Coordinator;
 import io.curie.control.coordinator.CoordinatorClient;
 import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.control.coordinator.GrantTimer;
 import io.curie.control.coordinator.PeerUpdate;
 import io.curie.control.layout.Bootstrap;
 import io.curie.control.layout.LayoutMessage;
@@ -53,6 +54,7 @@ public final class ControlPlane implements EpochService {
   private final LocalDirectory directory;
   private final RegisterMember registerMember = new RegisterMember();
   private final RegisterClient registerClient;
+  private final GrantTimer grantTimer;
   private final CoordinatorClient coordinatorClient;
   private final AdminClient adminClient;
 
@@ -66,7 +68,9 @@ public final class ControlPlane implements EpochService {
     this.store = store;
     directory = new LocalDirectory(environment, this::findGroup);
     registerClient = new RegisterClient(environment, registerMember);
-    coordinatorClient = new CoordinatorClient(environment, directory);
+    grantTimer = new GrantTimer(environment.scheduler());
+    registerClient.addListener(grantTimer::learnEpoch);
+    coordinatorClient = new CoordinatorClient(environment, directory, grantTimer);
     adminClient = new AdminClient(environment, directory, registerClient, coordinatorClient);
     SiteLayout layout = ReplicaReconciler.readLayout(store);
     if (layout != null) {
@@ -139,6 +143,16 @@ public final class ControlPlane implements EpochService {
   @Override
   public void addListener(Consumer<Epoch> listener) {
     registerClient.addListener(listener);
+  }
+
+  @Override
+  public long getReleasedEpoch() {
+    return grantTimer.getReleasedEpoch();
+  }
+
+  @Override
+  public void addReleaseListener(Runnable listener) {
+    grantTimer.addListener(listener);
   }
 
   @Override

@@ -411,6 +411,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     return log.hasSpace();
   }
 
+  @Override
+  public long getReadTag() {
+    return leadership == null ? 0 : getStateMachine().getReadTag();
+  }
+
   private boolean startChange(Predicate<Leader> change) {
     boolean isStarted = leadership != null && change.test(leadership);
     if (isStarted) {

@@ -48,7 +48,7 @@ final class ReadBarriers {
   void complete(long appliedIndex) {
     for (int count = batches.size(); count > 0 && canComplete(appliedIndex); count--) {
       Batch batch = batches.remove();
-      notifyListeners(batch.listenerCount, isReady(batch, appliedIndex));
+      notifyListeners(batch, isReady(batch, appliedIndex));
     }
   }
 
@@ -57,10 +57,10 @@ final class ReadBarriers {
     batches.forEach(batch -> batch.ageTicks = TIMEOUT_TICKS + 1);
   }
 
-  private void notifyListeners(int listenerCount, boolean isReady) {
-    for (int index = 0; index < listenerCount; index++) {
+  private void notifyListeners(Batch batch, boolean isReady) {
+    for (int index = 0; index < batch.listenerCount; index++) {
       if (isReady) {
-        listeners.remove().onReady();
+        listeners.remove().onReady(batch.round.getTag());
       } else {
         listeners.remove().onFailed();
       }

@@ -53,6 +53,11 @@ public interface StateMachine<R> {
    */
   void saveState();
 
+  /** Returns what the leader tells each {@link BarrierListener}, on any replica; 0 is nothing. */
+  default long getReadTag() {
+    return 0;
+  }
+
   /** Returns the number of writes in the state, by the state machine's own count. */
   default long getSequence() {
     return 0;

@@ -123,7 +123,7 @@ final class TestCluster {
     var listener =
         new BarrierListener() {
           @Override
-          public void onReady() {
+          public void onReady(long readTag) {
             assertThat(node.stateMachines.get(groupId).getRowCount())
                 .as("rows that node %d reads in group %d", node.id, groupId)
                 .isGreaterThanOrEqualTo(committedCount);

@@ -90,6 +90,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     }
   }
 
+  void onEpochReleased() {
+    if (leader != null) {
+      leader.onEpochReleased();
+    }
+  }
+
   /** Returns false if this replica does not lead, and so ignores {@code message}. */
   boolean receive(Address sender, PartitionMessage message) {
     if (leader != null) {
@@ -207,6 +213,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   @Override
   public void saveState() {
     state.save();
+  }
+
+  /** Returns the epoch whose grant this replica holds, or 0. */
+  @Override
+  public long getReadTag() {
+    return leader == null ? 0 : leader.getGrantedEpoch();
   }
 
   @Override

@@ -50,6 +50,9 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   public void start() {
     services
         .epochs()
+        .addReleaseListener(() -> replicas.values().forEach(PartitionReplica::onEpochReleased));
+    services
+        .epochs()
         .addListener(epoch -> replicas.values().forEach(replica -> replica.learnEpoch(epoch)));
     services
         .environment()

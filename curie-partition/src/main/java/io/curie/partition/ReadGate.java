@@ -40,7 +40,10 @@ final class ReadGate {
   void await(@Nullable RecordKey key, long minEpoch, Consumer<Freshness> callback) {
     var read = new Read(key, minEpoch, callback);
     group.awaitReadBarrier(read);
-    if (!isClosed && minEpoch == Partition.CURRENT_EPOCH && state.mayHaveStagedChange(key)) {
+    if (!isClosed
+        && minEpoch == Partition.CURRENT_EPOCH
+        && state.mayHaveStagedChange(key)
+        && !isGrantLikely()) {
       read.requestEpoch();
     }
   }
@@ -90,13 +93,19 @@ final class ReadGate {
         || (latest != null && latest.number() >= minEpoch && !state.isChangedBy(latest));
   }
 
+  /** All shards release an epoch at about the same time. */
+  private boolean isGrantLikely() {
+    Epoch latest = services.epochs().getLatestEpoch();
+    return latest != null && latest.number() > services.epochs().getReleasedEpoch();
+  }
+
   private long getNowNanos() {
     return services.environment().clock().getMonotonicNanos();
   }
 
   /**
    * A read that waits for its barrier and, if a change to its key may be staged, for the current
-   * epoch. Both need only start after the read, so their round trips overlap where possible.
+   * epoch. The leader's grant names that epoch; without one, the register does.
    */
   private final class Read implements BarrierListener {
     private final @Nullable RecordKey key;
@@ -123,7 +132,11 @@ final class ReadGate {
     }
 
     @Override
-    public void onReady() {
+    public void onReady(long grantedEpoch) {
+      Epoch latest = services.epochs().getLatestEpoch();
+      if (grantedEpoch != 0 && latest != null && latest.number() >= grantedEpoch) {
+        currentEpoch = latest;
+      }
       continueAfterBarrier();
     }
 

@@ -78,7 +78,7 @@ final class Follower implements Role {
     if (local.hasDurableState()) {
       learnCommitIndex(reply.commitIndex());
     }
-    reads.confirm(reply.round(), reply.commitIndex());
+    reads.confirm(reply.round(), reply.commitIndex(), reply.tag());
   }
 
   @Override

@@ -147,7 +147,7 @@ public final class Leader implements Role {
     Membership membership = local.getMembership();
     if (membership.isMajority(local.node, node) && mayConfirmReads()) {
       // The follower accepts the reply only while it is in this term. The two are a majority.
-      sendReadIndex(node, request.round(), local.state.commitIndex);
+      sendReadIndex(node, request.round(), local.state.commitIndex, local.host.getReadTag());
     } else if (membership.isMember(node)) {
       forwardedReads.add(new ForwardedRead(node, request.round(), reads.joinNextRound()));
     }
@@ -269,22 +269,22 @@ public final class Leader implements Role {
   private void confirmReads() {
     if (!reads.isEmpty() && mayConfirmReads()) {
       long round = getQuorumValue(reads.getSentNumber(), voter -> voter.confirmedRound);
-      reads.confirm(round, local.state.commitIndex);
+      reads.confirm(round, local.state.commitIndex, local.host.getReadTag());
     }
   }
 
   private void answerForwardedReads() {
     for (ForwardedRead read; (read = forwardedReads.peek()) != null; forwardedReads.remove()) {
       if (read.round.isConfirmed()) {
-        sendReadIndex(read.node, read.requestRound, read.round.getIndex());
+        sendReadIndex(read.node, read.requestRound, read.round.getIndex(), read.round.getTag());
       } else if (!read.round.isFailed()) {
         return;
       }
     }
   }
 
-  private void sendReadIndex(int node, long round, long commitIndex) {
-    local.send(node, new ReadIndexReply(local.getTerm(), round, commitIndex));
+  private void sendReadIndex(int node, long round, long commitIndex, long tag) {
+    local.send(node, new ReadIndexReply(local.getTerm(), round, commitIndex, tag));
   }
 
   /** Returns the highest value that a majority of the voters has reached. */

@@ -12,4 +12,11 @@ public interface RaftHost {
 
   /** Returns whether the disk can take more commands. */
   boolean canStoreCommands();
+
+  /**
+   * Returns the nonnegative {@link ReadRound#getTag} of the reads that this leader confirms now.
+   */
+  default long getReadTag() {
+    return 0;
+  }
 }

@@ -72,7 +72,7 @@ public sealed interface RaftMessage {
   /** Asks the leader for the index that a follower must apply before it reads. */
   record ReadIndexRequest(long term, long round) implements RaftMessage {}
 
-  record ReadIndexReply(long term, long round, long commitIndex) implements RaftMessage {}
+  record ReadIndexReply(long term, long round, long commitIndex, long tag) implements RaftMessage {}
 
   @SuppressWarnings("EnumOrdinal")
   default void encode(ByteWriter writer) {
@@ -109,7 +109,11 @@ public sealed interface RaftMessage {
       case ReadProbeReply reply -> writer.writeByte(6).writeVarLong(reply.round);
       case ReadIndexRequest request -> writer.writeByte(7).writeVarLong(request.round);
       case ReadIndexReply reply ->
-          writer.writeByte(8).writeVarLong(reply.round).writeVarLong(reply.commitIndex);
+          writer
+              .writeByte(8)
+              .writeVarLong(reply.round)
+              .writeVarLong(reply.commitIndex)
+              .writeVarLong(reply.tag);
     }
   }
 
@@ -142,7 +146,9 @@ public sealed interface RaftMessage {
       case 5 -> new ReadProbe(term, reader.readVarLong());
       case 6 -> new ReadProbeReply(term, reader.readVarLong());
       case 7 -> new ReadIndexRequest(term, reader.readVarLong());
-      case 8 -> new ReadIndexReply(term, reader.readVarLong(), reader.readVarLong());
+      case 8 ->
+          new ReadIndexReply(
+              term, reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
       default -> throw new MalformedDataException("Raft message tag=" + tag + " is unknown");
     };
   }

@@ -12,6 +12,7 @@ public final class ReadRound {
   final long number;
   final long startTick;
   private long index = -1;
+  private long tag;
   private boolean isFailed;
 
   ReadRound(long number, long startTick) {
@@ -32,7 +33,13 @@ public final class ReadRound {
     return index;
   }
 
-  void confirm(long commitIndex) {
+  /** Once confirmed, returns a value that the leader's host supplied after the round began. */
+  public long getTag() {
+    return tag;
+  }
+
+  void confirm(long commitIndex, long leaderTag) {
+    tag = leaderTag;
     index = commitIndex;
   }
 

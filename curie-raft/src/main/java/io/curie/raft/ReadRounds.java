@@ -43,9 +43,9 @@ final class ReadRounds {
     return rounds.isEmpty();
   }
 
-  void confirm(long number, long commitIndex) {
+  void confirm(long number, long commitIndex, long tag) {
     while (number <= sentNumber && !rounds.isEmpty() && rounds.element().number <= number) {
-      rounds.remove().confirm(commitIndex);
+      rounds.remove().confirm(commitIndex, tag);
     }
   }
 

@@ -119,7 +119,7 @@ final class RaftTest implements RaftHost {
     receive(2, new ReadIndexRequest(2, 5));
 
     assertThat(getSent(2, ReadIndexReply.class))
-        .isEqualTo(isDurable ? List.of(new ReadIndexReply(2, 5, 1)) : List.of());
+        .isEqualTo(isDurable ? List.of(new ReadIndexReply(2, 5, 1, 0)) : List.of());
   }
 
   @ParameterizedTest(name = "skippedTermCount={0}")
@@ -137,7 +137,7 @@ final class RaftTest implements RaftHost {
     receive(2, new ReadIndexRequest(term, 5));
 
     assertThat(getSent(2, ReadIndexReply.class))
-        .isEqualTo(skippedTermCount == 0 ? List.of(new ReadIndexReply(term, 5, 0)) : List.of());
+        .isEqualTo(skippedTermCount == 0 ? List.of(new ReadIndexReply(term, 5, 0, 0)) : List.of());
   }
 
   @Test
@@ -162,7 +162,7 @@ final class RaftTest implements RaftHost {
     ReadRound round = raft.requestRead();
     raft.flush();
     receive(2, new VoteRequest(2, false, 0, 0));
-    receive(1, new ReadIndexReply(1, getSent(1, ReadIndexRequest.class).getLast().round(), 0));
+    receive(1, new ReadIndexReply(1, getSent(1, ReadIndexRequest.class).getLast().round(), 0, 0));
     assertThat(round.isConfirmed()).isFalse();
     assertThat(round.isFailed()).isTrue();
   }
@@ -257,7 +257,7 @@ final class RaftTest implements RaftHost {
             new ReadProbe(1, 2),
             new ReadProbeReply(1, 2),
             new ReadIndexRequest(1, 2),
-            new ReadIndexReply(1, 2, 3));
+            new ReadIndexReply(1, 2, 3, 4));
     for (RaftMessage message : messages) {
       var writer = new ByteWriter();
       message.encode(writer);

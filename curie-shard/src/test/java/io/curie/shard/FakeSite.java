@@ -257,6 +257,14 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   }
 
   @Override
+  public long getReleasedEpoch() {
+    return epochNumber;
+  }
+
+  @Override
+  public void addReleaseListener(Runnable listener) {}
+
+  @Override
   public void addListener(Consumer<Epoch> listener) {
     listeners.add(listener);
   }

@@ -26,6 +26,12 @@ public interface EpochService {
   /** Registers {@code listener} for each newer published epoch. Epochs may be skipped. */
   void addListener(Consumer<Epoch> listener);
 
+  /** Returns the last epoch whose grant the shard's leaders must no longer use. It only grows. */
+  long getReleasedEpoch();
+
+  /** Registers {@code listener} for each increase of {@link #getReleasedEpoch}. */
+  void addReleaseListener(Runnable listener);
+
   /** Sends {@code progress} to the coordinator. Leaders call it on change and every 250 ms. */
   void reportProgress(PartitionProgress progress);
 }

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param epoch the newest epoch that the leader had processed when it made this report; {@code
  *     catchUpSourceSite} counts only if this is at least the last catch-up's admitted epoch
+ * @param releasedEpoch no leader of the partition can use the grant of this or an earlier epoch
  * @param stagedEpochs per remote actor, the last epoch that is durably staged without a gap
  * @param hasWork whether unsealed writes or staged deltas wait for the next epoch
  * @param catchUpSourceSite -1, or a site that has deltas which no stream can supply
@@ -30,6 +31,7 @@ import java.util.List;
 public record PartitionProgress(
     int partition,
     long epoch,
+    long releasedEpoch,
     VersionVector stagedEpochs,
     boolean hasWork,
     int catchUpSourceSite,
@@ -47,12 +49,12 @@ public record PartitionProgress(
    * {@code stagedEpochs} exceeds the last applied epoch by more than this only if the epochs in
    * between hold few deltas.
    */
-  public static final int WINDOW_EPOCH_COUNT = 64;
+  public static final int WINDOW_EPOCH_COUNT = 16;
 
   private static final double FRACTION_SCALE = 10_000;
 
   public void encode(ByteWriter writer) {
-    writer.writeVarInt(partition).writeVarLong(epoch);
+    writer.writeVarInt(partition).writeVarLong(epoch).writeVarLong(releasedEpoch);
     stagedEpochs.encode(writer);
     writer.writeBoolean(hasWork).writeVarInt(catchUpSourceSite + 1);
     writer.writeBoolean(hasCatchUpState).writeVarLong(stagedPinId).writeVarLong(appliedCatchUpId);
@@ -65,6 +67,7 @@ public record PartitionProgress(
   public static PartitionProgress decode(ByteReader reader) {
     return new PartitionProgress(
         reader.readVarInt(),
+        reader.readVarLong(),
         reader.readVarLong(),
         VersionVector.decode(reader),
         reader.readBoolean(),

@@ -144,7 +144,7 @@ public final class ControlReplica implements StateMachine<Boolean> {
     group.awaitReadBarrier(
         new BarrierListener() {
           @Override
-          public void onReady() {
+          public void onReady(long readTag) {
             exportState();
             services.registerMember().setServing(!isClosed);
           }

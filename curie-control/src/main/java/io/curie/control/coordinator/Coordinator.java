@@ -38,6 +38,10 @@ public final class Coordinator {
   /** The next tick rounds this up to 1 s. */
   private static final long MAX_EPOCH_NANOS = Duration.ofMillis(975).toNanos();
 
+  /** A shard that missed the announcement would never release the epoch. */
+  private static final long ANNOUNCEMENT_RETRY_NANOS =
+      EpochPace.GRANT_DURATION.multipliedBy(2).toNanos();
+
   private static final int TICKS_PER_REBALANCE = 10;
 
   private final Services services;
@@ -62,13 +66,13 @@ public final class Coordinator {
   private final PeerUpdateSender peerUpdateSender;
   private final Runnable peerUpdateTrigger;
 
-  /** Whether this term has committed an epoch, which orders its messages after earlier terms'. */
+  /** Whether this term has committed its layout, and the site has an epoch. */
   private boolean isEstablished;
 
   private boolean isEpochInFlight;
-  private boolean isEpochCheckScheduled;
   private boolean isAnnouncementDue;
-  private long epochStartNanos;
+  private long nextIdleEpochNanos = Long.MIN_VALUE;
+  private long announcementNanos;
   private long tickCount;
 
   Coordinator(Services services, Group<Boolean> group, ControlState state) {
@@ -127,7 +131,8 @@ public final class Coordinator {
             exchange,
             catchUpPlanner,
             retirements,
-            nodes);
+            nodes,
+            group.getTerm());
     peerUpdateTrigger = environment.scheduler().createTrigger(this::sendPeerUpdates);
     catchUpLogger = new CatchUpLogger(environment.clock());
   }
@@ -140,16 +145,26 @@ public final class Coordinator {
 
     layoutManager.commitEdit(
         editor -> editor.addConfiguredSites(environment.cluster()),
-        term.createListener(this::proposeEpoch));
+        term.createListener(this::resumeEpochs));
     isEpochInFlight = true;
     environment.scheduler().scheduleAligned(TICK_INTERVAL, this::tick);
+  }
+
+  /** The last committed epoch may be unpublished, and its releases are unknown in this term. */
+  private void resumeEpochs() {
+    Epoch last = state.findEpoch();
+    if (last == null) {
+      proposeEpoch();
+    } else {
+      distributeEpoch(last);
+    }
   }
 
   void close() {
     term.end();
   }
 
-  /** Handles a message for the coordinator. Before the term's first epoch it is dropped. */
+  /** Handles a message for the coordinator. Until the term is established it is dropped. */
   public void receive(Address source, ControlMessage message) {
     if (!isEstablished) {
       return;
@@ -186,35 +201,24 @@ public final class Coordinator {
       sendLayoutToDownShards();
       catchUpLogger.recordFullSyncs(FullSyncStatus.sum(progress.listCurrent()));
     }
-    if (!isEpochCheckScheduled) {
-      checkEpoch();
-    }
-  }
-
-  /**
-   * Starts an epoch or repeats the announcement if that is due, and repeats while there is work.
-   */
-  private void checkEpoch() {
-    isEpochCheckScheduled = false;
-    if (term.hasEnded()) {
-      return;
-    }
-    boolean hasWork =
-        progress.hasWork() || planner.hasLargeAdmission() || planner.isCatchUpStepDue();
-    if (hasWork || isAnnouncementDue) {
-      scheduleEpochCheck();
-    }
-    if (mayStartEpoch() && (hasWork || getNowNanos() - epochStartNanos >= MAX_EPOCH_NANOS)) {
-      proposeEpoch();
-    } else if (isAnnouncementDue && !isEpochInFlight) {
+    proposeEpochIfDue();
+    boolean isReleaseLate =
+        getNowNanos() - announcementNanos >= ANNOUNCEMENT_RETRY_NANOS
+            && !progress.isReleased(state.getEpoch().number());
+    if (!isEpochInFlight && (isAnnouncementDue || isReleaseLate)) {
       announceEpoch(services.registerClient().getLatestEpoch());
     }
   }
 
-  private void scheduleEpochCheck() {
-    if (!isEpochCheckScheduled) {
-      isEpochCheckScheduled = true;
-      environment.scheduler().schedule(getEpochInterval(), this::checkEpoch);
+  /** No timeout may replace a release: a leader that is not heard may still use its grant. */
+  private void proposeEpochIfDue() {
+    if (!isEpochInFlight
+        && progress.isReleased(state.getEpoch().number())
+        && (progress.hasWork()
+            || planner.hasLargeAdmission()
+            || planner.isCatchUpStepDue()
+            || getNowNanos() >= nextIdleEpochNanos)) {
+      proposeEpoch();
     }
   }
 
@@ -228,35 +232,26 @@ public final class Coordinator {
         .forEach(shard -> environment.network().send(shard, update));
   }
 
-  private Duration getEpochInterval() {
-    return EpochPace.of(state.getLayout().nodes().size(), environment.cluster().shardCount())
-        .epochInterval();
-  }
-
-  /**
-   * Allows less than the interval, so that an epoch started between two checks skips at most one.
-   */
-  private boolean mayStartEpoch() {
-    return !isEpochInFlight
-        && getNowNanos() - epochStartNanos >= getEpochInterval().toNanos() * 3 / 4;
-  }
-
   private void proposeEpoch() {
     Epoch previous = state.findEpoch();
     StartEpoch command = planner.planEpoch();
     isEpochInFlight = true;
-    epochStartNanos = getNowNanos();
+    nextIdleEpochNanos = getNowNanos() + MAX_EPOCH_NANOS;
     group.propose(
         command.toBytes(),
         term.createListener(
             () -> {
-              isEstablished = true;
-              backups.recordCatchUp(command.epoch().catchUp());
               catchUpLogger.recordStep(
                   previous == null ? null : previous.catchUp(), command.epoch().catchUp());
-              peerUpdateTrigger.run();
-              publishEpoch(command.epoch());
+              distributeEpoch(command.epoch());
             }));
+  }
+
+  private void distributeEpoch(Epoch committed) {
+    isEstablished = true;
+    backups.recordCatchUp(committed.catchUp());
+    peerUpdateTrigger.run();
+    publishEpoch(committed);
   }
 
   private void publishEpoch(Epoch epoch) {
@@ -297,6 +292,7 @@ public final class Coordinator {
       return;
     }
     isAnnouncementDue = false;
+    announcementNanos = getNowNanos();
     SiteLayout layout = state.getLayout();
     var announcement =
         new Announcement(
@@ -322,20 +318,16 @@ public final class Coordinator {
       environment.network().send(source, new LayoutReply(0, layout));
     }
     isAnnouncementDue |= nodes.recordReport(source, report);
+    long epochNumber = state.getEpoch().number();
+    boolean wasReleased = progress.isReleased(epochNumber);
     boolean hasWork = false;
     for (PartitionProgress partitionProgress : report.progress()) {
       progress.recordProgress(partitionProgress);
       hasWork |= partitionProgress.hasWork();
     }
     layoutManager.finishMoves(report);
-    if (hasWork || isAnnouncementDue) {
-      scheduleEpochCheck();
-    }
-    // After idleness the first write does not wait for the next check.
-    if (hasWork
-        && mayStartEpoch()
-        && getNowNanos() - epochStartNanos >= 2 * getEpochInterval().toNanos()) {
-      proposeEpoch();
+    if (hasWork || !wasReleased) {
+      proposeEpochIfDue();
     }
   }
 
@@ -367,7 +359,6 @@ public final class Coordinator {
     if ((previous == null && link.findLiveUpdate() != null) || hadDiverged != link.hasDiverged()) {
       // The announcement starts or stops the shards' streams with the site.
       isAnnouncementDue = true;
-      scheduleEpochCheck();
     }
     if (link.hasDiverged()) {
       if (!hadDiverged) {

@@ -20,6 +20,7 @@ public final class CoordinatorClient {
 
   private final Environment environment;
   private final SiteDirectory directory;
+  private final GrantTimer grantTimer;
   private final Map<Integer, PartitionProgress> unsentProgress = new TreeMap<>();
 
   private List<Integer> movedGroups = List.of();
@@ -30,9 +31,13 @@ public final class CoordinatorClient {
   private long reportNanos = -HEARTBEAT_INTERVAL_NANOS;
   private boolean isReportScheduled;
 
-  public CoordinatorClient(Environment environment, SiteDirectory directory) {
+  public CoordinatorClient(
+      Environment environment, SiteDirectory directory, GrantTimer grantTimer) {
     this.environment = environment;
     this.directory = directory;
+    this.grantTimer = grantTimer;
+    // Deferred, so that the report carries the leaders' releases.
+    grantTimer.addListener(() -> environment.scheduler().defer(this::startReportTimer));
   }
 
   public void setCoordinatorNode(int node) {
@@ -78,16 +83,24 @@ public final class CoordinatorClient {
     movedGroups = List.of();
   }
 
-  /** Sends a report soon. The coordinator answers one from an outdated shard with the layout. */
+  /**
+   * Sends a report soon, or with the release of the running grant, before which no epoch can start.
+   * The coordinator answers a report from an outdated shard with the layout.
+   */
   public void scheduleReport() {
+    if (!grantTimer.isRunning()) {
+      startReportTimer();
+    }
+  }
+
+  private void startReportTimer() {
     if (isReportScheduled) {
       return;
     }
     isReportScheduled = true;
     // The first report after a pause is not delayed.
     int nodeCount = directory.hasLayout() ? directory.getLayout().nodes().size() : 1;
-    Duration interval =
-        EpochPace.of(nodeCount, environment.cluster().shardCount()).reportInterval();
+    Duration interval = EpochPace.getReportInterval(nodeCount, environment.cluster().shardCount());
     long delayNanos = reportNanos + interval.toNanos() - environment.clock().getMonotonicNanos();
     if (delayNanos > 0) {
       environment.scheduler().schedule(Duration.ofNanos(delayNanos), this::sendReport);

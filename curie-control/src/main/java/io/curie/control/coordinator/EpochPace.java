@@ -2,27 +2,23 @@ package io.curie.control.coordinator;
 
 import java.time.Duration;
 
-/**
- * The intervals of epochs and of the shards' reports. Each epoch costs the coordinator an
- * announcement and a report per shard, so large sites have longer epochs.
- */
-record EpochPace(Duration epochInterval, Duration reportInterval) {
-  private static final long MIN_EPOCH_NANOS = Duration.ofMillis(20).toNanos();
-  private static final long MAX_EPOCH_NANOS = Duration.ofMillis(100).toNanos();
+/** The intervals of epochs and of the shards' reports. */
+final class EpochPace {
+  /** A remote write waits for the end of one epoch at its origin, and of one at its receiver. */
+  static final Duration GRANT_DURATION = Duration.ofMillis(100);
 
-  /** Limits the coordinator to 2,000 announcements a second, up to 200 shards. */
-  private static final long EPOCH_NANOS_PER_SHARD = 500_000;
+  private static final Duration MIN_REPORT_INTERVAL = Duration.ofMillis(10);
 
-  /** Reports are this much more frequent than epochs, so that no epoch is without one. */
-  private static final Duration REPORT_MARGIN = Duration.ofMillis(10);
+  /** Limits the coordinator to 2,000 reports a second, up to one per shard and epoch. */
+  private static final long REPORT_NANOS_PER_SHARD = 500_000;
 
-  static EpochPace of(int nodeCount, int shardsPerNode) {
-    Duration epochInterval =
-        Duration.ofNanos(
-            Math.clamp(
-                EPOCH_NANOS_PER_SHARD * nodeCount * shardsPerNode,
-                MIN_EPOCH_NANOS,
-                MAX_EPOCH_NANOS));
-    return new EpochPace(epochInterval, epochInterval.minus(REPORT_MARGIN));
+  private EpochPace() {}
+
+  static Duration getReportInterval(int nodeCount, int shardsPerNode) {
+    return Duration.ofNanos(
+        Math.clamp(
+            REPORT_NANOS_PER_SHARD * nodeCount * shardsPerNode,
+            MIN_REPORT_INTERVAL.toNanos(),
+            GRANT_DURATION.toNanos()));
   }
 }

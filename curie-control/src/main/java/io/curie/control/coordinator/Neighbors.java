@@ -25,12 +25,10 @@ final class Neighbors {
   /** Beyond this lag a site ceases to be a neighbor, so a stalled one delays nobody for longer. */
   private static final long MAX_LAG_NANOS = Duration.ofSeconds(15).toNanos();
 
-  /**
-   * An actor with more epochs than this left to admit starts to be replayed; 5 to 25 s of writes.
-   */
-  private static final int REPLAY_START_EPOCH_COUNT = 250;
+  /** An actor with more epochs than this left to admit starts to be replayed; 5 s of writes. */
+  private static final int REPLAY_START_EPOCH_COUNT = 50;
 
-  private static final int REPLAY_END_EPOCH_COUNT = 16;
+  private static final int REPLAY_END_EPOCH_COUNT = 4;
 
   /** Time for all sites to find out, after a link has returned, whether they need a catch-up. */
   private static final Duration SETTLING_TIME = Duration.ofSeconds(4);

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The only message between the coordinators of two sites. It states everything that the sender
  * needs and offers, so the next one repairs any loss. Any node of the recipient's site forwards it.
  *
- * @param sequence orders the updates that one coordinator sends within one epoch
+ * @param sequence orders the updates of one epoch: the Raft term in the high half, and a count in
+ *     the low half
  * @param hearsRecipient whether the sender has recently received an update from the recipient
  * @param seesDivergence whether the recipient's last update had another term id for some epoch
  * @param isOpen whether the sender serves clients

@@ -25,7 +25,7 @@ final class PeerUpdateSender {
   private final Retirements retirements;
   private final NodeTracker nodes;
   private long sentNanos;
-  private long updateCount;
+  private long sequence;
 
   PeerUpdateSender(
       Environment environment,
@@ -35,7 +35,8 @@ final class PeerUpdateSender {
       HistoryExchange exchange,
       CatchUpPlanner catchUpPlanner,
       Retirements retirements,
-      NodeTracker nodes) {
+      NodeTracker nodes,
+      long term) {
     this.environment = environment;
     this.directory = directory;
     this.state = state;
@@ -44,6 +45,7 @@ final class PeerUpdateSender {
     this.catchUpPlanner = catchUpPlanner;
     this.retirements = retirements;
     this.nodes = nodes;
+    sequence = term << Integer.SIZE;
   }
 
   /** Returns whether the periodic update is due. */
@@ -74,7 +76,7 @@ final class PeerUpdateSender {
           new PeerUpdate(
               epoch.actor(),
               environment.address().node(),
-              ++updateCount,
+              ++sequence,
               link.isHeard(),
               state.isRolledBack(),
               link.seesDivergence(),

@@ -17,6 +17,7 @@ final class ProgressTable {
   private final Clock clock;
   private final @Nullable PartitionProgress[] reports;
   private final long[] reportNanos;
+  private final long[] releasedEpochs;
 
   /** The maximum over all reports, since staged data is durable and never discarded. */
   private final VersionVector[] stagedEpochs;
@@ -25,6 +26,7 @@ final class ProgressTable {
     this.clock = clock;
     reports = new PartitionProgress[partitionCount];
     reportNanos = new long[partitionCount];
+    releasedEpochs = new long[partitionCount];
     stagedEpochs = new VersionVector[partitionCount];
     Arrays.fill(stagedEpochs, VersionVector.EMPTY);
   }
@@ -32,8 +34,16 @@ final class ProgressTable {
   void recordProgress(PartitionProgress progress) {
     int partition = progress.partition();
     reports[partition] = progress;
+    releasedEpochs[partition] = Math.max(releasedEpochs[partition], progress.releasedEpoch());
     reportNanos[partition] = clock.getMonotonicNanos();
     stagedEpochs[partition] = stagedEpochs[partition].max(progress.stagedEpochs());
+  }
+
+  /**
+   * Returns whether every partition has reported the release of {@code epoch}, however long ago.
+   */
+  boolean isReleased(long epoch) {
+    return Arrays.stream(releasedEpochs).allMatch(released -> released >= epoch);
   }
 
   /** Returns, per actor, the last epoch that every partition has staged. */

@@ -91,7 +91,7 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   }
 
   @Override
-  public void onReady() {
+  public void onReady(long readTag) {
     if (missingSequence > state.getLocalSequence()) {
       mismatchNanos.put(localActor, clock.getMonotonicNanos());
     }

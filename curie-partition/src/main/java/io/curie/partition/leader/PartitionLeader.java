@@ -45,6 +45,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
   private final BranchStarter branchStarter;
   private final BranchMatcher branchMatcher;
   private final Sealer sealer;
+  private final EpochGrant grant;
   private final FloorPruner floorPruner;
   private final RequestMeter requestMeter;
   private final StepProposer stepProposer;
@@ -73,6 +74,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     proposedEpoch = state.getEpochNumber();
     update = services.environment().scheduler().createTrigger(this::update);
     writeHolds = new WriteHolds(services.environment().scheduler());
+    grant = new EpochGrant(services.epochs(), latestEpoch, update);
     sealer = new Sealer(group, update);
     requestMeter = new RequestMeter(services.environment().clock());
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);
@@ -112,12 +114,10 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
               ErrorCode.DISK_FULL, "no majority of the partition's replicas has disk space"));
 
     } else {
-      // The read starts after both the request and the election, so the write follows its causes
-      // and every epoch that an earlier leader sealed.
+      // With the current epoch, the write follows its causes and every seal of an earlier leader.
       writeHolds.runAfterHolds(
           command.key(),
-          () ->
-              services.epochs().readCurrentEpoch(epoch -> proposeWrite(epoch, command, callback)));
+          () -> grant.awaitCurrentEpoch(epoch -> proposeWrite(epoch, command, callback)));
     }
   }
 
@@ -151,6 +151,16 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     if (state.needsAdvance(epoch)) {
       proposeAdvance();
     }
+    grant.learnEpoch(epoch);
+    update.run();
+  }
+
+  /** Returns the epoch whose grant this leader holds, or 0. */
+  public long getGrantedEpoch() {
+    return grant.isHeld() ? latestEpoch.number() : 0;
+  }
+
+  public void onEpochReleased() {
     update.run();
   }
 
@@ -175,6 +185,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
 
   /** Repeats what may have been lost, and prunes. */
   public void sendHeartbeats() {
+    grant.readFirstEpoch();
     streams.sendHeartbeats();
     if (catchUp != null) {
       catchUp.sendHeartbeat();
@@ -327,6 +338,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     return new PartitionProgress(
         group.getId(),
         latestEpoch.number(),
+        Math.min(grant.getReleasedEpoch(), sealer.getConfirmedEpoch()),
         admissibleEpochs,
         hasWork,
         rows.getPhase() == StagedRows.Phase.STAGED ? -1 : streams.findCatchUpSource(),

@@ -35,7 +35,7 @@ public final class RestartDetector implements BarrierListener {
   }
 
   @Override
-  public void onReady() {
+  public void onReady(long readTag) {
     initialSequence = localSequence.getAsLong();
   }
 

@@ -45,13 +45,18 @@ final class Sealer implements BarrierListener {
     return sealed;
   }
 
+  /** Returns an epoch that the first read of any later leader is certain to reach, or 0. */
+  long getConfirmedEpoch() {
+    return sealedNumber;
+  }
+
   /** Returns whether a seal waits only for entries to be applied. */
   boolean isWaitingForLog() {
     return candidate != null && isConfirmed;
   }
 
   @Override
-  public void onReady() {
+  public void onReady(long readTag) {
     isConfirmed = true;
     onConfirmed.run();
   }

@@ -1,0 +1,83 @@
+package io.curie.partition.leader;
+
+import io.curie.control.api.Epoch;
+import io.curie.control.api.EpochService;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leadership's knowledge of the current epoch. The coordinator proposes {@code e + 1} only
+ * after every partition has reported the release of {@code e}. So a leader that has not released
+ * {@code e}, and whose predecessors cannot have, holds its <em>grant</em>: it knows that {@code e}
+ * is current. A commit or a read barrier then rules out a successor's report.
+ */
+final class EpochGrant {
+  private final EpochService epochs;
+  private final Runnable onFirstEpoch;
+  private final Queue<Consumer<@Nullable Epoch>> waitingCallbacks = new ArrayDeque<>();
+  private long completedCallbackCount;
+  private Epoch latest;
+
+  /**
+   * The result of this leadership's first read of the register, or 0. No predecessor reported more.
+   */
+  private long firstEpochNumber;
+
+  EpochGrant(EpochService epochs, Epoch latest, Runnable onFirstEpoch) {
+    this.epochs = epochs;
+    this.latest = latest;
+    this.onFirstEpoch = onFirstEpoch;
+  }
+
+  /** Reads the register, unless that has succeeded once. */
+  void readFirstEpoch() {
+    if (firstEpochNumber == 0) {
+      epochs.readCurrentEpoch(
+          epoch -> {
+            if (epoch != null && firstEpochNumber == 0) {
+              firstEpochNumber = epoch.number();
+              onFirstEpoch.run();
+            }
+          });
+    }
+  }
+
+  void learnEpoch(Epoch epoch) {
+    latest = epoch;
+    if (isHeld()) {
+      completeCallbacks(Long.MAX_VALUE, epoch);
+    }
+  }
+
+  /** Returns whether this leadership holds the grant of the latest epoch. */
+  boolean isHeld() {
+    return firstEpochNumber != 0 && latest.number() > getReleasedEpoch();
+  }
+
+  long getReleasedEpoch() {
+    return Math.max(firstEpochNumber, epochs.getReleasedEpoch());
+  }
+
+  /**
+   * Like {@link EpochService#readCurrentEpoch} for a write, but a grant answers during the call.
+   * Callbacks run in the order of the calls.
+   */
+  void awaitCurrentEpoch(Consumer<@Nullable Epoch> callback) {
+    waitingCallbacks.add(callback);
+    long callbackCount = completedCallbackCount + waitingCallbacks.size();
+    if (isHeld()) {
+      completeCallbacks(callbackCount, latest);
+    } else {
+      epochs.readCurrentEpoch(epoch -> completeCallbacks(callbackCount, epoch));
+    }
+  }
+
+  private void completeCallbacks(long callbackCount, @Nullable Epoch epoch) {
+    while (completedCallbackCount < callbackCount && !waitingCallbacks.isEmpty()) {
+      completedCallbackCount++;
+      waitingCallbacks.remove().accept(epoch);
+    }
+  }
+}
