@@ -90,9 +90,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     }
   }
 
-  void onEpochReleased() {
+  void updateLeader() {
     if (leader != null) {
-      leader.onEpochReleased();
+      leader.scheduleUpdate();
     }
   }
 
@@ -193,7 +193,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
 
   @Override
   public boolean mayOvertake(byte[] command) {
-    return Command.isWriteOrStreamCommand(command) && state.mayMergeInAnyOrder();
+    return state.mayOvertake(command);
   }
 
   @Override
@@ -201,6 +201,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     state.continueCommand(hasTime);
     if (!state.hasUnfinishedCommand()) {
       releaseReads.run();
+      updateLeader();
     }
   }
 

@@ -50,7 +50,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   public void start() {
     services
         .epochs()
-        .addReleaseListener(() -> replicas.values().forEach(PartitionReplica::onEpochReleased));
+        .addReleaseListener(() -> replicas.values().forEach(PartitionReplica::updateLeader));
     services
         .epochs()
         .addListener(epoch -> replicas.values().forEach(replica -> replica.learnEpoch(epoch)));

@@ -25,7 +25,7 @@ final class ReadGate {
   private final Queue<Read> waitingKeyReads = new ArrayDeque<>();
   private final Queue<Read> waitingRangeReads = new ArrayDeque<>();
 
-  /** The epoch before the last {@link Command.Advance}. */
+  /** While an admission is being merged, the epoch before it. */
   private long previousEpochNumber;
 
   private boolean isClosed;
@@ -50,7 +50,9 @@ final class ReadGate {
 
   /** Called before the state starts to apply a {@link Command.Advance}. */
   void prepareAdvance() {
-    previousEpochNumber = state.getEpochNumber();
+    if (!state.hasUnfinishedCommand()) {
+      previousEpochNumber = state.getEpochNumber();
+    }
   }
 
   /** Completes the reads whose epoch the state has reached, or whose deadline has passed. */

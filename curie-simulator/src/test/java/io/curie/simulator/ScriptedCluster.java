@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
+import io.curie.protocol.Partitioner;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Topology;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Blocking requests to a simulated cluster that has one table and one index, for scenarios. */
 final class ScriptedCluster {
@@ -80,6 +83,21 @@ final class ScriptedCluster {
   void update(int site, String key, Update.Builder update) {
     assertThat(call(site, new Request.UpdateRecord(TABLE, key, update.build(), null)))
         .isInstanceOf(Response.Written.class);
+  }
+
+  /** Returns the node id of each partition's leader. */
+  List<Integer> listLeaders(int site) {
+    var topology = (Topology) call(site, new Request.GetTopology());
+    return IntStream.of(topology.leaderNodeIds()).boxed().toList();
+  }
+
+  String findKey(int partition) {
+    int partitionCount = cluster.getConfig().partitionCount();
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> "case-" + index)
+        .filter(key -> Partitioner.getPartition(TABLE, key, partitionCount) == partition)
+        .findFirst()
+        .orElseThrow();
   }
 
   void delete(int site, String key) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.protocol.IdempotencyKey;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
-import io.curie.protocol.Topology;
 import io.curie.protocol.Update;
 import io.curie.runtime.Tuning;
 import java.util.List;
@@ -17,14 +16,14 @@ final class UnevenLoadTest {
 
   @Test
   void busyPartitionsOfOneLeaderAreSeparatedOnce() {
-    List<Integer> initialLeaders = listLeaders();
+    List<Integer> initialLeaders = sites.listLeaders(0);
     List<String> hotKeys =
         IntStream.range(0, initialLeaders.size())
             .filter(
                 partition ->
                     initialLeaders.stream().filter(initialLeaders.get(partition)::equals).count()
                         > 1)
-            .mapToObj(partition -> findKey(partition, initialLeaders.size()))
+            .mapToObj(sites::findKey)
             .toList();
     assertThat(hotKeys).hasSize(2);
     Update increment = Update.builder().increment("count", 1).build();
@@ -41,15 +40,15 @@ final class UnevenLoadTest {
                     IdempotencyKey.of("write-" + index)));
 
     sites.runSeconds(45);
-    assertThat(listLeaders()).isEqualTo(initialLeaders);
+    assertThat(sites.listLeaders(0)).isEqualTo(initialLeaders);
     sites.runSeconds(25);
-    List<Integer> leaders = listLeaders();
+    List<Integer> leaders = sites.listLeaders(0);
     assertThat(leaders).containsExactlyInAnyOrderElementsOf(initialLeaders);
     assertThat(hotKeys.stream().map(key -> leaders.get(getPartition(key, leaders.size()))))
         .doesNotHaveDuplicates();
     for (int window = 0; window < 4; window++) {
       sites.runSeconds(20);
-      assertThat(listLeaders()).isEqualTo(leaders);
+      assertThat(sites.listLeaders(0)).isEqualTo(leaders);
     }
 
     int writeCount = clients.stopClients();
@@ -58,19 +57,6 @@ final class UnevenLoadTest {
                 .mapToLong(key -> sites.get(0, key).fields().get("count").asLong())
                 .sum())
         .isEqualTo(writeCount);
-  }
-
-  private List<Integer> listLeaders() {
-    var topology = (Topology) sites.call(0, new Request.GetTopology());
-    return IntStream.of(topology.leaderNodeIds()).boxed().toList();
-  }
-
-  private static String findKey(int partition, int partitionCount) {
-    return IntStream.iterate(0, index -> index + 1)
-        .mapToObj(index -> "case-" + index)
-        .filter(key -> getPartition(key, partitionCount) == partition)
-        .findFirst()
-        .orElseThrow();
   }
 
   private static int getPartition(String key, int partitionCount) {

@@ -160,7 +160,8 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     return grant.isHeld() ? latestEpoch.number() : 0;
   }
 
-  public void onEpochReleased() {
+  /** Called when the shard has released an epoch, or an admission is completely merged. */
+  public void scheduleUpdate() {
     update.run();
   }
 
@@ -332,7 +333,11 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
 
   private PartitionProgress getProgress() {
     StagedRowsView rows = state.getRows();
-    VersionVector admissibleEpochs = streams.getAdmissibleEpochs(services.work().getShare());
+    // A further admission would make every later entry wait for the rest of the running one.
+    VersionVector admissibleEpochs =
+        state.hasUnfinishedCommand()
+            ? VersionVector.EMPTY
+            : streams.getAdmissibleEpochs(services.work().getShare());
     boolean hasWork =
         state.getLastWriteEpoch() >= latestEpoch.number() || streams.isAwaitingAdmission();
     return new PartitionProgress(

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
 /**
  * The deltas of the admission in progress that are not merged yet. All deltas of one key are merged
@@ -54,10 +53,6 @@ final class AdmittedDeltas {
     if (deltas != null) {
       deltas.forEach(delta -> merger.accept(key, delta));
     }
-  }
-
-  void forEachKey(Consumer<RecordKey> visitor) {
-    deltasByKey.keySet().forEach(visitor);
   }
 
   void mergeAll() {

@@ -130,11 +130,6 @@ public sealed interface Command {
     };
   }
 
-  /** Returns whether the encoded command is a write, or only appends or drops deltas. */
-  static boolean isWriteOrStreamCommand(byte[] bytes) {
-    return bytes[0] == 0 || bytes[0] == 2 || bytes[0] == 5;
-  }
-
   /** Returns the keys whose records the encoded command reads, now or at its admission. */
   static List<RecordKey> listReadKeys(byte[] bytes) {
     var reader = new ByteReader(bytes);

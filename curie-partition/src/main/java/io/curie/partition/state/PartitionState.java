@@ -152,6 +152,21 @@ public final class PartitionState implements PartitionView {
         && (phase == StagedRows.Phase.IDLE || phase == StagedRows.Phase.APPLYING);
   }
 
+  /** Returns whether the encoded {@code command} may precede the rest of the running admission. */
+  public boolean mayOvertake(byte[] command) {
+    return mayMergeInAnyOrder()
+        && switch (Command.fromBytes(command)) {
+          case Command.Write _,
+              Command.StartBranch _,
+              Command.StageDeltas _,
+              Command.PruneBacklog _ ->
+              true;
+          case Command.Advance(Epoch next, boolean isVersion1) ->
+              !isVersion1 && !needsAdvance(next);
+          default -> false;
+        };
+  }
+
   /** Returns the record with all admitted changes, which it merges if necessary. */
   public CrdtRecord getRecord(RecordKey key) {
     if (admittedDeltas.contains(key) && !mayMergeInAnyOrder()) {
@@ -339,6 +354,7 @@ public final class PartitionState implements PartitionView {
     var branch = new BranchHistory.Branch(getLocalSequence() + 1, start.id());
     RecordKey key =
         BranchHistory.getKey(Objects.requireNonNull(epoch).actor(), partition, partitionCount);
+    admittedDeltas.mergeKey(key);
     CrdtRecord before = rows.readForUpdate(key);
     evaluate(key, before, BranchHistory.fromRecord(before).append(branch), null, 0);
     if (start.mayFollowRollback()) {
@@ -448,9 +464,10 @@ public final class PartitionState implements PartitionView {
   }
 
   private void startAdmission(VersionVector epochs) {
-    admittedDeltas.addAll(deltas.admit(epochs));
+    List<StreamEntry> entries = deltas.admit(epochs);
+    admittedDeltas.addAll(entries);
     if (!isVersion1Admission) {
-      admittedDeltas.forEachKey(feed::append);
+      entries.stream().map(StreamEntry::key).distinct().forEach(feed::append);
     }
   }
 

@@ -1,0 +1,46 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Update;
+import io.curie.runtime.Tuning;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+final class LargeAdmissionTest {
+  private static final int KEY_COUNT = 3000;
+
+  @Test
+  void getsAndWritesDoNotWaitForTheMergesOfOtherKeys() {
+    var sites =
+        new ScriptedCluster(
+            1, ClusterSettings.of(2, 3, 3, 1, Tuning.DEFAULT).withCosts(CostModel.of(4)));
+    EventQueue events = sites.cluster.getEvents();
+    sites.isolate(0);
+    Update.Builder update = Update.builder().set("status", "open").increment("count", 1);
+    for (int index = 0; index < KEY_COUNT; index++) {
+      sites.cluster.submit(
+          1,
+          new Request.UpdateRecord(Schema.TABLE, "case-" + index, update.build(), null),
+          _ -> {});
+      events.runFor(Duration.ofNanos(300_000));
+    }
+    sites.heal();
+
+    long maxNanos = 0;
+    int writeCount = 1000;
+    for (int index = 0; index < writeCount; index++) {
+      long startNanos = events.getNowNanos();
+      sites.update(0, "case-" + (KEY_COUNT - 1 - index), update);
+      sites.get(0, "case-" + (KEY_COUNT / 2 + index % 500));
+      maxNanos = Math.max(maxNanos, events.getNowNanos() - startNanos);
+    }
+
+    assertThat(sites.get(0, "case-" + KEY_COUNT / 2)).isNotNull();
+    System.out.println("MAXNANOS " + maxNanos);
+    assertThat(Duration.ofNanos(maxNanos)).isLessThan(Duration.ofMillis(20));
+    assertThat(sites.awaitTotalCount()).isEqualTo(KEY_COUNT + writeCount);
+    sites.awaitQuiescence();
+  }
+}

@@ -1,0 +1,89 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.control.coordinator.CoordinatorMessage.Announcement;
+import io.curie.protocol.Order;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Where;
+import io.curie.runtime.Tuning;
+import io.curie.simulator.SimulatedNetwork.LinkFault;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Site 1 changes a key of partition 1 and then one of partition 0. In site 0, partition 1 admits
+ * late.
+ */
+final class QueryFreshnessTest {
+  private final ScriptedCluster sites =
+      new ScriptedCluster(1, ClusterSettings.of(2, 3, 2, 1, Tuning.DEFAULT));
+  private final String causeKey = sites.findKey(1);
+  private final String effectKey = sites.findKey(0);
+
+  @Test
+  void lateAdmissionHidesNewMatchesButReturnsNoOldOne() {
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new LinkFault(
+                (_, to) -> to.site() == 0 && to.node() == 1,
+                Announcement.class,
+                0,
+                0,
+                1,
+                80_000_000));
+    int missedCount = 0;
+    for (int round = 1; round <= 30; round++) {
+      long writeMillis = changeStatusAndAwaitEffect(round);
+      switch (round % 3) {
+        case 0 -> assertThat(readPage(createQuery(round - 1)).keys()).isEmpty();
+        case 1 ->
+            assertThat(
+                    readPage(new Request.After(List.of(readVersion()), createQuery(round))).keys())
+                .containsExactlyInAnyOrder(causeKey, effectKey);
+        default -> {
+          Response.QueryPage page = readPage(createQuery(round));
+          if (!page.keys().contains(causeKey)) {
+            missedCount++;
+            assertThat(page.asOfMillis().get("site1")).isLessThanOrEqualTo(writeMillis);
+          }
+        }
+      }
+    }
+    assertThat(missedCount).as("queries that did not wait for the admission").isPositive();
+  }
+
+  /** Returns site 1's time when the cause was acknowledged. */
+  private long changeStatusAndAwaitEffect(int status) {
+    sites.update(1, causeKey, Update.builder().set("status", status));
+    long writeMillis = sites.cluster.getNodes(1).getFirst().getWallMillis();
+    sites.update(1, effectKey, Update.builder().set("status", status));
+    for (int attempt = 0; attempt < 2000; attempt++) {
+      var record = sites.get(0, effectKey);
+      if (record != null && record.fields().get("status").asLong() == status) {
+        return writeMillis;
+      }
+      readPage(createQuery(-1));
+    }
+    throw new AssertionError("status=" + status + " did not arrive");
+  }
+
+  private byte[] readVersion() {
+    return ((Response.Found) sites.call(0, new Request.Get(Schema.TABLE, effectKey, null)))
+        .record()
+        .version();
+  }
+
+  private Response.QueryPage readPage(Request request) {
+    return (Response.QueryPage) sites.call(0, request);
+  }
+
+  private static Request.Query createQuery(int status) {
+    return new Request.Query(
+        Schema.TABLE, Schema.INDEX, Where.equal("status", status), Order.ANY, 10, null, null);
+  }
+}
