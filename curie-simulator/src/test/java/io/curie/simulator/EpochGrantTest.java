@@ -78,8 +78,12 @@ final class EpochGrantTest {
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(ints = {0, 1, 2})
   void successorHoldsNoGrantOfItsFirstEpoch(int seed) {
-    startCluster(seed, 1, 2);
-    dropAnnouncementsTo(2);
+    startCluster(seed, ClusterSettings.of(1, 3, 2, 2, Tuning.DEFAULT));
+    cluster
+        .getNetwork()
+        .addFault(
+            new LinkFault(
+                (_, to) -> to.shard() == 1 && to.node() != 1, Announcement.class, 1, 0, 0, 0));
     sites.runSeconds(1.1 + 0.3 * seed);
     cluster
         .getEvents()
@@ -158,7 +162,7 @@ final class EpochGrantTest {
   /** Each key changes many times per round trip, so only a read under holds can succeed. */
   @Test
   void multiGetOfHotKeysIsConsistentInBothSites() {
-    startCluster(1, 2, 3);
+    startCluster(1, ClusterSettings.of(2, 3, 3, 3, Tuning.DEFAULT));
     List<String> keys = listKeys(3);
     startWriteChain(keys, getNode(0));
     sites.runSeconds(1);
@@ -173,7 +177,7 @@ final class EpochGrantTest {
             new LinkFault(
                 (from, _) -> from.node() == 2, RequestMessage.Call.class, 0, 0, 0.5, 15_000_000));
 
-    for (int round = 0; round < 24; round++) {
+    for (int round = 0; round < 40; round++) {
       verifyMultiGet(cluster.getNodes(round % 4 == 0 ? 0 : 1).get(2), keys);
     }
   }
@@ -226,12 +230,6 @@ final class EpochGrantTest {
           assertThat(version.getCounter(0)).isGreaterThanOrEqualTo(minEpoch);
           startWriteChain(keys, gateway);
         });
-  }
-
-  private void dropAnnouncementsTo(int nodeId) {
-    cluster
-        .getNetwork()
-        .addFault(new LinkFault((_, to) -> to.node() == nodeId, Announcement.class, 1, 0, 0, 0));
   }
 
   private List<String> listKeys(int partitionCount) {

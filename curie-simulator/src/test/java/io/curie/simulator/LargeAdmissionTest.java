@@ -38,7 +38,6 @@ final class LargeAdmissionTest {
     }
 
     assertThat(sites.get(0, "case-" + KEY_COUNT / 2)).isNotNull();
-    System.out.println("MAXNANOS " + maxNanos);
     assertThat(Duration.ofNanos(maxNanos)).isLessThan(Duration.ofMillis(20));
     assertThat(sites.awaitTotalCount()).isEqualTo(KEY_COUNT + writeCount);
     sites.awaitQuiescence();

@@ -11,6 +11,7 @@ import io.curie.protocol.Where;
 import io.curie.runtime.Tuning;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -23,8 +24,8 @@ final class QueryFreshnessTest {
   private final String causeKey = sites.findKey(1);
   private final String effectKey = sites.findKey(0);
 
-  @Test
-  void lateAdmissionHidesNewMatchesButReturnsNoOldOne() {
+  @BeforeEach
+  void delayAnnouncements() {
     sites
         .cluster
         .getNetwork()
@@ -36,6 +37,22 @@ final class QueryFreshnessTest {
                 0,
                 1,
                 80_000_000));
+  }
+
+  @Test
+  void getSeesTheCauseAlthoughItsLeaderHasNotLearnedTheEpoch() {
+    SimulatedNode leader = sites.cluster.getNodes(0).get(1);
+    for (int round = 1; round <= 5; round++) {
+      changeStatusAndAwaitEffect(round);
+      var found =
+          (Response.Found)
+              sites.cluster.call(leader, new Request.Get(Schema.TABLE, causeKey, null));
+      assertThat(found.record().decodeBody().fields().get("status").asLong()).isEqualTo(round);
+    }
+  }
+
+  @Test
+  void lateAdmissionHidesNewMatchesButReturnsNoOldOne() {
     int missedCount = 0;
     for (int round = 1; round <= 30; round++) {
       long writeMillis = changeStatusAndAwaitEffect(round);
