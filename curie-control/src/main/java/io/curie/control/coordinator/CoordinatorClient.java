@@ -58,7 +58,12 @@ public final class CoordinatorClient {
 
   public void reportProgress(PartitionProgress progress) {
     unsentProgress.put(progress.partition(), progress);
-    scheduleReport();
+    if (progress.divergedActors().isEmpty()) {
+      scheduleReport();
+    } else {
+      // The coordinator exchanges epochs with the other branch until it has this report.
+      startReportTimer();
+    }
   }
 
   /** Sets the scrub's status for the following reports. */
