@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +47,14 @@ final class VersionWaiter {
     }
     long id = ++waiterCount;
     waiters.put(id, new Waiter(id, version, onCovered, onFailure));
-    var failure = new AtomicReference<>(EPOCH_UNREADABLE);
-    scheduler.schedule(TIMEOUT, () -> complete(id, failure.get()));
+    var timeout =
+        new Object() {
+          Failure failure = EPOCH_UNREADABLE;
+        };
+    scheduler.schedule(TIMEOUT, () -> complete(id, timeout.failure));
     // Listeners learn the result, which makes up for a lost push of the epoch.
-    epochs.readCurrentEpoch(epoch -> failure.set(epoch == null ? EPOCH_UNREADABLE : SITE_BEHIND));
+    epochs.readCurrentEpoch(
+        epoch -> timeout.failure = epoch == null ? EPOCH_UNREADABLE : SITE_BEHIND);
   }
 
   private void onEpoch(Epoch epoch) {
