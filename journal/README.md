@@ -28,6 +28,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [scrub](scrub.md) | Comparing replicas while they change |
 | Between sites | [epoch-exchange](epoch-exchange.md) | One level-triggered message for epochs and catch-ups |
 | | [catch-up](catch-up.md) | A heal whose cost follows the keys changed, not the writes |
+| | [prepared-records](prepared-records.md) | Exact queries during a heal |
 | | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |
 | | [ending-incarnations](ending-incarnations.md) | Merging a damaged site's writes, and ending its incarnation |
 | | [peer-transport](peer-transport.md) | Noticing a silent cut, and its heal |

@@ -85,7 +85,7 @@ rows, 10% on checks and 3% on scanning postings. Every read and write of a pendi
 | --- | --- |
 | Return short pages with a cursor | Not allowed: a page is short only at the end. |
 | Work out during the transfer which rows change a term | Not built. It reads and joins every record twice. |
-| Check within a budget, and omit the other pending hits | Chosen. A page that reports `indexing` may miss keys. When most keys are pending and the shard is busy, it misses most of them. |
+| Check within a budget, and omit the other pending hits | Chosen, until [prepared records](prepared-records.md) replaced it. A page that reports `indexing` may miss keys. When most keys are pending and the shard is busy, it misses most of them. |
 
 ### Visibility
 

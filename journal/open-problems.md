@@ -13,3 +13,11 @@
 - One update at the limits is still [parsed and applied in one step](products-of-sizes.md#what-remains), which can cause an election.
 - The memory budget's shares fit in the heap, but its [overshoots and guarantees](products-of-sizes.md#what-remains) together do not.
 - Three times the capacity was [measured](products-of-sizes.md#overload) only for writes through the Java client.
+
+## Cost of a healed row
+
+- A row [costs](prepared-records.md#measurements) 183 to 210 µs of CPU and 2.2 to 2.8 KB of disk writes per replica on an overloaded
+  machine. The targets are 50 µs and 2 KB.
+- Staging only announces its records when its entry is appended. It can still wait for the disk on the shard's thread, as can the
+  rewrite of a posting block.
+- A purge waits until its partition's catch-up is written back.

@@ -40,7 +40,20 @@ in bounded steps follows the last chunk instead.
 
 ## Measurements
 
-Two sites of three nodes, 200,000 keys changed on both sides: a probe missed up to 173 keys before this change, and none after it.
+`curie bench --workload heal --records 200000` on two sites of three nodes, on one machine of 32 cores with a load average of 50 to 80.
+Every row changes two of three indexes. Two alternating runs each, from the catch-up's start to the end of the write-back.
+
+| | Keys missed by a probe | Identical answers after | Disk writes per row and replica | CPU per row and replica |
+| --- | --- | --- | --- | --- |
+| Join after the admission | 173, 175 | 28 s, 28 s | 5.3 KB, 5.4 KB | 197 µs, 191 µs |
+| Prepared records | 0, 0 | 20 s, 27 s | 2.8 KB, 2.2 KB | 183 µs, 210 µs |
+
+The guess that appending would also save CPU was wrong. Of the first run's 183 µs the shard took 85, the JIT compiler 36, flushes and
+compactions 24, and the source's reads 11. `ReplicaBenchmark heal` times the storage alone, at 66 to 69 µs on the shard's thread:
+45% is the one RocksDB read, 16% the posting trees, and 10% the join. The write-back is 9 µs of it.
+
+A cached write to an unindexed field takes 3 µs. On a prepared key it took 8.8 to 9.6 µs, and 6.3 to 7.5 µs once it skipped the
+postings that neither version changes (three alternating runs, in memory).
 
 ## Faults found on the way
 

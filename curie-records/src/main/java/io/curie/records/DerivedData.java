@@ -30,6 +30,16 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
         indexes.update(storeKey, before, after));
   }
 
+  /**
+   * Returns false only if a change of both versions by one delta leaves all entries as they are.
+   */
+  boolean mayDiffer(byte[] storeKey, RecordVersions before, RecordVersions after) {
+    return conflicts.getVisibility(before) != conflicts.getVisibility(after)
+        || orphanFloors.getVisibility(before) != orphanFloors.getVisibility(after)
+        || indexes.mayDiffer(storeKey, before.current(), after.current())
+        || indexes.mayDiffer(storeKey, before.prepared(), after.prepared());
+  }
+
   /** Keeps the entries of the visible version without their tags, and removes the others. */
   void removeTags(byte[] storeKey, WriteBackEntry entry, boolean isPublished) {
     conflicts.moveEntry(storeKey, entry.conflict(), entry.conflict().resolve(isPublished));

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.crdt.CrdtRecord;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
@@ -201,6 +202,14 @@ public final class IndexStore {
       writer.update(storeKey, before, after, tagged);
     }
     return tagged;
+  }
+
+  /** Returns false only if both records have the same postings in every index. */
+  boolean mayDiffer(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
+    return writers.stream()
+        .map(IndexWriter::getLayout)
+        .anyMatch(
+            layout -> layout.isInTable(storeKey) && layout.getTerms().mayDiffer(before, after));
   }
 
   /** Has no effect if the posting's index has been dropped. */

@@ -110,11 +110,12 @@ public final class PreparedRecords {
       return current;
     }
     byte[] storeKey = RecordKeys.encode(partition, key);
-    if (rows.tryAppend(storeKey, key, current, after.current(), delta, true)) {
-      cache.putPrepared(key, after.prepared());
+    if (!rows.tryAppend(storeKey, key, current, after.current(), delta, true)) {
+      replaceRow(partition, key, current, after);
+    }
+    cache.putPrepared(key, after.prepared());
+    if (!after.prepared().isPresent() || derived.mayDiffer(storeKey, before, after)) {
       updateDerivedData(storeKey, before, after, true);
-    } else {
-      replace(partition, key, before, after);
     }
     return after.current();
   }
@@ -145,6 +146,12 @@ public final class PreparedRecords {
   }
 
   private void replace(int partition, RecordKey key, RecordVersions before, RecordVersions after) {
+    replaceRow(partition, key, before.current(), after);
+    cache.putPrepared(key, after.prepared());
+    updateDerivedData(RecordKeys.encode(partition, key), before, after, true);
+  }
+
+  private void replaceRow(int partition, RecordKey key, CrdtRecord before, RecordVersions after) {
     byte[] storeKey = RecordKeys.encode(partition, key);
     long generation = startGeneration(partition);
     int currentBytes = after.current().getSizeBytes();
@@ -154,9 +161,7 @@ public final class PreparedRecords {
         () -> DeltaChain.encodeRow(after, generation),
         currentBytes + after.prepared().getSizeBytes(),
         false);
-    cache.update(key, before.current(), new DeltaChain(after.current(), currentBytes, 1, true));
-    cache.putPrepared(key, after.prepared());
-    updateDerivedData(storeKey, before, after, true);
+    cache.update(key, before, new DeltaChain(after.current(), currentBytes, 1, true));
   }
 
   private void updateDerivedData(

@@ -36,6 +36,10 @@ final class RecordList {
     return visibility;
   }
 
+  Visibility getVisibility(RecordVersions versions) {
+    return Visibility.of(predicate.test(versions.current()), predicate.test(versions.prepared()));
+  }
+
   void moveEntry(byte[] storeKey, Visibility from, Visibility to) {
     if (from != to && from != Visibility.NEITHER) {
       store.delete(StoreTable.POSTINGS, StoreKeys.concatenate(getNamespace(from), storeKey));
@@ -70,10 +74,6 @@ final class RecordList {
     }
     keys.sort(null);
     return keys.subList(0, Math.min(limit, keys.size()));
-  }
-
-  private Visibility getVisibility(RecordVersions versions) {
-    return Visibility.of(predicate.test(versions.current()), predicate.test(versions.prepared()));
   }
 
   @SuppressWarnings("EnumOrdinal") // Visibility documents that its ordinals are stored.
