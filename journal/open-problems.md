@@ -16,7 +16,7 @@
 
 ## Cost of a healed row
 
-- A row [costs](prepared-records.md#measurements) 183 to 210 µs of CPU and 2.2 to 2.8 KB of disk writes per replica on an overloaded
+- A row [costs](prepared-records.md#measurements) 183 to 235 µs of CPU and 2.2 to 3.3 KB of disk writes per replica on an overloaded
   machine. The targets are 50 µs and 2 KB.
 - Staging only announces its records when its entry is appended. It can still wait for the disk on the shard's thread, as can the
   rewrite of a posting block.

@@ -41,14 +41,15 @@ in bounded steps follows the last chunk instead.
 ## Measurements
 
 `curie bench --workload heal --records 200000` on two sites of three nodes, on one machine of 32 cores with a load average of 50 to 80.
-Every row changes two of three indexes. Two alternating runs each, from the catch-up's start to the end of the write-back.
+Every row changes two of three indexes. Three alternating runs each, from the catch-up's start to the end of the write-back.
 
 | | Keys missed by a probe | Identical answers after | Disk writes per row and replica | CPU per row and replica |
 | --- | --- | --- | --- | --- |
-| Join after the admission | 173, 175 | 28 s, 28 s | 5.3 KB, 5.4 KB | 197 µs, 191 µs |
-| Prepared records | 0, 0 | 20 s, 27 s | 2.8 KB, 2.2 KB | 183 µs, 210 µs |
+| Join after the admission | 173, 175, 170 | 28, 28, 26 s | 5.3, 5.4, 5.3 KB | 197, 191, 186 µs |
+| Prepared records | 0, 0, 0 | 20, 27, 25 s | 2.8, 2.2, 3.3 KB | 183, 210, 235 µs |
 
-The guess that appending would also save CPU was wrong. Of the first run's 183 µs the shard took 85, the JIT compiler 36, flushes and
+The guess that appending would also save CPU was wrong, and the write-back ends 5 to 8 s after the answers agree.
+Of the first run's 183 µs the shard took 85, the JIT compiler 36, flushes and
 compactions 24, and the source's reads 11. `ReplicaBenchmark heal` times the storage alone, at 66 to 69 µs on the shard's thread:
 45% is the one RocksDB read, 16% the posting trees, and 10% the join. The write-back is 9 µs of it.
 
