@@ -32,13 +32,13 @@ public final class BenchOptions {
   private Interface clientInterface = Interface.JAVA;
 
   @Option(names = "--seed", paramLabel = "N", description = "Seed of the data (default: random).")
-  long seed = ThreadLocalRandom.current().nextLong(1L << 48);
+  @Nullable Long seed;
 
   @Option(
       names = "--table",
       paramLabel = "NAME",
       description = "An empty table (default: a new one).")
-  String table = "bench_" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+  @Nullable String table;
 
   @Option(
       names = "--clients-per-site",
@@ -59,6 +59,10 @@ public final class BenchOptions {
   int timeoutSeconds = 600;
 
   @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
+
+  public boolean hasSeveralProcesses() {
+    return !workloadOptions.getProcess().isAlone();
+  }
 
   public Interface getInterface() {
     return clientInterface;

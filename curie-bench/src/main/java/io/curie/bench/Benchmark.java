@@ -1,5 +1,6 @@
 package io.curie.bench;
 
+import java.util.concurrent.ThreadLocalRandom;
 import io.curie.bench.measure.PhaseResult;
 import io.curie.bench.run.Run;
 import io.curie.bench.run.Testbed;
@@ -29,6 +30,8 @@ public final class Benchmark {
 
   private final BenchOptions options;
   private final Workload workload;
+  private final long seed;
+  private final String table;
 
   /** Throws {@link IllegalArgumentException} if the options are invalid. */
   public Benchmark(BenchOptions options) {
@@ -38,6 +41,11 @@ public final class Benchmark {
     WorkloadOptions.checkRange("--bulks-in-flight", options.bulksInFlight, 1, 1e4);
     WorkloadOptions.checkRange("--convergence-timeout", options.timeoutSeconds, 1, 1e6);
     workload = createWorkload(options);
+    if (options.hasSeveralProcesses() && (!(workload instanceof RegistryWorkload) || options.table == null)) {
+      throw new IllegalArgumentException("--process-count needs --workload registry and --table");
+    }
+    seed = Objects.requireNonNullElse(options.seed, ThreadLocalRandom.current().nextLong(1L << 48));
+    table = Objects.requireNonNullElse(options.table, "bench_" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX));
   }
 
   /**
@@ -49,19 +57,19 @@ public final class Benchmark {
    */
   public void execute(Testbed testbed, Consumer<String> output, Consumer<String> progress)
       throws IOException, InterruptedException {
-    var report = new Report(options.seed, options.table, testbed.siteCount(), new ArrayList<>());
+    var report = new Report(seed, table, testbed.siteCount(), new ArrayList<>());
     // Fails before the run if the file cannot be written.
     writeReport(report);
     output.accept(
-        "seed %d, table %s, %d sites".formatted(options.seed, options.table, testbed.siteCount()));
+        "seed %d, table %s, %d sites".formatted(seed, table, testbed.siteCount()));
     var settings =
         new Run.Settings(
-            options.table,
-            options.seed,
+            table,
+            seed,
             options.sessionsPerSite,
             options.bulksInFlight,
             options.traceFile == null ? SAMPLED_HITS_PER_PAGE : Integer.MAX_VALUE,
-            Duration.ofSeconds(options.timeoutSeconds));
+            Duration.ofSeconds(options.timeoutSeconds), options.workloadOptions.getProcess(), options.workloadOptions.describeSharedOptions());
     Consumer<PhaseResult> resultListener =
         result -> {
           report.phases().add(result);
@@ -71,8 +79,10 @@ public final class Benchmark {
       workload.checkPreconditions(run);
       run.start();
       workload.execute(run);
-      if (run.getWrongResultCount() > 0) {
-        throw new IOException("wrong results: " + run.getWrongResultCount());
+      // The phases include the counts of other processes.
+      long wrongResultCount = Math.max(run.getWrongResultCount(), report.phases().stream().mapToLong(PhaseResult::wrongResultCount).sum());
+      if (wrongResultCount > 0) {
+        throw new IOException("wrong results: " + wrongResultCount);
       }
     } finally {
       writeReport(report);

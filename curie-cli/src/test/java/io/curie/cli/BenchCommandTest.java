@@ -2,6 +2,7 @@ package io.curie.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.support.Parallel;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.Json;
 import java.io.IOException;
@@ -48,6 +49,30 @@ final class BenchCommandTest extends TlsClusterFixture {
     assertThat(steady.path("server_cpu_micros_per_operation").asDouble()).isPositive();
     assertThat(steady.path("p99_ms").path("write").asDouble()).isPositive();
     assertThat(phases.get(3).path("convergence_seconds").asDouble()).isPositive();
+  }
+
+  @Test
+  void mergesTheResultsOfSeveralProcesses() throws IOException {
+    String options = "--workload registry --table joint --records 301 --warmup 0 --duration 1 --rate 300 --process-count 2";
+
+    List<JsonNode> phases =
+        Parallel.callWhileRunning(
+            () -> runBenchmark(options + " --process-index 0"),
+            () -> execute("bench " + options + " --process-index 1").assertSuccess());
+
+    assertThat(phases).extracting(phase -> phase.path("name").asText()).containsExactly("load", "steady", "verify");
+    assertThat(phases.getFirst().get("operation_count")).hasToString("301");
+    JsonNode steady = phases.get(1);
+    assertThat(steady.path("latency_ms").valueStream().mapToLong(latency -> latency.path("count").asLong()).sum())
+        .isEqualTo(steady.path("operation_count").asLong());
+    execute("bench " + options).assertFailure(2, "--process-index 0 has already been used");
+  }
+
+  @Test
+  void refusesProcessesWithDifferentOptions() throws IOException {
+    Parallel.runForRange(2, 2,
+        index -> execute("bench --workload registry --table unequal --process-count 2 --process-index %d --rate %d".formatted(index, 100 + index))
+                .assertFailure(2, "the processes have different options"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.curie.bench.measure;
 
+import java.util.function.UnaryOperator;
 import io.curie.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -20,7 +21,6 @@ import org.HdrHistogram.Recorder;
 
 /** Collects the measurements of one phase. Thread-safe; recording never blocks. */
 public final class Phase {
-  private static final int SIGNIFICANT_DIGITS = 3;
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long WINDOW_CHECK_INTERVAL_MILLIS = 50;
   private static final long PROGRESS_INTERVAL_MILLIS = 5000;
@@ -31,7 +31,7 @@ public final class Phase {
   private final double startCpuSeconds;
   private final long startNanos;
   private final Map<OperationClass, Recorder> recorders = new EnumMap<>(OperationClass.class);
-  private final Recorder visibility = new Recorder(SIGNIFICANT_DIGITS);
+  private final Recorder visibility = new Recorder(Tally.SIGNIFICANT_DIGITS);
   private final LongAdder operationCount = new LongAdder();
   private final LongAdder wrongResultCount = new LongAdder();
   private final Map<ErrorCode, LongAdder> errorCounts = new ConcurrentHashMap<>();
@@ -53,7 +53,7 @@ public final class Phase {
     this.timed = timed;
     this.cpu = cpu;
     for (OperationClass type : OperationClass.values()) {
-      recorders.put(type, new Recorder(SIGNIFICANT_DIGITS));
+      recorders.put(type, new Recorder(Tally.SIGNIFICANT_DIGITS));
     }
     startCpuSeconds = cpu.readTotalSeconds();
     startNanos = Clock.getNanos();
@@ -141,36 +141,56 @@ public final class Phase {
   }
 
   /** Ends the phase. Later recordings are ignored. */
-  public synchronized PhaseResult finish() {
-    double seconds = Clock.getSecondsSince(startNanos) - excludedSeconds;
+  public PhaseResult finish() {
+    return finish(UnaryOperator.identity());
+  }
+
+  /** Like {@link #finish()}; {@code merger} adds the measurements of other processes. */
+  public synchronized PhaseResult finish(UnaryOperator<Tally> merger) {
+    Tally localTally = createTally();
     double cpuSeconds = cpu.readTotalSeconds() - startCpuSeconds - excludedCpuSeconds;
-    closeWindow();
+    Tally tally = merger.apply(localTally);
     Map<OperationClass, Double> p99Millis = new EnumMap<>(OperationClass.class);
     Map<OperationClass, Latency> latencies = new EnumMap<>(OperationClass.class);
-    totals.forEach((type, histogram) -> latencies.put(type, Latency.summarize(histogram)));
+    tally.latencies().forEach((type, buckets) -> latencies.put(type, buckets.summarize()));
     latencies.forEach((type, latency) -> p99Millis.put(type, latency.p99()));
-    Map<String, Long> errorCountByCode = new TreeMap<>();
-    errorCounts.forEach((code, count) -> errorCountByCode.put(code.getWireName(), count.sum()));
     if (!baselineP99Millis.isEmpty()) {
       figures.put("worst_p99_ratio", computeWorstP99Ratios());
     }
-    long successCount = operationCount.sum();
+    long successCount = tally.operationCount();
     return new PhaseResult(
         name,
         timed,
-        seconds,
+        tally.seconds(),
         successCount,
-        successCount / seconds,
+        successCount / tally.seconds(),
         cpuSeconds,
         successCount == 0 ? 0 : cpuSeconds * 1e6 / successCount,
-        wrongResultCount.sum(),
-        countErrors(),
-        errorCountByCode,
+        tally.wrongResultCount(),
+        tally.errorCountByCode().values().stream().mapToLong(Long::longValue).sum(),
+        tally.errorCountByCode(),
         p99Millis,
         latencies,
-        Latency.summarize(visibility.getIntervalHistogram()),
-        List.copyOf(windows),
+        tally.visibility().summarize(),
+        tally.windows(),
         new LinkedHashMap<>(figures));
+  }
+
+  private Tally createTally() {
+    double seconds = Clock.getSecondsSince(startNanos) - excludedSeconds;
+    closeWindow();
+    Map<OperationClass, Tally.Buckets> latencies = new EnumMap<>(OperationClass.class);
+    totals.forEach((type, histogram) -> latencies.put(type, Tally.Buckets.of(histogram)));
+    Map<String, Long> errorCountByCode = new TreeMap<>();
+    errorCounts.forEach((code, count) -> errorCountByCode.put(code.getWireName(), count.sum()));
+    return new Tally(
+        seconds,
+        operationCount.sum(),
+        wrongResultCount.sum(),
+        errorCountByCode,
+        latencies,
+        Tally.Buckets.of(visibility.getIntervalHistogram()),
+        List.copyOf(windows));
   }
 
   private Map<OperationClass, Double> computeWorstP99Ratios() {
@@ -192,7 +212,7 @@ public final class Phase {
           Histogram window = recorder.getIntervalHistogram();
           if (window.getTotalCount() > 0) {
             p99Millis.put(type, Latency.summarize(window).p99());
-            totals.computeIfAbsent(type, _ -> new Histogram(SIGNIFICANT_DIGITS)).add(window);
+            totals.computeIfAbsent(type, _ -> new Histogram(Tally.SIGNIFICANT_DIGITS)).add(window);
           }
         });
     long windowOperationCount = operationCount.sum() - operationCountBeforeWindow;

@@ -1,5 +1,6 @@
 package io.curie.bench.oracle;
 
+import java.util.function.Predicate;
 import io.curie.bench.measure.Clock;
 import io.curie.protocol.Condition;
 import io.curie.protocol.FieldPath;
@@ -42,6 +43,7 @@ public final class Oracle {
   private final Consumer<String> faultListener;
   private final Map<String, RecordModel> models = new ConcurrentHashMap<>();
   private final Map<List<Edits.Slot>, List<Edits.Slot>> sharedSlotLists = new ConcurrentHashMap<>();
+  private volatile Predicate<String> isModeled = _ -> true;
   private volatile int wipedSite = NO_SITE;
   private int scanCount;
 
@@ -56,6 +58,15 @@ public final class Oracle {
     this.faultListener = faultListener;
   }
 
+  /** Models only the keys that no other process writes. To be called before the first write. */
+  public void restrictKeys(Predicate<String> isExclusive) {
+    isModeled = isExclusive;
+  }
+
+  public Stream<String> streamWrittenKeys() {
+    return models.keySet().stream();
+  }
+
   /**
    * Registers a write before it is sent.
    *
@@ -63,6 +74,9 @@ public final class Oracle {
    */
   public Write beginWrite(Request.RecordWrite request, View view) {
     var write = new Write(view);
+    if (!isModeled.test(request.key())) {
+      return write;
+    }
     long settledNanos = visibility.getSettled().beforeNanos();
     if (request instanceof Request.UpdateRecord update) {
       Edits edits = Edits.summarize(update.update());
@@ -185,7 +199,7 @@ public final class Oracle {
       @Nullable List<FieldPath> projection,
       Observation observation) {
     RecordModel model = models.get(key);
-    if (record != null && (model == null || !record.key().equals(key))) {
+    if (record != null && ((model == null && isModeled.test(key)) || !record.key().equals(key))) {
       return key + " was never written, or came back under another key";
     }
     return model == null
@@ -244,7 +258,7 @@ public final class Oracle {
   private boolean mayMatch(String key, Where where, View view) {
     RecordModel model = models.get(key);
     if (model == null) {
-      return false;
+      return !isModeled.test(key);
     }
     for (Map.Entry<FieldPath, Condition> entry : where.conditions().entrySet()) {
       if (entry.getValue() instanceof Condition.Equal(Value term)

@@ -18,6 +18,13 @@ public record Pacing(double requestsPerSecond, int maxInFlight) {
     return new Pacing(0, concurrency);
   }
 
+  /** Returns the share of one of {@code processCount} processes. */
+  Pacing divide(int processCount) {
+    return isOpenLoop()
+        ? new Pacing(requestsPerSecond / processCount, maxInFlight)
+        : createClosedLoop(Math.ceilDiv(maxInFlight, processCount));
+  }
+
   public boolean isOpenLoop() {
     return requestsPerSecond > 0;
   }

@@ -1,5 +1,10 @@
 package io.curie.bench.run;
 
+import io.curie.protocol.RecordData;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import io.curie.bench.measure.Tally;
+import java.util.function.Predicate;
 import io.curie.bench.driver.Driver;
 import io.curie.bench.measure.Clock;
 import io.curie.bench.measure.CpuAccount;
@@ -37,12 +42,15 @@ import org.jspecify.annotations.Nullable;
 /** One execution of a workload on one new table. Only the workload's thread may change phases. */
 public final class Run implements AutoCloseable {
   private static final int MAX_PRINTED_FAULTS = 20;
+  private static final int KEYS_PER_FINAL_READ = 500;
+  private static final int CONCURRENT_FINAL_READS = 4;
 
   /**
    * The parameters that all workloads share.
    *
    * @param checkedHitsPerPage see {@link Oracle}
    * @param timeout for index builds and for convergence
+   * @param sharedOptions a description of the options on which all processes must agree
    */
   public record Settings(
       String table,
@@ -50,7 +58,9 @@ public final class Run implements AutoCloseable {
       int sessionsPerSite,
       int bulksInFlight,
       int checkedHitsPerPage,
-      Duration timeout) {}
+      Duration timeout,
+      ProcessSlot process,
+      String sharedOptions) {}
 
   /** Returns what is wrong with a response, or null. Thread-safe. */
   public interface AnswerCheck {
@@ -67,12 +77,13 @@ public final class Run implements AutoCloseable {
   private final CpuAccount cpu;
   private final VisibilityProbe probe;
   private final Convergence convergence;
+  private final ProcessGroup processGroup;
   private final List<Driver.Connection> setupConnections = new ArrayList<>();
   private final List<Session> sessions = new ArrayList<>();
   private final Set<ErrorCode> printedErrorCodes = ConcurrentHashMap.newKeySet();
   private final AtomicLong wrongResultCount = new AtomicLong();
   private final ScheduledExecutorService scheduler =
-      Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer").daemon().factory());
+      Executors.newScheduledThreadPool(3, Thread.ofPlatform().name("timer").daemon().factory());
   private volatile AnswerCheck answerCheck = (_, _) -> null;
   private volatile Phase phase;
   private volatile boolean isPhaseOpen;
@@ -90,7 +101,7 @@ public final class Run implements AutoCloseable {
     this.settings = settings;
     this.progress = progress;
     this.resultListener = resultListener;
-    random = new SplittableRandom(settings.seed());
+    random = new SplittableRandom(settings.seed() + settings.process().index());
     visibility = new Visibility(testbed.siteCount());
     cpu = new CpuAccount(testbed.cpuMeter());
     phase = new Phase("setup", false, cpu);
@@ -98,15 +109,32 @@ public final class Run implements AutoCloseable {
     for (int site = 0; site < testbed.siteCount(); site++) {
       setupConnections.add(testbed.setupDriver().connect(site));
     }
-    probe = new VisibilityProbe(getProbeTable(), setupConnections, visibility, this::getPhase);
+    probe = new VisibilityProbe(getProbeTable(), settings.process(), setupConnections, visibility, this::getPhase);
     convergence = new Convergence(settings, setupConnections, visibility, probe);
+    processGroup = new ProcessGroup(settings, setupConnections.getFirst());
   }
 
   /** Declares the table in all sites, and starts probing and reporting progress. */
   public void start() throws IOException, InterruptedException {
+    ProcessSlot process = settings.process();
+    // Like an application server, a process uses one site if the sites' shares stay equal.
+    boolean usesAllSites = process.count() % getSiteCount() != 0;
     for (int index = 0; index < settings.sessionsPerSite() * getSiteCount(); index++) {
-      sessions.add(new Session(index % getSiteCount(), this, testbed));
+      int site = index % getSiteCount();
+      if (usesAllSites || site == getHomeSite()) {
+        sessions.add(new Session(site, this, testbed));
+      }
     }
+    processGroup.join();
+    if (process.isFirst()) {
+      declareTables();
+    }
+    processGroup.exchange("tables");
+    probe.start(scheduler);
+    Phase.scheduleTasks(scheduler, this::getPhase, progress);
+  }
+
+  private void declareTables() {
     for (String table : List.of(getTable(), getProbeTable())) {
       for (int site = 0; site < getSiteCount(); site++) {
         Driver.Connection connection = setupConnections.get(site);
@@ -116,8 +144,15 @@ public final class Run implements AutoCloseable {
         }
       }
     }
-    probe.start(scheduler);
-    Phase.scheduleTasks(scheduler, this::getPhase, progress);
+  }
+
+  public ProcessSlot getProcess() {
+    return settings.process();
+  }
+
+  /** See {@link Oracle#restrictKeys}. */
+  public void restrictCheckedKeys(Predicate<String> isExclusive) {
+    oracle.restrictKeys(isExclusive);
   }
 
   public String getTable() {
@@ -165,20 +200,27 @@ public final class Run implements AutoCloseable {
     return sessions.get(Math.floorMod(client, settings.sessionsPerSite()) * getSiteCount() + site);
   }
 
-  /** Ends the current phase, if there is one, and starts another. */
+  /** Ends the current phase, if there is one, and starts another in all processes. */
   public Phase beginPhase(String name, boolean timed) {
     if (isPhaseOpen) {
       endPhase();
     }
+    processGroup.exchange(name);
     phase = new Phase(name, timed, cpu);
     isPhaseOpen = true;
     return phase;
   }
 
+  /** Waits until all processes have ended the phase, and returns their joint result. */
   public PhaseResult endPhase() {
+    return finishPhase(
+        tally -> processGroup.exchange(tally.toJson()).stream().map(Tally::fromJson).reduce(Tally::add).orElseThrow());
+  }
+
+  private PhaseResult finishPhase(UnaryOperator<Tally> merger) {
     probe.recordPendingDelays();
     isPhaseOpen = false;
-    PhaseResult result = phase.finish();
+    PhaseResult result = phase.finish(merger);
     resultListener.accept(result);
     return result;
   }
@@ -195,7 +237,7 @@ public final class Run implements AutoCloseable {
     if (pacing.isOpenLoop()) {
       phase.addFigure("intended_rate", pacing.requestsPerSecond());
     }
-    return new Load(sessions.stream().map(decorator).toList(), source, pacing, random.split());
+    return new Load(sessions.stream().map(decorator).toList(), source, pacing.divide(settings.process().count()), random.split());
   }
 
   /** Defines an index, and waits until it is ready in every site that can be reached. */
@@ -204,7 +246,7 @@ public final class Run implements AutoCloseable {
     var definition = new Request.PutIndex(getTable(), index, fields);
     List<Integer> sites = new ArrayList<>();
     for (int site = 0; site < getSiteCount(); site++) {
-      if (setupConnections.get(site).send(definition).join() instanceof Response.Failure failure) {
+      if (settings.process().isFirst() && setupConnections.get(site).send(definition).join() instanceof Response.Failure failure) {
         reportError(failure);
       } else {
         sites.add(site);
@@ -261,11 +303,13 @@ public final class Run implements AutoCloseable {
    */
   public void verify() throws IOException, InterruptedException {
     try (var executor = Executors.newSingleThreadExecutor()) {
-      Future<?> scan = executor.submit(() -> checkScan(setupConnections.getFirst(), (_, _) -> {}));
-      compareReplicas();
+      Future<?> scan = executor.submit(this::checkFinalRecords);
+      if (settings.process().isFirst()) {
+        compareReplicas();
+      }
       scan.get();
     } catch (ExecutionException e) {
-      throw new IOException("the scan of site 0 failed: " + e.getCause(), e);
+      throw new IOException("reading the final records failed: " + e.getCause(), e);
     }
   }
 
@@ -326,8 +370,9 @@ public final class Run implements AutoCloseable {
   @Override
   public void close() throws IOException {
     if (isPhaseOpen) {
-      endPhase();
+      finishPhase(UnaryOperator.identity());
     }
+    processGroup.exit();
     scheduler.shutdownNow();
     sessions.forEach(Session::close);
     setupConnections.forEach(Driver.Connection::close);
@@ -369,6 +414,27 @@ public final class Run implements AutoCloseable {
 
   private String getProbeTable() {
     return settings.table() + "_probe";
+  }
+
+  private int getHomeSite() {
+    return settings.process().index() % getSiteCount();
+  }
+
+  /** One of several processes reads only its own keys, so that the table is read once in all. */
+  private void checkFinalRecords() {
+    Driver.Connection connection = setupConnections.get(getHomeSite());
+    if (settings.process().isAlone()) {
+      checkScan(connection, (_, _) -> {});
+      return;
+    }
+    Stream<List<RecordData>> pages =
+        oracle
+            .streamWrittenKeys()
+            .gather(Gatherers.windowFixed(KEYS_PER_FINAL_READ))
+            .map(keys -> new Request.MultiGet(getTable(), keys, null))
+            .gather(Gatherers.mapConcurrent(CONCURRENT_FINAL_READS, connection::call))
+            .map(response -> ((Response.Records) response).records().stream().filter(Objects::nonNull).toList());
+    oracle.checkScan(pages, visibility.openView(getHomeSite()), (_, _) -> {});
   }
 
   private void checkScan(

@@ -29,6 +29,10 @@ import java.util.stream.IntStream;
 final class VisibilityProbe {
   private static final long WRITE_INTERVAL_MILLIS = 97;
   private static final long POLL_INTERVAL_MILLIS = 20;
+
+  /** Only the first process measures delays; the others probe this many times less often. */
+  private static final int UNMEASURED_INTERVAL_FACTOR = 10;
+
   private static final int MAX_PENDING_MARKERS = 10_000;
   private static final long RECOVERED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final String TIME_FIELD = "written_nanos";
@@ -54,12 +58,14 @@ final class VisibilityProbe {
   private final Visibility visibility;
   private final Supplier<Phase> phase;
   private final List<String> keys;
+  private final boolean measuresDelays;
 
   /** Indexed by source site, then by target site. Guarded by this. */
   private final Route[][] routes;
 
   VisibilityProbe(
       String table,
+      ProcessSlot process,
       List<Driver.Connection> connections,
       Visibility visibility,
       Supplier<Phase> phase) {
@@ -67,7 +73,8 @@ final class VisibilityProbe {
     this.connections = connections;
     this.visibility = visibility;
     this.phase = phase;
-    keys = IntStream.range(0, connections.size()).mapToObj(site -> "site" + site).toList();
+    measuresDelays = process.isFirst();
+    keys = IntStream.range(0, connections.size()).mapToObj(site -> "process%d-site%d".formatted(process.index(), site)).toList();
     routes = new Route[keys.size()][keys.size()];
     for (Route[] routesOfSource : routes) {
       Arrays.setAll(routesOfSource, _ -> new Route());
@@ -76,10 +83,11 @@ final class VisibilityProbe {
 
   /** Probes until {@code scheduler} shuts down. */
   void start(ScheduledExecutorService scheduler) {
+    int factor = measuresDelays ? 1 : UNMEASURED_INTERVAL_FACTOR;
     for (int index = 0; index < keys.size(); index++) {
       int site = index;
-      repeat(scheduler, WRITE_INTERVAL_MILLIS, () -> writeMarker(site));
-      repeat(scheduler, POLL_INTERVAL_MILLIS, () -> pollMarkers(site));
+      repeat(scheduler, factor * WRITE_INTERVAL_MILLIS, () -> writeMarker(site));
+      repeat(scheduler, factor * POLL_INTERVAL_MILLIS, () -> pollMarkers(site));
     }
   }
 
@@ -176,7 +184,7 @@ final class VisibilityProbe {
   }
 
   private void recordDelay(Route route, Marker marker) {
-    if (route.isMeasured) {
+    if (measuresDelays && route.isMeasured) {
       phase.get().recordVisibilityDelay(Clock.getNanos() - marker.acknowledgedNanos());
     }
   }

@@ -1,5 +1,6 @@
 package io.curie.bench.workload;
 
+import io.curie.bench.run.ProcessSlot;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -8,6 +9,10 @@ import java.util.random.RandomGenerator;
 /**
  * Which cases exist, their statuses, and which are active. Thread-safe. It only steers the choice
  * of operations: a race between threads costs at most an access to a deleted case.
+ *
+ * <p>Several processes have one joint distribution. All access the cases of the first ranks, whose
+ * ids are their ranks. Each other case and rank belongs to one process, which can therefore check
+ * it. A process that draws another's rank takes its own adjacent one, which is about as frequent.
  */
 final class CasePopulation {
   static final int OPEN = 1;
@@ -18,25 +23,44 @@ final class CasePopulation {
   private static final int RECORDS_PER_ACTIVE_CASE = 10;
   private static final int UNIFORM_ACCESS_PERCENT = 10;
   private static final int ACCESSES_PER_REPLACEMENT = 20;
+  private static final int MAX_SHARED_COUNT = 256;
   private static final int MAX_DRAWS = 64;
   private static final int CHUNK_BITS = 16;
 
   private final AtomicReferenceArray<byte[]> statusChunks =
       new AtomicReferenceArray<>(1 << (Integer.SIZE - 1 - CHUNK_BITS));
-  private final AtomicInteger caseCount;
-  private final AtomicIntegerArray activeCasesByRank;
+  private final ProcessSlot process;
+  private final int sharedCount;
+  private final AtomicInteger ownedCount;
+
+  /** The cases at this process's own ranks. */
+  private final AtomicIntegerArray activeCases;
+
   private final Zipf ranks;
 
-  /** Creates a population whose first {@code initialCount} cases the caller is going to write. */
-  CasePopulation(int initialCount, RandomGenerator random) {
-    caseCount = new AtomicInteger(initialCount);
+  /** Creates a population whose first {@code initialCount} cases the processes are going to write. */
+  CasePopulation(int initialCount, ProcessSlot process, RandomGenerator random) {
+    this.process = process;
+    ownedCount = new AtomicInteger(process.countOwnedNumbers(initialCount));
     int activeCount = Math.ceilDiv(initialCount, RECORDS_PER_ACTIVE_CASE);
-    activeCasesByRank = new AtomicIntegerArray(random.ints(activeCount, 0, initialCount).toArray());
+    sharedCount = process.isAlone() ? 0 : Math.min(MAX_SHARED_COUNT, activeCount / 2);
+    activeCases = new AtomicIntegerArray(Math.ceilDiv(activeCount - sharedCount, process.count()));
+    for (int index = 0; index < activeCases.length(); index++) {
+      activeCases.set(index, drawExclusiveId(random));
+    }
     ranks = new Zipf(activeCount, KEY_EXPONENT);
   }
 
   int allocateCase() {
-    return caseCount.getAndIncrement();
+    return process.getOwnedNumber(ownedCount.getAndIncrement());
+  }
+
+  boolean isShared(int id) {
+    return id < sharedCount;
+  }
+
+  boolean isExclusive(int id) {
+    return !isShared(id) && process.ownsNumber(id);
   }
 
   /** Draws the case of a read or an edit, and lets the active set drift. */
@@ -45,13 +69,17 @@ final class CasePopulation {
       return drawAnyCase(random);
     }
     if (random.nextInt(ACCESSES_PER_REPLACEMENT) == 0) {
-      activeCasesByRank.set(random.nextInt(activeCasesByRank.length()), drawAnyCase(random));
+      activeCases.set(random.nextInt(activeCases.length()), drawAnyCase(random));
     }
     int rank = ranks.drawRank(random);
-    if (getStatus(activeCasesByRank.get(rank)) == DELETED) {
-      activeCasesByRank.set(rank, drawAnyCase(random));
+    if (isShared(rank)) {
+      return rank;
     }
-    return activeCasesByRank.get(rank);
+    int index = (rank - sharedCount) / process.count();
+    if (getStatus(activeCases.get(index)) == DELETED) {
+      activeCases.set(index, drawAnyCase(random));
+    }
+    return activeCases.get(index);
   }
 
   /** Draws a case uniformly and marks it deleted. */
@@ -78,11 +106,15 @@ final class CasePopulation {
   }
 
   private int drawAnyCase(RandomGenerator random) {
-    int id = random.nextInt(caseCount.get());
+    int id = drawExclusiveId(random);
     for (int draw = 1; draw < MAX_DRAWS && getStatus(id) == DELETED; draw++) {
-      id = random.nextInt(caseCount.get());
+      id = drawExclusiveId(random);
     }
     return id;
+  }
+
+  private int drawExclusiveId(RandomGenerator random) {
+    return process.getOwnedNumber(random.nextInt(process.countOwnedNumbers(sharedCount), ownedCount.get()));
   }
 
   private int getStatus(int id) {

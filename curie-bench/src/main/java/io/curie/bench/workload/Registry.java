@@ -1,5 +1,7 @@
 package io.curie.bench.workload;
 
+import org.jspecify.annotations.Nullable;
+import io.curie.protocol.Response;
 import io.curie.bench.run.Load;
 import io.curie.bench.run.Run;
 import io.curie.protocol.Condition;
@@ -59,6 +61,8 @@ public final class Registry {
   private static final String PATIENT_INDEX = "by_patient";
   private static final String DISEASE_INDEX = "by_disease_status_onset";
 
+  private static final String KEY_PREFIX = "case-";
+  private static final int FIELD_COUNT = 24;
   private static final int SHORT_TEXT_LENGTH = 30;
   private static final int BYTES_WITHOUT_NOTES = 848;
   private static final int RECORDS_PER_POSTCODE = 1000;
@@ -91,7 +95,7 @@ public final class Registry {
     this.table = table;
     mix = new Mix(options.mix);
     notesLength = Math.max(0, options.recordBytes - BYTES_WITHOUT_NOTES);
-    population = new CasePopulation(options.recordCount, new SplittableRandom(~seed));
+    population = new CasePopulation(options.recordCount, options.getProcess(), new SplittableRandom(~seed));
     hasUniformKeys = options.hasUniformKeys;
     int postcodeCount = Math.max(10, options.recordCount / RECORDS_PER_POSTCODE);
     postcodes = listValues(postcodeCount, rank -> Integer.toString(30_000 + rank));
@@ -105,7 +109,28 @@ public final class Registry {
   }
 
   static String getKey(int id) {
-    return "case-" + id;
+    return KEY_PREFIX + id;
+  }
+
+  /** Returns whether only this process writes {@code key}. */
+  boolean isExclusiveKey(String key) {
+    return population.isExclusive(parseId(key));
+  }
+
+  /** Checks a read of a case that all processes edit, but that none deletes. */
+  @Nullable String findSharedCaseFault(Request request, Response response) {
+    if (!(request instanceof Request.Get get) || !population.isShared(parseId(get.key()))) {
+      return null;
+    }
+    // The set of symptoms is absent when it is empty.
+    return response instanceof Response.Found found
+            && found.record().decodeBody().fields().members().size() >= FIELD_COUNT - 1
+        ? null
+        : get.key() + " is absent, or lacks a field";
+  }
+
+  private static int parseId(String key) {
+    return Integer.parseInt(key, KEY_PREFIX.length(), key.length(), 10);
   }
 
   /** Draws an operation of the mix. Its signature is that of a {@link Load.Source}. */
@@ -156,7 +181,7 @@ public final class Registry {
   }
 
   public Request.UpdateRecord createCase(int id, RandomGenerator random) {
-    List<FieldEdit> edits = new ArrayList<>(24);
+    List<FieldEdit> edits = new ArrayList<>(FIELD_COUNT);
     edits.add(new FieldEdit.SetValue(POSTCODE, drawPostcode(random)));
     edits.add(new FieldEdit.SetValue(STATUS, getStatus(population.drawInitialStatus(id, random))));
     edits.add(new FieldEdit.SetValue(DISEASE, draw(DISEASES, random)));

@@ -24,7 +24,10 @@ public final class RegistryWorkload implements Workload {
     Pacing pacing = options.findsRate ? findPacing(run, source) : options.getPacing();
     PhaseResult steady =
         Steps.runTimedPhase(run, "steady", source, pacing, options.durationSeconds);
-    if (options.splitSeconds > 0 && Steps.canSplit(run)) {
+    for (long rate : options.extraRates) {
+      Steps.runTimedPhase(run, "steady-" + rate, source, Pacing.createOpenLoop((double) rate), options.durationSeconds);
+    }
+    if (options.splitSeconds > 0 && run.getProcess().isAlone() && Steps.canSplit(run)) {
       // A closed loop would leave the heal no capacity, and would hide its effect on latency.
       double halfRate = Math.max(1, steady.operationsPerSecond() / 2);
       runSplit(run, source, pacing.isOpenLoop() ? pacing : Pacing.createOpenLoop(halfRate));

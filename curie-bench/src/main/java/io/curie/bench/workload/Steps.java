@@ -1,5 +1,6 @@
 package io.curie.bench.workload;
 
+import io.curie.bench.run.ProcessSlot;
 import io.curie.bench.measure.Clock;
 import io.curie.bench.measure.Phase;
 import io.curie.bench.measure.PhaseResult;
@@ -37,13 +38,18 @@ final class Steps {
   static Registry loadRegistry(Run run, WorkloadOptions options)
       throws IOException, InterruptedException {
     var registry = new Registry(run.getTable(), run.getSeed(), options);
+    ProcessSlot process = run.getProcess();
+    if (!process.isAlone()) {
+      run.restrictCheckedKeys(registry::isExclusiveKey);
+      run.setAnswerCheck(registry::findSharedCaseFault);
+    }
     Registry.defineIndexes(run);
     runBulkPhase(
         run,
         "load",
-        options.recordCount,
+        process.countOwnedNumbers(options.recordCount),
         options.recordBytes,
-        (id, random) -> registry.createCase((int) id, random));
+        (position, random) -> registry.createCase(process.getOwnedNumber((int) position), random));
     return registry;
   }
 
@@ -57,10 +63,11 @@ final class Steps {
     run.getConvergence().awaitAllSites();
     recordDiskBytes(run);
     PhaseResult result = run.endPhase();
-    if (result.errorCount() > writeCount / 100) {
+    long totalCount = writeCount * run.getProcess().count();
+    if (result.errorCount() > totalCount / 100) {
       throw new IOException(
           "%d of the %d writes of phase %s failed"
-              .formatted(result.errorCount(), writeCount, name));
+              .formatted(result.errorCount(), totalCount, name));
     }
   }
 

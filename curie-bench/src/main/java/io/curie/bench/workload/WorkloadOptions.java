@@ -1,5 +1,6 @@
 package io.curie.bench.workload;
 
+import io.curie.bench.run.ProcessSlot;
 import io.curie.bench.run.Pacing;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,6 +103,37 @@ public final class WorkloadOptions {
       description = "patterns: length of each phase after the mix (default: ${DEFAULT-VALUE}).")
   int patternSeconds = 10;
 
+  @Option(
+      names = "--extra-rates",
+      paramLabel = "N",
+      split = ",",
+      description = "registry: after the steady phase, run one more at each of these rates.")
+  List<Long> extraRates = new ArrayList<>();
+
+  @Option(
+      names = "--process-count",
+      paramLabel = "N",
+      description = "registry: share the load among N processes, which you start with one --table.")
+  int processCount = 1;
+
+  @Option(
+      names = "--process-index",
+      paramLabel = "I",
+      description = "The number of this process, from 0 to N - 1.")
+  int processIndex;
+
+  public ProcessSlot getProcess() {
+    return new ProcessSlot(processIndex, processCount);
+  }
+
+  /** Describes the options that must be equal in all processes of a benchmark. */
+  public String describeSharedOptions() {
+    return "process-count=%d records=%d record-bytes=%d uniform-keys=%b mix=%s warmup=%d duration=%d"
+            .formatted(processCount, recordCount, recordBytes, hasUniformKeys, mix, warmupSeconds, durationSeconds)
+        + " rate=%s extra-rates=%s concurrency=%d find-rate=%b p99-limit-ms=%s"
+            .formatted(rate, extraRates, concurrency, findsRate, p99LimitMillis);
+  }
+
   /** Returns the pacing of measured phases. */
   public Pacing getPacing() {
     return rate > 0 ? Pacing.createOpenLoop(rate) : Pacing.createClosedLoop(concurrency);
@@ -138,6 +170,9 @@ public final class WorkloadOptions {
     checkRange("--changed-keys", changedKeyCount, 0, recordCount);
     checkRange("--writes-per-key", writesPerKey, 1, 1e6);
     checkRange("--elements", elementCount, 1, 1e6);
+    extraRates.forEach(extraRate -> checkRange("--extra-rates", extraRate.doubleValue(), 1, 1e9));
+    checkRange("--process-count", processCount, 1, Math.clamp(recordCount / 20, 1, 500));
+    checkRange("--process-index", processIndex, 0, processCount - 1);
     var _ = new Mix(mix);
   }
 

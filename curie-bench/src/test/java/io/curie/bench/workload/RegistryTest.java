@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.curie.bench.run.ProcessSlot;
 import com.github.luben.zstd.Zstd;
 import io.curie.bench.measure.OperationClass;
 import io.curie.protocol.ByteWriter;
@@ -35,6 +36,24 @@ final class RegistryTest {
 
     assertThat(update.edits()).hasSize(24);
     assertThat(writer.toByteArray().length).isBetween(1950, 2150);
+  }
+
+  @Test
+  void processesShareTheHottestCasesAndNoOthers() {
+    for (int index = 0; index < 3; index++) {
+      var process = new ProcessSlot(index, 3);
+      var population = new CasePopulation(RECORD_COUNT, process, random);
+      IntStream.range(0, process.countOwnedNumbers(RECORD_COUNT))
+          .forEach(position -> population.drawInitialStatus(process.getOwnedNumber(position), random));
+
+      List<Integer> ids = Stream.generate(() -> population.drawCase(false, random)).limit(REQUEST_COUNT).toList();
+
+      // The first of 2,000 ranks has 11.8% of the Zipf distribution, which has 90% of the accesses.
+      assertThat((double) Collections.frequency(ids, 0) / REQUEST_COUNT).isCloseTo(0.106, within(0.005));
+      assertThat(ids).allMatch(id -> id < 256 || id % 3 == process.index());
+      assertThat(Stream.generate(() -> population.drawDeletedCase(random)).limit(1000)).allMatch(population::isExclusive);
+      assertThat(population.allocateCase()).isBetween(RECORD_COUNT, RECORD_COUNT + 2).matches(population::isExclusive);
+    }
   }
 
   @ParameterizedTest
@@ -83,7 +102,7 @@ final class RegistryTest {
 
   @Test
   void statusChangesKeepAFifthOfTheCasesOpen() {
-    var population = new CasePopulation(1, random);
+    var population = new CasePopulation(1, ProcessSlot.ALONE, random);
     population.drawInitialStatus(0, random);
 
     long openCount =
