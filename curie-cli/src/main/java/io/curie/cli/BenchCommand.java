@@ -27,7 +27,7 @@ final class BenchCommand extends DirectoryCommand {
   void run() throws IOException, InterruptedException {
     new Benchmark(options)
         .execute(
-            Testbeds.open(directory, options.getInterface(), faultProgram),
+            Testbeds.open(directory, options, faultProgram),
             this::printResult,
             this::printRemark);
   }

@@ -41,13 +41,19 @@ final class VerifyCommand extends BaseCommand {
       description = "Print at most N differences (default: ${DEFAULT-VALUE}).")
   private long limit;
 
+  @Option(
+      names = "--scan",
+      description = "Read every record and query every term here, instead of comparing hashes.")
+  private boolean scansAllRecords;
+
   @Option(names = "--json", description = "Print the whole report as JSON.")
   private boolean json;
 
   @Override
   void run() throws IOException {
+    var method = scansAllRecords ? Verifier.Method.CLIENT_SCAN : Verifier.Method.NODE_DIGESTS;
     Report report =
-        new Verifier(listSites(), tables).verifyUntilConsistent(Duration.ofSeconds(waitSeconds));
+        new Verifier(listSites(), tables, method).verifyUntilConsistent(Duration.ofSeconds(waitSeconds));
     report.warnings().forEach(warning -> printRemark("curie: warning: " + warning));
     if (json) {
       printResult(Json.toTree(report));

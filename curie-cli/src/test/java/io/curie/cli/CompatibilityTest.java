@@ -109,7 +109,7 @@ final class CompatibilityTest {
     // Only a counter accepts an increment, and only a set accepts an add.
     execute("update cases typed --increment contact_count=1 --add symptoms=rash").assertSuccess();
     assertThat(getRecord("typed").at("/fields/contact_count").asInt()).isEqualTo(6);
-    execute("verify --wait 60").assertSuccess();
+    execute("verify --scan --wait 60").assertSuccess();
   }
 
   private void extractArchive(Path archive) throws IOException {

@@ -81,7 +81,7 @@ final class NodeCommandsTest {
         assertThat(writeCount.get()).isPositive();
       }
     }
-    execute("verify --wait 60").assertSuccess();
+    execute("verify --scan --wait 60").assertSuccess();
   }
 
   private void restartEachNode() throws IOException {

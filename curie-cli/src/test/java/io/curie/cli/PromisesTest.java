@@ -279,7 +279,7 @@ final class PromisesTest {
 
   private void assertConvergence() throws IOException {
     var verifier =
-        new Verifier(Verifier.listSites(cluster.describe(), ApiClient.DEFAULT_TIMEOUT), List.of());
+        new Verifier(Verifier.listSites(cluster.describe(), ApiClient.DEFAULT_TIMEOUT), List.of(), Verifier.Method.CLIENT_SCAN);
     assertThat(verifier.verifyUntilConsistent(CONVERGENCE_TIMEOUT).differences()).isEmpty();
   }
 

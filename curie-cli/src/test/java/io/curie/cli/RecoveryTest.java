@@ -293,7 +293,7 @@ final class RecoveryTest {
     Polling.waitUntil("the backlog is pruned", TIMEOUT, () -> getBacklogBytes() == 0);
     assertThat(execute("status").output()).contains("retired");
     execute("erase cases filler0 --yes --wait 120").assertSuccess();
-    assertThat(execute("verify --wait 120").assertSuccess().output()).contains("sites: 2");
+    assertThat(execute("verify --scan --wait 120").assertSuccess().output()).contains("sites: 2");
 
     wipeSite(2);
     assertConvergence();
@@ -359,7 +359,7 @@ final class RecoveryTest {
   }
 
   private void assertConvergence() {
-    execute("verify --wait 120").assertSuccess();
+    execute("verify --scan --wait 120").assertSuccess();
   }
 
   /** Returns the cluster's files that contain {@code text}, relative to its directory. */

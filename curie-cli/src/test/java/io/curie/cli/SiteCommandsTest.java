@@ -47,7 +47,7 @@ final class SiteCommandsTest {
       Polling.waitUntil(
           "the table is created", TIMEOUT, () -> execute("table create cases").exitCode() == 0);
       execute("update cases old --set status=open").assertSuccess();
-      execute("verify --wait 120").assertSuccess();
+      execute("verify --scan --wait 120").assertSuccess();
 
       execute("site add east=" + describeFreeNodes()).assertFailure(2, "site east exists");
       execute("site add north=" + describeFreeNodes()).assertSuccess();
@@ -68,7 +68,7 @@ final class SiteCommandsTest {
           () -> execute("get cases old -s north").exitCode() == 0);
       execute("update cases old --increment count=1 -s north").assertSuccess();
 
-      execute("verify --wait 120").assertSuccess();
+      execute("verify --scan --wait 120").assertSuccess();
       assertThat(execute("get cases old").parseJson().at("/fields/count").asInt()).isEqualTo(7);
     } finally {
       servers.values().parallelStream().forEach(Server::close);
@@ -83,7 +83,7 @@ final class SiteCommandsTest {
       for (int index = 0; index < 20; index++) {
         execute("update cases old" + index + " --set status=open").assertSuccess();
       }
-      execute("verify --wait 120").assertSuccess();
+      execute("verify --scan --wait 120").assertSuccess();
       cluster.cutGroups(List.of(List.of(0)));
       for (int index = 0; index < 40; index++) {
         execute("update cases new" + index + " --set status=open").assertSuccess();
@@ -107,7 +107,7 @@ final class SiteCommandsTest {
       cluster.heal();
       execute("site rejoin " + salvage).assertSuccess();
 
-      execute("verify --wait 120").assertSuccess();
+      execute("verify --scan --wait 120").assertSuccess();
       // Every partition has a survivor, which holds the writes that were no longer readable too.
       assertThat(scanKeys("cases")).hasSize(60);
     }

@@ -392,7 +392,7 @@ final class TransferTest {
     } finally {
       execute("dev heal").assertSuccess();
     }
-    execute("verify grown --wait 60").assertSuccess();
+    execute("verify --scan grown --wait 60").assertSuccess();
     Path backups = directory.resolve("grown");
     execute("backup create " + backups).assertSuccess();
 

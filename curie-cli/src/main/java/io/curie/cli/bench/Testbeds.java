@@ -28,13 +28,14 @@ public final class Testbeds {
    * only through {@code faultProgram}.
    */
   public static Testbed open(
-      Path directory, BenchOptions.Interface clientInterface, @Nullable Path faultProgram)
+      Path directory, BenchOptions options, @Nullable Path faultProgram)
       throws IOException {
     ClusterFile cluster = ClusterFile.read(directory);
     Endpoints endpoints = toEndpoints(cluster);
     var javaDriver = new JavaClientDriver(endpoints);
     boolean isLocal = DevCluster.exists(directory);
     var metrics = new NodeMetrics(cluster);
+    var verificationMethod = options.hasSeveralProcesses() ? Verifier.Method.NODE_DIGESTS : Verifier.Method.CLIENT_SCAN;
     FaultInjector faultInjector = null;
     if (faultProgram != null) {
       faultInjector = new ProgramFaultInjector(faultProgram, cluster.sites(), metrics);
@@ -43,13 +44,13 @@ public final class Testbeds {
     }
     return new Testbed(
         cluster.sites().size(),
-        clientInterface == BenchOptions.Interface.HTTP ? new HttpDriver(endpoints) : javaDriver,
+        options.getInterface() == BenchOptions.Interface.HTTP ? new HttpDriver(endpoints) : javaDriver,
         javaDriver,
         isLocal
             ? new ProcessCpuMeter(directory)
             : () -> metrics.readSeries(listNodes(cluster), "process_cpu_seconds_total"),
         series -> metrics.readSeries(listNodes(cluster), series),
-        table -> findDifferences(cluster, table),
+        table -> findDifferences(cluster, table, verificationMethod),
         faultInjector,
         isLocal
             ? listNodes(cluster).stream()
@@ -73,9 +74,9 @@ public final class Testbeds {
     return cluster.sites().stream().flatMap(site -> site.nodes().stream()).toList();
   }
 
-  private static List<String> findDifferences(ClusterFile cluster, String table)
+  private static List<String> findDifferences(ClusterFile cluster, String table, Verifier.Method method)
       throws IOException {
-    return new Verifier(Verifier.listSites(cluster, VERIFICATION_REQUEST_TIMEOUT), List.of(table))
+    return new Verifier(Verifier.listSites(cluster, VERIFICATION_REQUEST_TIMEOUT), List.of(table), method)
         .verifyOnce().differences().stream().map(Difference::toString).toList();
   }
 }

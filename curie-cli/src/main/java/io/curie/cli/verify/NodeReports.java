@@ -1,5 +1,14 @@
 package io.curie.cli.verify;
 
+import org.jspecify.annotations.Nullable;
+import io.curie.support.Parallel;
+import io.curie.protocol.ScanSegment;
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import java.util.Map;
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
@@ -8,23 +17,51 @@ import java.io.IOException;
 import java.util.Collection;
 
 /**
- * Makes a site compare its own replicas, because scans and queries read only one of each partition.
- *
- * @param differences receives the faults
- * @param warnings receives what could not be checked
+ * What the nodes of all sites found when they hashed their replicas and checked their indexes. Only
+ * partitions whose hashes differ between sites are scanned, to name the keys.
  */
-record ReplicaVerifier(Collection<Difference> differences, Collection<String> warnings) {
-  void verifySite(Site site) throws IOException {
-    JsonNode result;
+record NodeReports(Map<Site, JsonNode> resultsBySite) {
+  private static final int PARTITIONS_IN_FLIGHT = 8;
+
+  /** Returns null if the token may not start the check, or if a site of 0.1.0 sends no hashes. */
+  static @Nullable NodeReports collect(List<Site> sites) throws IOException {
+    Map<Site, JsonNode> results = new ConcurrentHashMap<>();
     try {
-      result = site.client().send(ApiRequest.verifyReplicas());
+      Parallel.runForEachIndex(
+          sites, index -> results.put(sites.get(index), sites.get(index).client().send(ApiRequest.verifyReplicas())));
     } catch (ApiException e) {
       if (!e.getCode().equals("forbidden")) {
         throw e;
       }
-      warnings.add("comparing the replicas of " + site.name() + " needs an admin token");
-      return;
+      return null;
     }
+    return results.values().stream().allMatch(result -> result.has("partition_digests")) ? new NodeReports(results) : null;
+  }
+
+  /** Reports the records that differ between {@code sites}, and returns the number of records. */
+  long compareTable(String table, List<Site> sites, Consumer<Difference> differenceListener) throws IOException {
+    int partitionCount = getResult(sites.getFirst()).path("partition_digests").size();
+    var recordCount = new LongAdder();
+    Parallel.runForRange(
+        partitionCount,
+        PARTITIONS_IN_FLIGHT,
+        partition -> {
+          List<JsonNode> digests = sites.stream().map(site -> getResult(site).path("partition_digests").path(partition)).toList();
+          JsonNode firstDigest = digests.getFirst().path(table);
+          if (digests.stream().allMatch(tables -> tables.isObject() && tables.path(table).equals(firstDigest))) {
+            recordCount.add(firstDigest.path("record_count").asLong());
+          } else {
+            var records = new RecordComparison(table, sites, differenceListener, (_, _) -> {});
+            records.compareSegments(List.of(new ScanSegment(partition, partitionCount)));
+            recordCount.add(records.getRecordCount());
+          }
+        });
+    return recordCount.sum();
+  }
+
+  /** Adds the faults that {@code site} found in itself, and what it could not check. */
+  void addFindings(Site site, Collection<Difference> differences, Collection<String> warnings) {
+    JsonNode result = getResult(site);
     for (JsonNode partition : result.path("diverged_partitions")) {
       String description =
           "the replicas of partition %s differ in %s".formatted(partition, site.name());
@@ -40,11 +77,19 @@ record ReplicaVerifier(Collection<Difference> differences, Collection<String> wa
           .path("keys")
           .forEach(key -> differences.add(new Difference(table, key.asText(), description)));
     }
+    for (JsonNode index : result.path("building_indexes")) {
+      String description = "index %s of %s is still building".formatted(index.path("index").asText(), site.name());
+      differences.add(new Difference(index.path("table").asText(), null, description));
+    }
     int unverifiedCount = result.path("unverified_partitions").size();
     if (unverifiedCount > 0) {
       warnings.add(
           "%d partitions of %s have a replica that is down or behind, and was not compared"
               .formatted(unverifiedCount, site.name()));
     }
+  }
+
+  private JsonNode getResult(Site site) {
+    return Objects.requireNonNull(resultsBySite.get(site));
   }
 }

@@ -2,6 +2,9 @@ package io.curie.cli.verify;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.curie.protocol.ScanSegment;
+import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
@@ -24,103 +27,34 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies one table. It scans all sites at once and keeps only a digest of each record, so memory
- * grows with the number of keys but not with their size. The first site's scan also yields the
- * expected content of each index, which is then compared with every site's answers.
+ * Verifies one table through the public API alone. The first site's scan yields the expected
+ * content of each index, which is then compared with every site's answers.
  */
 final class TableVerifier {
   private static final int PROBES_IN_FLIGHT_PER_SITE = 8;
   private static final int SEGMENT_COUNT = 4;
-  private static final long ABSENT = 0;
 
   private final String table;
   private final List<Site> sites;
+  private final Consumer<Difference> differenceListener;
   private final Map<String, ExpectedIndex> expectedIndexes = new TreeMap<>();
-  private final Map<String, long[]> digestsByKey = new ConcurrentHashMap<>();
-  private final Set<Difference> differences = ConcurrentHashMap.newKeySet();
+  private final RecordComparison records;
 
-  /** For each site, the keys whose record is not the first site's, and so has other terms. */
-  private final List<Set<String>> divergentKeys = new ArrayList<>();
-
-  TableVerifier(String table, Map<String, List<String>> fieldsByIndex, List<Site> sites) {
+  TableVerifier(String table, Map<String, List<String>> fieldsByIndex, List<Site> sites, Consumer<Difference> differenceListener) {
     this.table = table;
     this.sites = sites;
+    this.differenceListener = differenceListener;
     fieldsByIndex.forEach((index, fields) -> expectedIndexes.put(index, new ExpectedIndex(fields)));
-    sites.forEach(_ -> divergentKeys.add(new HashSet<>()));
+    records = new RecordComparison(table, sites, differenceListener,
+        (key, fields) -> expectedIndexes.values().forEach(index -> index.addRecord(key, fields)));
   }
 
-  Set<Difference> findDifferences() throws IOException {
-    Parallel.runForEachIndex(sites, this::scanSite);
-    digestsByKey.forEach(this::compareRecord);
+  /** Reports the differences, and returns the number of records. */
+  long verifyTable() throws IOException {
+    records.compareSegments(IntStream.range(0, SEGMENT_COUNT).mapToObj(index -> new ScanSegment(index, SEGMENT_COUNT)).toList());
     List<String> indexes = List.copyOf(expectedIndexes.keySet());
     Parallel.runForEachIndex(indexes, position -> compareIndex(indexes.get(position)));
-    return differences;
-  }
-
-  int getRecordCount() {
-    return digestsByKey.size();
-  }
-
-  private void scanSite(int site) throws IOException {
-    Parallel.runForRange(SEGMENT_COUNT, SEGMENT_COUNT, segment -> scanSegment(site, segment));
-  }
-
-  private void scanSegment(int site, int segment) throws IOException {
-    sites
-        .get(site)
-        .client()
-        .forEachPage(
-            ApiRequest.scanRecords(table)
-                .withParameter("segment", segment)
-                .withParameter("segment_count", SEGMENT_COUNT),
-            page -> page.path("records").forEach(record -> addRecord(site, record)));
-  }
-
-  private void addRecord(int site, JsonNode record) {
-    String key = record.path("key").asText();
-    long[] digests = digestsByKey.computeIfAbsent(key, _ -> new long[sites.size()]);
-    long digest = computeDigest(record);
-    boolean isRepeated;
-    synchronized (digests) {
-      isRepeated = digests[site] != ABSENT;
-      digests[site] = digest;
-    }
-    if (isRepeated) {
-      report(key, "the scan of " + sites.get(site).name() + " returns the key twice");
-    } else if (site == 0) {
-      expectedIndexes.values().forEach(index -> index.addRecord(key, record.path("fields")));
-    }
-  }
-
-  /** Hashes the members that are the same in converged sites; contexts and versions are not. */
-  private static long computeDigest(JsonNode record) {
-    String content =
-        "" + record.path("fields") + record.path("conflicts") + record.path("deleted_concurrently");
-    // The UUID's version bits are set, so the digest never equals ABSENT.
-    return UUID.nameUUIDFromBytes(content.getBytes(UTF_8)).getMostSignificantBits();
-  }
-
-  private void compareRecord(String key, long[] digests) {
-    if (Arrays.stream(digests).allMatch(digest -> digest == digests[0])) {
-      return;
-    }
-    Map<Long, List<String>> siteNamesByDigest = new LinkedHashMap<>();
-    for (int site = 0; site < digests.length; site++) {
-      siteNamesByDigest
-          .computeIfAbsent(digests[site], _ -> new ArrayList<>())
-          .add(sites.get(site).name());
-      if (digests[site] != digests[0]) {
-        divergentKeys.get(site).add(key);
-      }
-    }
-    String groups =
-        siteNamesByDigest.entrySet().stream()
-            .map(
-                group ->
-                    String.join(",", group.getValue())
-                        + (group.getKey() == ABSENT ? " (absent)" : ""))
-            .collect(Collectors.joining(" | "));
-    report(key, "the record differs: " + groups);
+    return records.getRecordCount();
   }
 
   private void compareIndex(String index) throws IOException {
@@ -144,7 +78,7 @@ final class TableVerifier {
 
   private void runProbe(int site, String index, Probe probe) throws IOException {
     String subject = describeIndex(site, index);
-    Set<String> ignoredKeys = divergentKeys.get(site);
+    Set<String> ignoredKeys = records.getDivergentKeys(site);
     Set<String> missingKeys = probe.collectKeys();
     int expectedCount = missingKeys.size();
     ApiRequest query = ApiRequest.queryIndex(table, index, probe.where());
@@ -183,6 +117,6 @@ final class TableVerifier {
   }
 
   private void report(@Nullable String key, String description) {
-    differences.add(new Difference(table, key, description));
+    differenceListener.accept(new Difference(table, key, description));
   }
 }

@@ -2,6 +2,8 @@ package io.curie.cli.verify;
 
 import static java.util.Collections.synchronizedList;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiException;
@@ -20,7 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Checks through the public API that all sites hold the same definitions and records, and that each
+ * Checks that all sites hold the same definitions and records, and that each
  * site's indexes agree with a full scan. Scans are not snapshots, so a key that is written during
  * the check may be reported.
  */
@@ -30,15 +32,25 @@ public final class Verifier {
   /** A site's name in reports, and its client. */
   public record Site(String name, ApiClient client) {}
 
+  /** Where the records are read. */
+  public enum Method {
+    /** The nodes hash their replicas and check their indexes. Needs an admin token. */
+    NODE_DIGESTS,
+    /** This process reads all records and queries all terms, so it trusts no check of the nodes. */
+    CLIENT_SCAN
+  }
+
   private record TableDefinition(boolean requireContext, Map<String, List<String>> fieldsByIndex) {}
 
   private final List<Site> sites;
   private final List<String> selectedTables;
+  private final Method method;
 
   /**
    * Creates a verifier for {@code selectedTables}, or for all tables and replicas if that is empty.
    */
-  public Verifier(List<Site> sites, List<String> selectedTables) {
+  public Verifier(List<Site> sites, List<String> selectedTables, Method method) {
+    this.method = method;
     this.sites = List.copyOf(sites);
     this.selectedTables = List.copyOf(selectedTables);
   }
@@ -81,7 +93,17 @@ public final class Verifier {
         tables.addAll(catalogs.getLast().keySet());
       }
     }
-    List<Difference> differences = new ArrayList<>();
+    tables.forEach(table -> findDefinition(catalogs, table));
+    boolean asksNodes = method == Method.NODE_DIGESTS || selectedTables.isEmpty();
+    NodeReports nodeReports = asksNodes ? NodeReports.collect(sites) : null;
+    Set<Difference> differences = new ConcurrentSkipListSet<>(Comparator.comparing(Difference::toString));
+    List<String> warnings = new ArrayList<>();
+    if (nodeReports != null) {
+      sites.forEach(site -> nodeReports.addFindings(site, differences, warnings));
+      differences.removeIf(found -> found.table() != null && !tables.contains(found.table()));
+    } else if (asksNodes) {
+      warnings.add("comparing the replicas needs an admin token and nodes of this version");
+    }
     int indexCount = 0;
     long recordCount = 0;
     for (String table : tables) {
@@ -97,19 +119,14 @@ public final class Verifier {
           differences.add(new Difference(table, null, sites.get(site).name() + " " + fault));
         }
       }
-      var verifier = new TableVerifier(table, definition.fieldsByIndex(), agreeingSites);
-      verifier.findDifferences().stream()
-          .sorted(Comparator.comparing(Difference::toString))
-          .forEach(differences::add);
+      if (method == Method.NODE_DIGESTS && nodeReports != null) {
+        recordCount += nodeReports.compareTable(table, agreeingSites, differences::add);
+      } else {
+        recordCount += new TableVerifier(table, definition.fieldsByIndex(), agreeingSites, differences::add).verifyTable();
+      }
       indexCount += definition.fieldsByIndex().size();
-      recordCount += verifier.getRecordCount();
     }
-    List<String> warnings = new ArrayList<>();
-    if (selectedTables.isEmpty() && differences.isEmpty()) {
-      var verifier = new ReplicaVerifier(synchronizedList(differences), synchronizedList(warnings));
-      Parallel.runForEachIndex(sites, site -> verifier.verifySite(sites.get(site)));
-    }
-    return new Report(sites.size(), tables.size(), indexCount, recordCount, differences, warnings);
+    return new Report(sites.size(), tables.size(), indexCount, recordCount, List.copyOf(differences), warnings);
   }
 
   private static TableDefinition findDefinition(

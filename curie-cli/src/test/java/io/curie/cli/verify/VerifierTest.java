@@ -53,7 +53,7 @@ final class VerifierTest {
       throws IOException {
     List<Verifier.Site> sites =
         List.of(startSite("a=x b=y", "a=x b=y", 0), startSite(records, postings, countError));
-    Report report = new Verifier(sites, List.of()).verifyOnce();
+    Report report = new Verifier(sites, List.of(), Verifier.Method.CLIENT_SCAN).verifyOnce();
     assertThat(report.differences().stream().map(Difference::key).distinct())
         .map(key -> key == null ? "-" : key)
         .containsExactlyInAnyOrder(
@@ -64,15 +64,32 @@ final class VerifierTest {
   void reportsTheFindingsOfEachSiteAboutItsReplicas() throws IOException {
     replicaReport =
         """
-        {"diverged_partitions": [7], "unverified_partitions": [1, 2],
+        {"partition_digests": [], "diverged_partitions": [7], "unverified_partitions": [1, 2],
          "index_mismatches": [{"node": 2, "table": "cases", "index": "i", "keys": ["a"]}]}""";
-    Report report = new Verifier(List.of(startSite("a=x", "a=x", 0)), List.of()).verifyOnce();
+    Report report = new Verifier(List.of(startSite("a=x", "a=x", 0)), List.of(), Verifier.Method.CLIENT_SCAN).verifyOnce();
     assertThat(report.differences())
         .map(Difference::toString)
         .contains(
             "the replicas of partition 7 differ in site1",
             "cases/a: index i on node 2 of site1 disagrees with the node's records");
     assertThat(report.warnings()).singleElement().asString().startsWith("2 partitions of site1");
+  }
+
+  /** Both sites send {@code digests}, and the records of partition 0 differ. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [{"cases": {"digest": "1", "record_count": 7}}, {}]   | 7 | 0
+          [null, {"cases": {"digest": "1", "record_count": 7}}] | 9 | 1
+          """)
+  void scansOnlyPartitionsWithoutEqualDigests(String digests, int expectedRecordCount, int expectedDifferenceCount) throws IOException {
+    replicaReport = "{\"partition_digests\": " + digests + "}";
+    List<Verifier.Site> sites = List.of(startSite("a=x b=y", "", 0), startSite("a=x b=z", "", 0));
+    Report report = new Verifier(sites, List.of(), Verifier.Method.NODE_DIGESTS).verifyOnce();
+    assertThat(report.recordCount()).isEqualTo(expectedRecordCount);
+    assertThat(report.differences()).hasSize(expectedDifferenceCount);
   }
 
   private Verifier.Site startSite(String records, String postings, int countError)

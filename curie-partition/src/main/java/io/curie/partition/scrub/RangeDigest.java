@@ -1,5 +1,8 @@
 package io.curie.partition.scrub;
 
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.records.RecordCursor;
@@ -7,33 +10,41 @@ import io.curie.storage.StoreReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sum of the hashes of consecutive stored records, which equal replicas agree on.
+ * The hashes of consecutive stored records by table, which equal replicas agree on.
  *
  * @param tombstoneCount the deleted records that are still stored, for their counter floors
  * @param lastKey the key after which the next range starts, or null at the partition's end
  */
-public record RangeDigest(long digest, int tombstoneCount, @Nullable RecordKey lastKey) {
+public record RangeDigest(List<TableDigest> tables, int tombstoneCount, @Nullable RecordKey lastKey) {
   /** The nominal cost of a record besides its size, which also bounds a range's record count. */
   private static final int RECORD_OVERHEAD_BYTES = 2 << 10;
 
   /** Hashes about {@code maxBytes} of the records that follow {@code after}; null is the start. */
   public static RangeDigest compute(
       StoreReader reader, int partition, @Nullable RecordKey after, int maxBytes) {
-    long digest = 0;
+    Map<String, TableDigest> tables = new TreeMap<>();
     int tombstoneCount = 0;
     long sizeBytes = 0;
     try (var cursor = new RecordCursor(reader, partition, null, after)) {
       while (cursor.next()) {
         RecordKey key = cursor.getKey();
         CrdtRecord record = cursor.getRecord();
-        digest += record.getDigest() * (2L * key.hashCode() + 1);
+        long digest = record.getDigest() * (2L * key.hashCode() + 1);
+        if (digest != 0) {
+          String table = key.getTable();
+          tables.merge(table, new TableDigest(table, digest, record.isPresent() ? 1 : 0), TableDigest::add);
+        }
         tombstoneCount += record.isPresent() || record.isErased() ? 0 : 1;
         sizeBytes += RECORD_OVERHEAD_BYTES + record.getSizeBytes();
         if (sizeBytes >= maxBytes) {
-          return new RangeDigest(digest, tombstoneCount, key);
+          return new RangeDigest(List.copyOf(tables.values()), tombstoneCount, key);
         }
       }
     }
-    return new RangeDigest(digest, tombstoneCount, null);
+    return new RangeDigest(List.copyOf(tables.values()), tombstoneCount, null);
+  }
+
+  long sumDigests() {
+    return tables.stream().mapToLong(TableDigest::digest).sum();
   }
 }

@@ -93,7 +93,7 @@ public final class ReplicaScrub {
         .network()
         .send(
             environment.address().withNode(command.leaderNode()),
-            new ScrubDigest(group.getId(), command.stepId(), range.digest()));
+            new ScrubDigest(group.getId(), command.stepId(), range.sumDigests()));
   }
 
   public void applyDiscard(Command.Discard command) {

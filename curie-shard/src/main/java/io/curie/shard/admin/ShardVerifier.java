@@ -1,5 +1,8 @@
 package io.curie.shard.admin;
 
+import java.util.TreeMap;
+import java.util.Map;
+import io.curie.partition.scrub.TableDigest;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.partition.scrub.RangeDigest;
@@ -61,7 +64,7 @@ public final class ShardVerifier {
 
   private void start(
       BitSet partitions, ReadBatcher.Replicas replicas, Consumer<ReplicaReply> callback) {
-    var report = new ShardReport(new ArrayList<>(), new ArrayList<>());
+    var report = new ShardReport(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     StoreSnapshot snapshot = store.openSnapshot();
     for (int partition : partitions.stream().toArray()) {
       Partition replica = replicas.get(partition);
@@ -71,6 +74,8 @@ public final class ShardVerifier {
       if (indexes.isReady(index)) {
         IndexCheck check = indexes.startCheck(index, partitions);
         tasks.add(() -> continueCheck(index, check, report.mismatches()));
+      } else {
+        report.buildingIndexes().add(index);
       }
     }
     tasks.add(
@@ -106,8 +111,8 @@ public final class ShardVerifier {
     final int partition;
     final long changePosition;
     final List<ReplicaDigest> results;
+    final Map<String, TableDigest> tables = new TreeMap<>();
     @Nullable RecordKey lastKey;
-    long digest;
     long tombstoneCount;
 
     DigestTask(
@@ -121,13 +126,13 @@ public final class ShardVerifier {
     @Override
     public boolean getAsBoolean() {
       RangeDigest range = RangeDigest.compute(snapshot, partition, lastKey, STEP_BYTES);
-      digest += range.digest();
+      range.tables().forEach(digest -> tables.merge(digest.table(), digest, TableDigest::add));
       tombstoneCount += range.tombstoneCount();
       lastKey = range.lastKey();
       if (lastKey != null) {
         return false;
       }
-      results.add(new ReplicaDigest(partition, changePosition, digest, tombstoneCount));
+      results.add(new ReplicaDigest(partition, changePosition, List.copyOf(tables.values()), tombstoneCount));
       return true;
     }
   }

@@ -1,5 +1,11 @@
 package io.curie.shard.admin;
 
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.TreeMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import io.curie.partition.scrub.TableDigest;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
@@ -38,11 +44,13 @@ public final class SiteVerification {
       digestsByPartition.add(new ArrayList<>());
     }
     List<Object> indexMismatches = new ArrayList<>();
+    Set<Object> buildingIndexes = new LinkedHashSet<>();
     replies.forEach(
         (shard, reply) -> {
           if (reply instanceof ShardReport report) {
             report.digests().forEach(each -> digestsByPartition.get(each.partition()).add(each));
             report.mismatches().forEach(each -> indexMismatches.add(describe(shard, each)));
+            report.buildingIndexes().forEach(index -> buildingIndexes.add(Map.of("table", index.table(), "index", index.name())));
           }
         });
     List<Integer> diverged = new ArrayList<>();
@@ -53,7 +61,7 @@ public final class SiteVerification {
       long positionCount = digests.stream().map(ReplicaDigest::changePosition).distinct().count();
       long stateCount =
           digests.stream()
-              .map(each -> List.of(each.changePosition(), each.digest()))
+              .map(each -> List.of(each.changePosition(), each.tables()))
               .distinct()
               .count();
       tombstoneCount += digests.stream().mapToLong(ReplicaDigest::tombstoneCount).max().orElse(0);
@@ -74,8 +82,22 @@ public final class SiteVerification {
             diverged,
             "unverified_partitions",
             unverified,
+            "building_indexes", List.copyOf(buildingIndexes), "partition_digests", digestsByPartition.stream().map(SiteVerification::describeNewest).toList(),
             "tombstone_count",
             tombstoneCount));
+  }
+
+  /** Returns the hashes of the newest replica by table, or a null value if none has answered. */
+  private static Value describeNewest(List<ReplicaDigest> replicas) {
+    if (replicas.isEmpty()) {
+      return Value.NULL;
+    }
+    Map<String, Object> tables = new TreeMap<>();
+    ReplicaDigest newest = Collections.max(replicas, Comparator.comparingLong(ReplicaDigest::changePosition));
+    for (TableDigest table : newest.tables()) {
+      tables.put(table.table(), Map.of("digest", Long.toHexString(table.digest()), "record_count", table.recordCount()));
+    }
+    return Value.from(tables);
   }
 
   private static Map<String, Object> describe(Address shard, IndexMismatch mismatch) {

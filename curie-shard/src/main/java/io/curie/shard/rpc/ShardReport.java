@@ -1,5 +1,6 @@
 package io.curie.shard.rpc;
 
+import io.curie.partition.scrub.TableDigest;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -7,22 +8,22 @@ import io.curie.records.IndexDefinition;
 import java.util.List;
 
 /** What one shard found when it checked its replicas. */
-public record ShardReport(List<ReplicaDigest> digests, List<IndexMismatch> mismatches)
+public record ShardReport(List<ReplicaDigest> digests, List<IndexMismatch> mismatches, List<IndexDefinition> buildingIndexes)
     implements ReplicaReply {
-  /** The sum of a replica's record hashes. Replicas at one change position must agree on it. */
+  /** A replica's record hashes. Replicas at one change position must agree on them. */
   public record ReplicaDigest(
-      int partition, long changePosition, long digest, long tombstoneCount) {
+      int partition, long changePosition, List<TableDigest> tables, long tombstoneCount) {
     void encode(ByteWriter writer) {
       writer
           .writeVarInt(partition)
           .writeVarLong(changePosition)
-          .writeLong(digest)
+          .writeList(tables, TableDigest::encode)
           .writeVarLong(tombstoneCount);
     }
 
     static ReplicaDigest decode(ByteReader reader) {
       return new ReplicaDigest(
-          reader.readVarInt(), reader.readVarLong(), reader.readLong(), reader.readVarLong());
+          reader.readVarInt(), reader.readVarLong(), reader.readList(TableDigest::decode), reader.readVarLong());
     }
   }
 
@@ -41,11 +42,11 @@ public record ShardReport(List<ReplicaDigest> digests, List<IndexMismatch> misma
   @Override
   public void encode(ByteWriter writer) {
     writer.writeByte(15).writeList(digests, ReplicaDigest::encode);
-    writer.writeList(mismatches, IndexMismatch::encode);
+    writer.writeList(mismatches, IndexMismatch::encode).writeList(buildingIndexes, IndexDefinition::encode);
   }
 
   static ShardReport decode(ByteReader reader) {
     return new ShardReport(
-        reader.readList(ReplicaDigest::decode), reader.readList(IndexMismatch::decode));
+        reader.readList(ReplicaDigest::decode), reader.readList(IndexMismatch::decode), reader.readList(IndexDefinition::decode));
   }
 }
