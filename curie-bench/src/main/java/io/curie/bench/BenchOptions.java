@@ -2,7 +2,6 @@ package io.curie.bench;
 
 import io.curie.bench.workload.WorkloadOptions;
 import java.nio.file.Path;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

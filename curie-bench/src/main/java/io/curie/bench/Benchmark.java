@@ -1,6 +1,5 @@
 package io.curie.bench;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.curie.bench.measure.PhaseResult;
 import io.curie.bench.run.Run;
 import io.curie.bench.run.Testbed;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** Runs the workload that the options select, and writes the report. */
@@ -41,11 +41,15 @@ public final class Benchmark {
     WorkloadOptions.checkRange("--bulks-in-flight", options.bulksInFlight, 1, 1e4);
     WorkloadOptions.checkRange("--convergence-timeout", options.timeoutSeconds, 1, 1e6);
     workload = createWorkload(options);
-    if (options.hasSeveralProcesses() && (!(workload instanceof RegistryWorkload) || options.table == null)) {
+    if (options.hasSeveralProcesses()
+        && (!(workload instanceof RegistryWorkload) || options.table == null)) {
       throw new IllegalArgumentException("--process-count needs --workload registry and --table");
     }
     seed = Objects.requireNonNullElse(options.seed, ThreadLocalRandom.current().nextLong(1L << 48));
-    table = Objects.requireNonNullElse(options.table, "bench_" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX));
+    table =
+        Objects.requireNonNullElse(
+            options.table,
+            "bench_" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX));
   }
 
   /**
@@ -60,8 +64,7 @@ public final class Benchmark {
     var report = new Report(seed, table, testbed.siteCount(), new ArrayList<>());
     // Fails before the run if the file cannot be written.
     writeReport(report);
-    output.accept(
-        "seed %d, table %s, %d sites".formatted(seed, table, testbed.siteCount()));
+    output.accept("seed %d, table %s, %d sites".formatted(seed, table, testbed.siteCount()));
     var settings =
         new Run.Settings(
             table,
@@ -69,7 +72,9 @@ public final class Benchmark {
             options.sessionsPerSite,
             options.bulksInFlight,
             options.traceFile == null ? SAMPLED_HITS_PER_PAGE : Integer.MAX_VALUE,
-            Duration.ofSeconds(options.timeoutSeconds), options.workloadOptions.getProcess(), options.workloadOptions.describeSharedOptions());
+            Duration.ofSeconds(options.timeoutSeconds),
+            options.workloadOptions.getProcess(),
+            options.workloadOptions.describeSharedOptions());
     Consumer<PhaseResult> resultListener =
         result -> {
           report.phases().add(result);
@@ -80,7 +85,10 @@ public final class Benchmark {
       run.start();
       workload.execute(run);
       // The phases include the counts of other processes.
-      long wrongResultCount = Math.max(run.getWrongResultCount(), report.phases().stream().mapToLong(PhaseResult::wrongResultCount).sum());
+      long wrongResultCount =
+          Math.max(
+              run.getWrongResultCount(),
+              report.phases().stream().mapToLong(PhaseResult::wrongResultCount).sum());
       if (wrongResultCount > 0) {
         throw new IOException("wrong results: " + wrongResultCount);
       }

@@ -27,8 +27,6 @@ final class BenchCommand extends DirectoryCommand {
   void run() throws IOException, InterruptedException {
     new Benchmark(options)
         .execute(
-            Testbeds.open(directory, options, faultProgram),
-            this::printResult,
-            this::printRemark);
+            Testbeds.open(directory, options, faultProgram), this::printResult, this::printRemark);
   }
 }

@@ -53,7 +53,8 @@ final class VerifyCommand extends BaseCommand {
   void run() throws IOException {
     var method = scansAllRecords ? Verifier.Method.CLIENT_SCAN : Verifier.Method.NODE_DIGESTS;
     Report report =
-        new Verifier(listSites(), tables, method).verifyUntilConsistent(Duration.ofSeconds(waitSeconds));
+        new Verifier(listSites(), tables, method)
+            .verifyUntilConsistent(Duration.ofSeconds(waitSeconds));
     report.warnings().forEach(warning -> printRemark("curie: warning: " + warning));
     if (json) {
       printResult(Json.toTree(report));

@@ -2,9 +2,9 @@ package io.curie.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.support.Parallel;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.Json;
+import io.curie.support.Parallel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,25 +53,38 @@ final class BenchCommandTest extends TlsClusterFixture {
 
   @Test
   void mergesTheResultsOfSeveralProcesses() throws IOException {
-    String options = "--workload registry --table joint --records 301 --warmup 0 --duration 1 --rate 300 --process-count 2";
+    String options =
+        "--workload registry --table joint --records 301 --warmup 0 --duration 1 --rate 300 --process-count 2";
 
     List<JsonNode> phases =
         Parallel.callWhileRunning(
             () -> runBenchmark(options + " --process-index 0"),
             () -> execute("bench " + options + " --process-index 1").assertSuccess());
 
-    assertThat(phases).extracting(phase -> phase.path("name").asText()).containsExactly("load", "steady", "verify");
+    assertThat(phases)
+        .extracting(phase -> phase.path("name").asText())
+        .containsExactly("load", "steady", "verify");
     assertThat(phases.getFirst().get("operation_count")).hasToString("301");
     JsonNode steady = phases.get(1);
-    assertThat(steady.path("latency_ms").valueStream().mapToLong(latency -> latency.path("count").asLong()).sum())
+    assertThat(
+            steady
+                .path("latency_ms")
+                .valueStream()
+                .mapToLong(latency -> latency.path("count").asLong())
+                .sum())
         .isEqualTo(steady.path("operation_count").asLong());
     execute("bench " + options).assertFailure(2, "--process-index 0 has already been used");
   }
 
   @Test
   void refusesProcessesWithDifferentOptions() throws IOException {
-    Parallel.runForRange(2, 2,
-        index -> execute("bench --workload registry --table unequal --process-count 2 --process-index %d --rate %d".formatted(index, 100 + index))
+    Parallel.runForRange(
+        2,
+        2,
+        index ->
+            execute(
+                    "bench --workload registry --table unequal --process-count 2 --process-index %d --rate %d"
+                        .formatted(index, 100 + index))
                 .assertFailure(2, "the processes have different options"));
   }
 

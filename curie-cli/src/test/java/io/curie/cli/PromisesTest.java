@@ -279,7 +279,10 @@ final class PromisesTest {
 
   private void assertConvergence() throws IOException {
     var verifier =
-        new Verifier(Verifier.listSites(cluster.describe(), ApiClient.DEFAULT_TIMEOUT), List.of(), Verifier.Method.CLIENT_SCAN);
+        new Verifier(
+            Verifier.listSites(cluster.describe(), ApiClient.DEFAULT_TIMEOUT),
+            List.of(),
+            Verifier.Method.CLIENT_SCAN);
     assertThat(verifier.verifyUntilConsistent(CONVERGENCE_TIMEOUT).differences()).isEmpty();
   }
 

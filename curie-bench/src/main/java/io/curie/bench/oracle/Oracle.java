@@ -1,6 +1,5 @@
 package io.curie.bench.oracle;
 
-import java.util.function.Predicate;
 import io.curie.bench.measure.Clock;
 import io.curie.protocol.Condition;
 import io.curie.protocol.FieldPath;
@@ -19,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,20 +1,17 @@
 package io.curie.bench.run;
 
-import io.curie.protocol.RecordData;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
-import io.curie.bench.measure.Tally;
-import java.util.function.Predicate;
 import io.curie.bench.driver.Driver;
 import io.curie.bench.measure.Clock;
 import io.curie.bench.measure.CpuAccount;
 import io.curie.bench.measure.Phase;
 import io.curie.bench.measure.PhaseResult;
+import io.curie.bench.measure.Tally;
 import io.curie.bench.oracle.Oracle;
 import io.curie.bench.oracle.View;
 import io.curie.bench.oracle.Visibility;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
@@ -35,8 +32,11 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a workload on one new table. Only the workload's thread may change phases. */
@@ -109,7 +109,9 @@ public final class Run implements AutoCloseable {
     for (int site = 0; site < testbed.siteCount(); site++) {
       setupConnections.add(testbed.setupDriver().connect(site));
     }
-    probe = new VisibilityProbe(getProbeTable(), settings.process(), setupConnections, visibility, this::getPhase);
+    probe =
+        new VisibilityProbe(
+            getProbeTable(), settings.process(), setupConnections, visibility, this::getPhase);
     convergence = new Convergence(settings, setupConnections, visibility, probe);
     processGroup = new ProcessGroup(settings, setupConnections.getFirst());
   }
@@ -214,7 +216,11 @@ public final class Run implements AutoCloseable {
   /** Waits until all processes have ended the phase, and returns their joint result. */
   public PhaseResult endPhase() {
     return finishPhase(
-        tally -> processGroup.exchange(tally.toJson()).stream().map(Tally::fromJson).reduce(Tally::add).orElseThrow());
+        tally ->
+            processGroup.exchange(tally.toJson()).stream()
+                .map(Tally::fromJson)
+                .reduce(Tally::add)
+                .orElseThrow());
   }
 
   private PhaseResult finishPhase(UnaryOperator<Tally> merger) {
@@ -237,7 +243,11 @@ public final class Run implements AutoCloseable {
     if (pacing.isOpenLoop()) {
       phase.addFigure("intended_rate", pacing.requestsPerSecond());
     }
-    return new Load(sessions.stream().map(decorator).toList(), source, pacing.divide(settings.process().count()), random.split());
+    return new Load(
+        sessions.stream().map(decorator).toList(),
+        source,
+        pacing.divide(settings.process().count()),
+        random.split());
   }
 
   /** Defines an index, and waits until it is ready in every site that can be reached. */
@@ -246,7 +256,9 @@ public final class Run implements AutoCloseable {
     var definition = new Request.PutIndex(getTable(), index, fields);
     List<Integer> sites = new ArrayList<>();
     for (int site = 0; site < getSiteCount(); site++) {
-      if (settings.process().isFirst() && setupConnections.get(site).send(definition).join() instanceof Response.Failure failure) {
+      if (settings.process().isFirst()
+          && setupConnections.get(site).send(definition).join()
+              instanceof Response.Failure failure) {
         reportError(failure);
       } else {
         sites.add(site);
@@ -433,7 +445,10 @@ public final class Run implements AutoCloseable {
             .gather(Gatherers.windowFixed(KEYS_PER_FINAL_READ))
             .map(keys -> new Request.MultiGet(getTable(), keys, null))
             .gather(Gatherers.mapConcurrent(CONCURRENT_FINAL_READS, connection::call))
-            .map(response -> ((Response.Records) response).records().stream().filter(Objects::nonNull).toList());
+            .map(
+                response ->
+                    ((Response.Records) response)
+                        .records().stream().filter(Objects::nonNull).toList());
     oracle.checkScan(pages, visibility.openView(getHomeSite()), (_, _) -> {});
   }
 

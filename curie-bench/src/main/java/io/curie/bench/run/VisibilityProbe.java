@@ -74,7 +74,10 @@ final class VisibilityProbe {
     this.visibility = visibility;
     this.phase = phase;
     measuresDelays = process.isFirst();
-    keys = IntStream.range(0, connections.size()).mapToObj(site -> "process%d-site%d".formatted(process.index(), site)).toList();
+    keys =
+        IntStream.range(0, connections.size())
+            .mapToObj(site -> "process%d-site%d".formatted(process.index(), site))
+            .toList();
     routes = new Route[keys.size()][keys.size()];
     for (Route[] routesOfSource : routes) {
       Arrays.setAll(routesOfSource, _ -> new Route());

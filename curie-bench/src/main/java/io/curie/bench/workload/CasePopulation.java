@@ -38,7 +38,9 @@ final class CasePopulation {
 
   private final Zipf ranks;
 
-  /** Creates a population whose first {@code initialCount} cases the processes are going to write. */
+  /**
+   * Creates a population whose first {@code initialCount} cases the processes are going to write.
+   */
   CasePopulation(int initialCount, ProcessSlot process, RandomGenerator random) {
     this.process = process;
     ownedCount = new AtomicInteger(process.countOwnedNumbers(initialCount));
@@ -114,7 +116,8 @@ final class CasePopulation {
   }
 
   private int drawExclusiveId(RandomGenerator random) {
-    return process.getOwnedNumber(random.nextInt(process.countOwnedNumbers(sharedCount), ownedCount.get()));
+    return process.getOwnedNumber(
+        random.nextInt(process.countOwnedNumbers(sharedCount), ownedCount.get()));
   }
 
   private int getStatus(int id) {

@@ -1,7 +1,5 @@
 package io.curie.bench.workload;
 
-import org.jspecify.annotations.Nullable;
-import io.curie.protocol.Response;
 import io.curie.bench.run.Load;
 import io.curie.bench.run.Run;
 import io.curie.protocol.Condition;
@@ -10,6 +8,7 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
+import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
@@ -23,6 +22,7 @@ import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Generates the records and requests of a synthetic case registry. Thread-safe. */
 public final class Registry {
@@ -95,7 +95,8 @@ public final class Registry {
     this.table = table;
     mix = new Mix(options.mix);
     notesLength = Math.max(0, options.recordBytes - BYTES_WITHOUT_NOTES);
-    population = new CasePopulation(options.recordCount, options.getProcess(), new SplittableRandom(~seed));
+    population =
+        new CasePopulation(options.recordCount, options.getProcess(), new SplittableRandom(~seed));
     hasUniformKeys = options.hasUniformKeys;
     int postcodeCount = Math.max(10, options.recordCount / RECORDS_PER_POSTCODE);
     postcodes = listValues(postcodeCount, rank -> Integer.toString(30_000 + rank));

@@ -25,7 +25,12 @@ public final class RegistryWorkload implements Workload {
     PhaseResult steady =
         Steps.runTimedPhase(run, "steady", source, pacing, options.durationSeconds);
     for (long rate : options.extraRates) {
-      Steps.runTimedPhase(run, "steady-" + rate, source, Pacing.createOpenLoop((double) rate), options.durationSeconds);
+      Steps.runTimedPhase(
+          run,
+          "steady-" + rate,
+          source,
+          Pacing.createOpenLoop((double) rate),
+          options.durationSeconds);
     }
     if (options.splitSeconds > 0 && run.getProcess().isAlone() && Steps.canSplit(run)) {
       // A closed loop would leave the heal no capacity, and would hide its effect on latency.

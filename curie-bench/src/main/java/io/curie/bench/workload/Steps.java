@@ -1,12 +1,12 @@
 package io.curie.bench.workload;
 
-import io.curie.bench.run.ProcessSlot;
 import io.curie.bench.measure.Clock;
 import io.curie.bench.measure.Phase;
 import io.curie.bench.measure.PhaseResult;
 import io.curie.bench.run.FaultInjector;
 import io.curie.bench.run.Load;
 import io.curie.bench.run.Pacing;
+import io.curie.bench.run.ProcessSlot;
 import io.curie.bench.run.Run;
 import io.curie.protocol.Request;
 import java.io.File;

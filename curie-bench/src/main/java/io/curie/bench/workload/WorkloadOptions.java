@@ -1,7 +1,7 @@
 package io.curie.bench.workload;
 
-import io.curie.bench.run.ProcessSlot;
 import io.curie.bench.run.Pacing;
+import io.curie.bench.run.ProcessSlot;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -129,7 +129,14 @@ public final class WorkloadOptions {
   /** Describes the options that must be equal in all processes of a benchmark. */
   public String describeSharedOptions() {
     return "process-count=%d records=%d record-bytes=%d uniform-keys=%b mix=%s warmup=%d duration=%d"
-            .formatted(processCount, recordCount, recordBytes, hasUniformKeys, mix, warmupSeconds, durationSeconds)
+            .formatted(
+                processCount,
+                recordCount,
+                recordBytes,
+                hasUniformKeys,
+                mix,
+                warmupSeconds,
+                durationSeconds)
         + " rate=%s extra-rates=%s concurrency=%d find-rate=%b p99-limit-ms=%s"
             .formatted(rate, extraRates, concurrency, findsRate, p99LimitMillis);
   }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import io.curie.bench.run.ProcessSlot;
 import com.github.luben.zstd.Zstd;
 import io.curie.bench.measure.OperationClass;
+import io.curie.bench.run.ProcessSlot;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
@@ -44,15 +44,21 @@ final class RegistryTest {
       var process = new ProcessSlot(index, 3);
       var population = new CasePopulation(RECORD_COUNT, process, random);
       IntStream.range(0, process.countOwnedNumbers(RECORD_COUNT))
-          .forEach(position -> population.drawInitialStatus(process.getOwnedNumber(position), random));
+          .forEach(
+              position -> population.drawInitialStatus(process.getOwnedNumber(position), random));
 
-      List<Integer> ids = Stream.generate(() -> population.drawCase(false, random)).limit(REQUEST_COUNT).toList();
+      List<Integer> ids =
+          Stream.generate(() -> population.drawCase(false, random)).limit(REQUEST_COUNT).toList();
 
       // The first of 2,000 ranks has 11.8% of the Zipf distribution, which has 90% of the accesses.
-      assertThat((double) Collections.frequency(ids, 0) / REQUEST_COUNT).isCloseTo(0.106, within(0.005));
+      assertThat((double) Collections.frequency(ids, 0) / REQUEST_COUNT)
+          .isCloseTo(0.106, within(0.005));
       assertThat(ids).allMatch(id -> id < 256 || id % 3 == process.index());
-      assertThat(Stream.generate(() -> population.drawDeletedCase(random)).limit(1000)).allMatch(population::isExclusive);
-      assertThat(population.allocateCase()).isBetween(RECORD_COUNT, RECORD_COUNT + 2).matches(population::isExclusive);
+      assertThat(Stream.generate(() -> population.drawDeletedCase(random)).limit(1000))
+          .allMatch(population::isExclusive);
+      assertThat(population.allocateCase())
+          .isBetween(RECORD_COUNT, RECORD_COUNT + 2)
+          .matches(population::isExclusive);
     }
   }
 

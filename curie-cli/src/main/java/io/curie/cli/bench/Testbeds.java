@@ -27,15 +27,15 @@ public final class Testbeds {
    * Opens the cluster in {@code cluster.json}. One that `curie dev` does not run can have faults
    * only through {@code faultProgram}.
    */
-  public static Testbed open(
-      Path directory, BenchOptions options, @Nullable Path faultProgram)
+  public static Testbed open(Path directory, BenchOptions options, @Nullable Path faultProgram)
       throws IOException {
     ClusterFile cluster = ClusterFile.read(directory);
     Endpoints endpoints = toEndpoints(cluster);
     var javaDriver = new JavaClientDriver(endpoints);
     boolean isLocal = DevCluster.exists(directory);
     var metrics = new NodeMetrics(cluster);
-    var verificationMethod = options.hasSeveralProcesses() ? Verifier.Method.NODE_DIGESTS : Verifier.Method.CLIENT_SCAN;
+    var verificationMethod =
+        options.hasSeveralProcesses() ? Verifier.Method.NODE_DIGESTS : Verifier.Method.CLIENT_SCAN;
     FaultInjector faultInjector = null;
     if (faultProgram != null) {
       faultInjector = new ProgramFaultInjector(faultProgram, cluster.sites(), metrics);
@@ -44,7 +44,9 @@ public final class Testbeds {
     }
     return new Testbed(
         cluster.sites().size(),
-        options.getInterface() == BenchOptions.Interface.HTTP ? new HttpDriver(endpoints) : javaDriver,
+        options.getInterface() == BenchOptions.Interface.HTTP
+            ? new HttpDriver(endpoints)
+            : javaDriver,
         javaDriver,
         isLocal
             ? new ProcessCpuMeter(directory)
@@ -74,9 +76,10 @@ public final class Testbeds {
     return cluster.sites().stream().flatMap(site -> site.nodes().stream()).toList();
   }
 
-  private static List<String> findDifferences(ClusterFile cluster, String table, Verifier.Method method)
-      throws IOException {
-    return new Verifier(Verifier.listSites(cluster, VERIFICATION_REQUEST_TIMEOUT), List.of(table), method)
+  private static List<String> findDifferences(
+      ClusterFile cluster, String table, Verifier.Method method) throws IOException {
+    return new Verifier(
+            Verifier.listSites(cluster, VERIFICATION_REQUEST_TIMEOUT), List.of(table), method)
         .verifyOnce().differences().stream().map(Difference::toString).toList();
   }
 }

@@ -109,7 +109,10 @@ public final class Demo {
 
   private void waitForConvergence() throws IOException {
     var verifier =
-        new Verifier(Verifier.listSites(cluster.describe(), ApiClient.DEFAULT_TIMEOUT), List.of(), Verifier.Method.CLIENT_SCAN);
+        new Verifier(
+            Verifier.listSites(cluster.describe(), ApiClient.DEFAULT_TIMEOUT),
+            List.of(),
+            Verifier.Method.CLIENT_SCAN);
     Report report = verifier.verifyUntilConsistent(CONVERGENCE_TIMEOUT);
     report.differences().stream().limit(10).map(Object::toString).forEach(output);
     announce(report.summarize());

@@ -1,20 +1,20 @@
 package io.curie.cli.verify;
 
-import org.jspecify.annotations.Nullable;
-import io.curie.support.Parallel;
-import io.curie.protocol.ScanSegment;
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.verify.Verifier.Site;
+import io.curie.protocol.ScanSegment;
+import io.curie.support.Parallel;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the nodes of all sites found when they hashed their replicas and checked their indexes. Only
@@ -28,27 +28,37 @@ record NodeReports(Map<Site, JsonNode> resultsBySite) {
     Map<Site, JsonNode> results = new ConcurrentHashMap<>();
     try {
       Parallel.runForEachIndex(
-          sites, index -> results.put(sites.get(index), sites.get(index).client().send(ApiRequest.verifyReplicas())));
+          sites,
+          index ->
+              results.put(
+                  sites.get(index), sites.get(index).client().send(ApiRequest.verifyReplicas())));
     } catch (ApiException e) {
       if (!e.getCode().equals("forbidden")) {
         throw e;
       }
       return null;
     }
-    return results.values().stream().allMatch(result -> result.has("partition_digests")) ? new NodeReports(results) : null;
+    return results.values().stream().allMatch(result -> result.has("partition_digests"))
+        ? new NodeReports(results)
+        : null;
   }
 
   /** Reports the records that differ between {@code sites}, and returns the number of records. */
-  long compareTable(String table, List<Site> sites, Consumer<Difference> differenceListener) throws IOException {
+  long compareTable(String table, List<Site> sites, Consumer<Difference> differenceListener)
+      throws IOException {
     int partitionCount = getResult(sites.getFirst()).path("partition_digests").size();
     var recordCount = new LongAdder();
     Parallel.runForRange(
         partitionCount,
         PARTITIONS_IN_FLIGHT,
         partition -> {
-          List<JsonNode> digests = sites.stream().map(site -> getResult(site).path("partition_digests").path(partition)).toList();
+          List<JsonNode> digests =
+              sites.stream()
+                  .map(site -> getResult(site).path("partition_digests").path(partition))
+                  .toList();
           JsonNode firstDigest = digests.getFirst().path(table);
-          if (digests.stream().allMatch(tables -> tables.isObject() && tables.path(table).equals(firstDigest))) {
+          if (digests.stream()
+              .allMatch(tables -> tables.isObject() && tables.path(table).equals(firstDigest))) {
             recordCount.add(firstDigest.path("record_count").asLong());
           } else {
             var records = new RecordComparison(table, sites, differenceListener, (_, _) -> {});
@@ -78,7 +88,8 @@ record NodeReports(Map<Site, JsonNode> resultsBySite) {
           .forEach(key -> differences.add(new Difference(table, key.asText(), description)));
     }
     for (JsonNode index : result.path("building_indexes")) {
-      String description = "index %s of %s is still building".formatted(index.path("index").asText(), site.name());
+      String description =
+          "index %s of %s is still building".formatted(index.path("index").asText(), site.name());
       differences.add(new Difference(index.path("table").asText(), null, description));
     }
     int unverifiedCount = result.path("unverified_partitions").size();

@@ -55,7 +55,8 @@ final class RecordComparison {
   void compareSegments(List<ScanSegment> segments) throws IOException {
     Parallel.runForEachIndex(
         sites,
-        site -> Parallel.runForEachIndex(segments, index -> scanSegment(site, segments.get(index))));
+        site ->
+            Parallel.runForEachIndex(segments, index -> scanSegment(site, segments.get(index))));
     digestsByKey.forEach(this::compareRecord);
   }
 

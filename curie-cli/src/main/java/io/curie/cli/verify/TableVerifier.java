@@ -1,29 +1,20 @@
 package io.curie.cli.verify;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.curie.protocol.ScanSegment;
-import java.util.stream.IntStream;
-import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.verify.ExpectedIndex.Probe;
 import io.curie.cli.verify.Verifier.Site;
+import io.curie.protocol.ScanSegment;
 import io.curie.support.Parallel;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,18 +31,30 @@ final class TableVerifier {
   private final Map<String, ExpectedIndex> expectedIndexes = new TreeMap<>();
   private final RecordComparison records;
 
-  TableVerifier(String table, Map<String, List<String>> fieldsByIndex, List<Site> sites, Consumer<Difference> differenceListener) {
+  TableVerifier(
+      String table,
+      Map<String, List<String>> fieldsByIndex,
+      List<Site> sites,
+      Consumer<Difference> differenceListener) {
     this.table = table;
     this.sites = sites;
     this.differenceListener = differenceListener;
     fieldsByIndex.forEach((index, fields) -> expectedIndexes.put(index, new ExpectedIndex(fields)));
-    records = new RecordComparison(table, sites, differenceListener,
-        (key, fields) -> expectedIndexes.values().forEach(index -> index.addRecord(key, fields)));
+    records =
+        new RecordComparison(
+            table,
+            sites,
+            differenceListener,
+            (key, fields) ->
+                expectedIndexes.values().forEach(index -> index.addRecord(key, fields)));
   }
 
   /** Reports the differences, and returns the number of records. */
   long verifyTable() throws IOException {
-    records.compareSegments(IntStream.range(0, SEGMENT_COUNT).mapToObj(index -> new ScanSegment(index, SEGMENT_COUNT)).toList());
+    records.compareSegments(
+        IntStream.range(0, SEGMENT_COUNT)
+            .mapToObj(index -> new ScanSegment(index, SEGMENT_COUNT))
+            .toList());
     List<String> indexes = List.copyOf(expectedIndexes.keySet());
     Parallel.runForEachIndex(indexes, position -> compareIndex(indexes.get(position)));
     return records.getRecordCount();

@@ -1,15 +1,10 @@
 package io.curie.cli.verify;
 
-import static java.util.Collections.synchronizedList;
-
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
-import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
@@ -17,14 +12,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /**
- * Checks that all sites hold the same definitions and records, and that each
- * site's indexes agree with a full scan. Scans are not snapshots, so a key that is written during
- * the check may be reported.
+ * Checks that all sites hold the same definitions and records, and that each site's indexes agree
+ * with a full scan. Scans are not snapshots, so a key that is written during the check may be
+ * reported.
  */
 public final class Verifier {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -96,7 +93,8 @@ public final class Verifier {
     tables.forEach(table -> findDefinition(catalogs, table));
     boolean asksNodes = method == Method.NODE_DIGESTS || selectedTables.isEmpty();
     NodeReports nodeReports = asksNodes ? NodeReports.collect(sites) : null;
-    Set<Difference> differences = new ConcurrentSkipListSet<>(Comparator.comparing(Difference::toString));
+    Set<Difference> differences =
+        new ConcurrentSkipListSet<>(Comparator.comparing(Difference::toString));
     List<String> warnings = new ArrayList<>();
     if (nodeReports != null) {
       sites.forEach(site -> nodeReports.addFindings(site, differences, warnings));
@@ -122,11 +120,14 @@ public final class Verifier {
       if (method == Method.NODE_DIGESTS && nodeReports != null) {
         recordCount += nodeReports.compareTable(table, agreeingSites, differences::add);
       } else {
-        recordCount += new TableVerifier(table, definition.fieldsByIndex(), agreeingSites, differences::add).verifyTable();
+        recordCount +=
+            new TableVerifier(table, definition.fieldsByIndex(), agreeingSites, differences::add)
+                .verifyTable();
       }
       indexCount += definition.fieldsByIndex().size();
     }
-    return new Report(sites.size(), tables.size(), indexCount, recordCount, List.copyOf(differences), warnings);
+    return new Report(
+        sites.size(), tables.size(), indexCount, recordCount, List.copyOf(differences), warnings);
   }
 
   private static TableDefinition findDefinition(

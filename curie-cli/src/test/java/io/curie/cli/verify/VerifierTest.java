@@ -66,7 +66,9 @@ final class VerifierTest {
         """
         {"partition_digests": [], "diverged_partitions": [7], "unverified_partitions": [1, 2],
          "index_mismatches": [{"node": 2, "table": "cases", "index": "i", "keys": ["a"]}]}""";
-    Report report = new Verifier(List.of(startSite("a=x", "a=x", 0)), List.of(), Verifier.Method.CLIENT_SCAN).verifyOnce();
+    Report report =
+        new Verifier(List.of(startSite("a=x", "a=x", 0)), List.of(), Verifier.Method.CLIENT_SCAN)
+            .verifyOnce();
     assertThat(report.differences())
         .map(Difference::toString)
         .contains(
@@ -84,7 +86,8 @@ final class VerifierTest {
           [{"cases": {"digest": "1", "record_count": 7}}, {}]   | 7 | 0
           [null, {"cases": {"digest": "1", "record_count": 7}}] | 9 | 1
           """)
-  void scansOnlyPartitionsWithoutEqualDigests(String digests, int expectedRecordCount, int expectedDifferenceCount) throws IOException {
+  void scansOnlyPartitionsWithoutEqualDigests(
+      String digests, int expectedRecordCount, int expectedDifferenceCount) throws IOException {
     replicaReport = "{\"partition_digests\": " + digests + "}";
     List<Verifier.Site> sites = List.of(startSite("a=x b=y", "", 0), startSite("a=x b=z", "", 0));
     Report report = new Verifier(sites, List.of(), Verifier.Method.NODE_DIGESTS).verifyOnce();

@@ -1,12 +1,12 @@
 package io.curie.partition.scrub;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.records.RecordCursor;
 import io.curie.storage.StoreReader;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param tombstoneCount the deleted records that are still stored, for their counter floors
  * @param lastKey the key after which the next range starts, or null at the partition's end
  */
-public record RangeDigest(List<TableDigest> tables, int tombstoneCount, @Nullable RecordKey lastKey) {
+public record RangeDigest(
+    List<TableDigest> tables, int tombstoneCount, @Nullable RecordKey lastKey) {
   /** The nominal cost of a record besides its size, which also bounds a range's record count. */
   private static final int RECORD_OVERHEAD_BYTES = 2 << 10;
 
@@ -32,7 +33,8 @@ public record RangeDigest(List<TableDigest> tables, int tombstoneCount, @Nullabl
         long digest = record.getDigest() * (2L * key.hashCode() + 1);
         if (digest != 0) {
           String table = key.getTable();
-          tables.merge(table, new TableDigest(table, digest, record.isPresent() ? 1 : 0), TableDigest::add);
+          tables.merge(
+              table, new TableDigest(table, digest, record.isPresent() ? 1 : 0), TableDigest::add);
         }
         tombstoneCount += record.isPresent() || record.isErased() ? 0 : 1;
         sizeBytes += RECORD_OVERHEAD_BYTES + record.getSizeBytes();

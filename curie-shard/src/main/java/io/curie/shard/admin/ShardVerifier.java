@@ -1,11 +1,9 @@
 package io.curie.shard.admin;
 
-import java.util.TreeMap;
-import java.util.Map;
-import io.curie.partition.scrub.TableDigest;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.partition.scrub.RangeDigest;
+import io.curie.partition.scrub.TableDigest;
 import io.curie.protocol.ErrorCode;
 import io.curie.records.IndexCheck;
 import io.curie.records.IndexDefinition;
@@ -24,7 +22,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +132,9 @@ public final class ShardVerifier {
       if (lastKey != null) {
         return false;
       }
-      results.add(new ReplicaDigest(partition, changePosition, List.copyOf(tables.values()), tombstoneCount));
+      results.add(
+          new ReplicaDigest(
+              partition, changePosition, List.copyOf(tables.values()), tombstoneCount));
       return true;
     }
   }

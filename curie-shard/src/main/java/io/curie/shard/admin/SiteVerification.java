@@ -1,12 +1,7 @@
 package io.curie.shard.admin;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import io.curie.partition.scrub.TableDigest;
 import io.curie.crdt.RecordKey;
+import io.curie.partition.scrub.TableDigest;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
@@ -18,8 +13,13 @@ import io.curie.shard.rpc.ShardReport.ReplicaDigest;
 import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -50,7 +50,11 @@ public final class SiteVerification {
           if (reply instanceof ShardReport report) {
             report.digests().forEach(each -> digestsByPartition.get(each.partition()).add(each));
             report.mismatches().forEach(each -> indexMismatches.add(describe(shard, each)));
-            report.buildingIndexes().forEach(index -> buildingIndexes.add(Map.of("table", index.table(), "index", index.name())));
+            report
+                .buildingIndexes()
+                .forEach(
+                    index ->
+                        buildingIndexes.add(Map.of("table", index.table(), "index", index.name())));
           }
         });
     List<Integer> diverged = new ArrayList<>();
@@ -82,7 +86,10 @@ public final class SiteVerification {
             diverged,
             "unverified_partitions",
             unverified,
-            "building_indexes", List.copyOf(buildingIndexes), "partition_digests", digestsByPartition.stream().map(SiteVerification::describeNewest).toList(),
+            "building_indexes",
+            List.copyOf(buildingIndexes),
+            "partition_digests",
+            digestsByPartition.stream().map(SiteVerification::describeNewest).toList(),
             "tombstone_count",
             tombstoneCount));
   }
@@ -93,9 +100,12 @@ public final class SiteVerification {
       return Value.NULL;
     }
     Map<String, Object> tables = new TreeMap<>();
-    ReplicaDigest newest = Collections.max(replicas, Comparator.comparingLong(ReplicaDigest::changePosition));
+    ReplicaDigest newest =
+        Collections.max(replicas, Comparator.comparingLong(ReplicaDigest::changePosition));
     for (TableDigest table : newest.tables()) {
-      tables.put(table.table(), Map.of("digest", Long.toHexString(table.digest()), "record_count", table.recordCount()));
+      tables.put(
+          table.table(),
+          Map.of("digest", Long.toHexString(table.digest()), "record_count", table.recordCount()));
     }
     return Value.from(tables);
   }

@@ -1,14 +1,17 @@
 package io.curie.shard.rpc;
 
-import io.curie.partition.scrub.TableDigest;
 import io.curie.crdt.RecordKey;
+import io.curie.partition.scrub.TableDigest;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.records.IndexDefinition;
 import java.util.List;
 
 /** What one shard found when it checked its replicas. */
-public record ShardReport(List<ReplicaDigest> digests, List<IndexMismatch> mismatches, List<IndexDefinition> buildingIndexes)
+public record ShardReport(
+    List<ReplicaDigest> digests,
+    List<IndexMismatch> mismatches,
+    List<IndexDefinition> buildingIndexes)
     implements ReplicaReply {
   /** A replica's record hashes. Replicas at one change position must agree on them. */
   public record ReplicaDigest(
@@ -23,7 +26,10 @@ public record ShardReport(List<ReplicaDigest> digests, List<IndexMismatch> misma
 
     static ReplicaDigest decode(ByteReader reader) {
       return new ReplicaDigest(
-          reader.readVarInt(), reader.readVarLong(), reader.readList(TableDigest::decode), reader.readVarLong());
+          reader.readVarInt(),
+          reader.readVarLong(),
+          reader.readList(TableDigest::decode),
+          reader.readVarLong());
     }
   }
 
@@ -42,11 +48,15 @@ public record ShardReport(List<ReplicaDigest> digests, List<IndexMismatch> misma
   @Override
   public void encode(ByteWriter writer) {
     writer.writeByte(15).writeList(digests, ReplicaDigest::encode);
-    writer.writeList(mismatches, IndexMismatch::encode).writeList(buildingIndexes, IndexDefinition::encode);
+    writer
+        .writeList(mismatches, IndexMismatch::encode)
+        .writeList(buildingIndexes, IndexDefinition::encode);
   }
 
   static ShardReport decode(ByteReader reader) {
     return new ShardReport(
-        reader.readList(ReplicaDigest::decode), reader.readList(IndexMismatch::decode), reader.readList(IndexDefinition::decode));
+        reader.readList(ReplicaDigest::decode),
+        reader.readList(IndexMismatch::decode),
+        reader.readList(IndexDefinition::decode));
   }
 }
