@@ -19,14 +19,14 @@ final class ResolveCommand extends RecordCommands.WriteCommand {
       required = true,
       split = ",",
       paramLabel = "ID",
-      description = "The id of a value in the conflicts that get printed.")
+      description = "The id of a value in the conflicts that `curie get` prints.")
   private List<String> ids = new ArrayList<>();
 
   @Option(
       names = "--context",
       required = true,
       paramLabel = "CONTEXT",
-      description = "The context that get printed.")
+      description = "The context that `curie get` prints.")
   private String context;
 
   @Override

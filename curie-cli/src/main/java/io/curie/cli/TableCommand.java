@@ -3,6 +3,7 @@ package io.curie.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -51,10 +52,18 @@ final class TableCommand {
 
     @Override
     void run() throws IOException {
-      if (deletesRecords) {
-        deleteRecords(connect());
+      ApiClient client = connect();
+      var drop = ApiRequest.administer("table.drop", Map.of("table", table));
+      try {
+        // The first attempt proves that the token may drop the table, before anything is deleted.
+        client.send(drop);
+      } catch (ApiException e) {
+        if (!deletesRecords || !e.getCode().equals("precondition_failed")) {
+          throw e;
+        }
+        deleteRecords(client);
+        client.send(drop);
       }
-      send(ApiRequest.administer("table.drop", Map.of("table", table)));
     }
 
     private void deleteRecords(ApiClient client) throws IOException {

@@ -148,6 +148,28 @@ final class CommandsTest extends TlsClusterFixture {
   }
 
   @Test
+  void forbiddenDropDeletesNoRecord() throws IOException {
+    execute("table create protected").assertSuccess();
+    execute("update protected k --set a=b").assertSuccess();
+    Path tokenFile = directory.resolve("writer-token");
+    Files.writeString(
+        tokenFile, execute("token create writer --role write").assertSuccess().output());
+
+    execute("table drop protected --delete-all-records --token-file " + tokenFile)
+        .assertFailure(1, "forbidden");
+    execute("get protected k").assertSuccess();
+    execute("table drop protected --delete-all-records").assertSuccess();
+    execute("get protected k").assertFailure(3, "unknown_table");
+  }
+
+  @Test
+  void successorOfExpiringTokenNeedsALifetime() {
+    execute("token create locum --role read --expires-in-days 7").assertSuccess();
+    execute("token rotate locum").assertFailure(2, "--expires-in-days");
+    execute("token rotate locum --expires-in-days 7").assertSuccess();
+  }
+
+  @Test
   void downAndUpKeepTheDataAndUpdateTheClusterFile() throws IOException {
     execute("table create kept").assertSuccess();
     execute("update kept k --set a=b").assertSuccess();

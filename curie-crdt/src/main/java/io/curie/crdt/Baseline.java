@@ -31,7 +31,7 @@ final class Baseline {
     this.context = context;
     this.edits = edits;
     reader = record.openReader();
-    values = context == null ? null : context.getValues();
+    values = getContextValues();
   }
 
   /** Returns the context's fingerprints, or else those of the observed entries that remain. */
@@ -64,6 +64,24 @@ final class Baseline {
       }
     }
     return kinds;
+  }
+
+  /**
+   * Returns whether the read showed the field, whose first observed type is {@code kind}. A context
+   * also covers the fields that its read did not select, and the members of hidden objects.
+   */
+  boolean isDisplayed(byte[] path, int kind) {
+    ObservedValues observed = getContextValues();
+    return observed == null
+        || observed.containsType(path, kind)
+        || observed.containsConflict(path)
+        || listEntries(EntryKey.appendKind(path, EntryKey.REGISTER)).stream()
+            .anyMatch(observed::containsRegister);
+  }
+
+  boolean mayHaveConflict(byte[] path) {
+    ObservedValues observed = getContextValues();
+    return observed == null || observed.containsConflict(path);
   }
 
   /** Returns the observed entries that remain of those that start with {@code prefix}. */
@@ -106,6 +124,10 @@ final class Baseline {
         && !observed.containsSet(path, remaining)) {
       throw createUnknownError();
     }
+  }
+
+  private @Nullable ObservedValues getContextValues() {
+    return context == null ? null : context.getValues();
   }
 
   private List<Entry> listCounterEntries(byte[] path) {

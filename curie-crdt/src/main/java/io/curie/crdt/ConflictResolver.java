@@ -5,7 +5,6 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -14,9 +13,10 @@ import java.util.TreeSet;
 /**
  * Discards some of a field's concurrent values.
  *
- * <p>Two sites that each discard the value that the other keeps would together remove both. So all
- * sites rank the values alike, and whoever discards the first gives a kept one a new dot, which no
- * concurrent removal has observed. Keeping the first value writes no entry.
+ * <p>Two sites that each discard the value that the other keeps would together remove both. So a
+ * kept register or object gets a new dot, which no concurrent removal has observed, and opposite
+ * choices conflict again. That would undo concurrent removals from a set or a map of dotted fields,
+ * so these are renewed only by whoever discards the value that all sites rank first.
  */
 final class ConflictResolver {
   /** Display order, but a counter is first: if two sites renewed it, it would double. */
@@ -31,31 +31,38 @@ final class ConflictResolver {
   }
 
   static void discardValues(
-      FieldEdit.Discard discard, HiddenObjects hiddenObjects, DeltaBuilder delta) {
+      FieldEdit.Discard discard,
+      Baseline baseline,
+      HiddenObjects hiddenObjects,
+      DeltaBuilder delta) {
     byte[] path = EntryKey.encodePath(discard.path());
+    if (!baseline.mayHaveConflict(path)) {
+      throw CurieException.invalidRequest(
+          "discard names a field that had no conflict in the context's read");
+    }
+    var ids = new ValueIds(discard.ids());
     List<Entry> entries = hiddenObjects.listVisibleEntries(path);
     if (!entries.isEmpty()) {
-      new ConflictResolver(delta)
-          .discardValues(new Field(entries, path.length), new HashSet<>(discard.ids()));
+      new ConflictResolver(delta).discardValues(new Field(entries, path.length), ids);
     }
   }
 
-  private void discardValues(Field field, Set<String> ids) {
+  private void discardValues(Field field, ValueIds ids) {
     List<List<Field>> groups = field.groupValues().stream().sorted(BY_RANK).toList();
     List<Field> discarded = new ArrayList<>();
     List<Field> kept = new ArrayList<>();
     for (List<Field> group : groups) {
       // A read lists only the first of equal values, whose id therefore stands for all.
-      boolean isNamed = group.stream().anyMatch(value -> ids.contains(value.getId()));
+      boolean isNamed = group.stream().anyMatch(ids::contains);
       group.forEach(value -> (isNamed && isObserved(value) ? discarded : kept).add(value));
     }
-    if (discarded.isEmpty()) {
-      return;
-    }
-    if (kept.isEmpty()) {
+    if (groups.stream().allMatch(group -> group.stream().anyMatch(ids::containsEqualValue))) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
           "discard names every value that its field still has; read the record again");
+    }
+    if (discarded.isEmpty()) {
+      return;
     }
 
     discarded.forEach(this::removeValue);
@@ -64,7 +71,9 @@ final class ConflictResolver {
           Entries.filter(
               field.entries(), entry -> entry.getKindAt(field.pathLength()) == EntryKey.CHILD));
     }
-    if (discarded.getFirst().getId().equals(groups.getFirst().getFirst().getId())) {
+    Field firstKept = kept.getFirst();
+    if ((ValueIds.isWrittenWhole(firstKept) && isObserved(firstKept))
+        || discarded.getFirst().getId().equals(groups.getFirst().getFirst().getId())) {
       kept.stream()
           .filter(this::isObserved)
           .findFirst()
@@ -107,9 +116,7 @@ final class ConflictResolver {
   /** Skips nested conflicts, in which a new timestamp would change the displayed value. */
   private void renewWrite(Field value, Dot dot) {
     Entry first = value.entries().getFirst();
-    if ((value.getKind() == EntryKey.MARKER || value.getKind() == EntryKey.REGISTER)
-        && first.getDot().equals(dot)
-        && delta.isObserved(first)) {
+    if (ValueIds.isWrittenWhole(value) && first.getDot().equals(dot) && delta.isObserved(first)) {
       renewEntry(first);
     }
     for (Field child : value.listChildren()) {

@@ -110,9 +110,8 @@ final class MutationEvaluator {
       mayCreate = false;
       delta.advanceTimestamp();
     }
-    var assigner =
-        new ValueAssigner(
-            new Baseline(record, context, mutation.edits()), reader, delta, followsRead);
+    var baseline = new Baseline(record, context, mutation.edits());
+    var assigner = new ValueAssigner(baseline, reader, delta, followsRead);
     var hiddenObjects = new HiddenObjects(reader);
     for (FieldEdit edit : mutation.edits()) {
       switch (edit) {
@@ -122,7 +121,7 @@ final class MutationEvaluator {
         case FieldEdit.Put put -> delta.addTypedValue(EntryKey.encodePath(put.path()), put.value());
         case FieldEdit.FormInput input -> assigner.saveInput(resolvePath(edit), input.value());
         case FieldEdit.Discard discard ->
-            ConflictResolver.discardValues(discard, hiddenObjects, delta);
+            ConflictResolver.discardValues(discard, baseline, hiddenObjects, delta);
         case FieldEdit.EditElements elements -> editElements(resolvePath(edit), elements);
         case FieldEdit.Increment increment -> {
           byte[] path = resolvePath(edit);

@@ -66,7 +66,7 @@ final class Renderer {
     for (Conflict conflict : conflicts) {
       writer.beginConflict(conflict.field.getPath());
       for (Field value : listCandidates(conflict)) {
-        candidateIds.add(value.getId());
+        candidateIds.add(ValueIds.formatId(value));
         Stamp stamp = value.getStamp();
         writer.beginCandidate(
             getSiteName(siteNames, Actor.getSite(stamp.dot().actor())), stamp.timestampMillis());

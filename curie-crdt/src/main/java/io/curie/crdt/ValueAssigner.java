@@ -55,6 +55,9 @@ final class ValueAssigner {
         return;
       }
       baseline.checkFieldsAreKnown();
+    } else if (!baseline.isDisplayed(path, kinds.getFirst())) {
+      saveUndisplayedInput(path, input, kinds);
+      return;
     } else if (value instanceof Value.NullValue && kinds.getFirst() != EntryKey.REGISTER) {
       removeDisplayed(path);
       return;
@@ -68,11 +71,32 @@ final class ValueAssigner {
           delta.replace(EntryKey.appendKind(path, EntryKey.REGISTER));
         }
         listOtherMembers(path, value.asMap()).forEach(this::removeDisplayed);
-        value
-            .asMap()
-            .forEach((name, member) -> saveInput(appendName(path, name), TypedValue.plain(member)));
+        saveMembers(path, value);
       }
     }
+  }
+
+  /** The user saw an empty input, so it adds to the field's values and removes none. */
+  private void saveUndisplayedInput(byte[] path, TypedValue input, List<Integer> kinds) {
+    Value value = input.value();
+    if (isBlank(value)) {
+      return;
+    }
+    switch (chooseKind(path, input, kinds)) {
+      case EntryKey.ELEMENT -> createAssignedElements(path, value).forEach(delta::add);
+      case EntryKey.REGISTER -> delta.add(delta.createRegister(path, value));
+      case EntryKey.COUNTER ->
+          throw new CurieException(
+              ErrorCode.PRECONDITION_FAILED,
+              "form has an input for a counter that the context's read did not select");
+      default -> saveMembers(path, value);
+    }
+  }
+
+  private void saveMembers(byte[] path, Value object) {
+    object
+        .asMap()
+        .forEach((name, member) -> saveInput(appendName(path, name), TypedValue.plain(member)));
   }
 
   private void replaceValue(byte[] path, TypedValue typed, boolean hasConcurrentObject) {
@@ -142,12 +166,7 @@ final class ValueAssigner {
   }
 
   private void assignElements(byte[] path, Value array) {
-    elementCount += array.asList().size();
-    if (elementCount > Limits.MAX_UPDATE_ENTRY_COUNT) {
-      throw CurieException.tooLarge(
-          "update has more than " + Limits.MAX_UPDATE_ENTRY_COUNT + " set elements");
-    }
-    List<Entry> elements = createElements(path, array);
+    List<Entry> elements = createAssignedElements(path, array);
     ObservedValues values = baseline.getValues();
     if (values.containsSet(path, elements)) {
       return;
@@ -259,6 +278,15 @@ final class ValueAssigner {
         .filter(child -> !members.containsKey(child.getPath().segments().getLast()))
         .map(child -> child.entries().getFirst().copyPrefix(child.pathLength()))
         .toList();
+  }
+
+  private List<Entry> createAssignedElements(byte[] path, Value array) {
+    elementCount += array.asList().size();
+    if (elementCount > Limits.MAX_UPDATE_ENTRY_COUNT) {
+      throw CurieException.tooLarge(
+          "update has more than " + Limits.MAX_UPDATE_ENTRY_COUNT + " set elements");
+    }
+    return createElements(path, array);
   }
 
   private List<Entry> createElements(byte[] path, Value array) {

@@ -104,6 +104,35 @@ final class ProtectedWriteScenarioTest {
   }
 
   @Test
+  void formReplacesNoFieldThatItsReadDidNotSelect() {
+    siteA.update(
+        builder()
+            .set("name", "Ana")
+            .set("phone", "555")
+            .set("lab.result", "positive")
+            .add("symptoms", "fever")
+            .increment("contacts", 2));
+    Value before = siteA.readFields();
+    ReadContext context =
+        siteA.record.getContext(siteA.sequences, Projection.of(List.of(FieldPath.of("name"))));
+
+    siteA.save(
+        builder().form(Map.of("phone", "", "lab", Map.of("result", ""), "symptoms", List.of())),
+        context);
+    assertFailure(
+        ErrorCode.PRECONDITION_FAILED,
+        () -> siteA.save(builder().form(Map.of("contacts", 0)), context));
+    assertThat(siteA.readFields()).isEqualTo(before);
+
+    siteA.save(
+        builder().form(Map.of("lab.result", "negative", "symptoms", List.of("rash"))), context);
+    assertThat(siteA.readFields().asMap().get("symptoms"))
+        .isEqualTo(Value.from(List.of("fever", "rash")));
+    assertThat(RecordScenarioTest.listConflictValues(siteA, "lab.result"))
+        .containsExactly(Value.of("negative"), Value.of("positive"));
+  }
+
+  @Test
   void formSkipsBlankInputsOfAbsentFieldsAndCreatesDeclaredSets() {
     siteA.update(builder().set("note", "old").increment("contacts", 1));
     ReadContext context = siteA.getContext();
@@ -217,14 +246,50 @@ final class ProtectedWriteScenarioTest {
         .containsExactly(Value.from(List.of("y")), Value.of("second"));
   }
 
+  @ParameterizedTest(name = "areObjects={0}")
+  @ValueSource(booleans = {false, true})
+  void oppositeChoicesConflictAgainAndEqualOnesDoNot(boolean areObjects) {
+    List<Value> values =
+        IntStream.range(0, 2)
+            .mapToObj(index -> areObjects ? Value.from(Map.of("id", index)) : Value.of(index))
+            .toList();
+    siteA.update(builder().set("f", values.get(0)));
+    siteB.update(builder().set("f", values.get(1)));
+    converge();
+
+    siteA.save(createDiscard("f", 0), siteA.getContext());
+    siteB.save(createDiscard(siteB, "f", 1), siteB.getContext());
+    converge();
+    assertThat(RecordScenarioTest.listConflictValues(siteA, "f")).hasSameElementsAs(values);
+
+    siteA.save(createDiscard("f", 1), siteA.getContext());
+    siteB.save(createDiscard(siteB, "f", 1), siteB.getContext());
+    converge();
+    assertThat(siteA.record.hasConflicts()).isFalse();
+  }
+
   @Test
-  void discardOfTheLastValueIsRefused() {
+  void discardWithMistypedFieldOrIdIsRefused() {
+    siteA.update(builder().add("f", "x"));
+    siteB.update(builder().set("f", "negative"));
+    converge();
+    for (Update.Builder discard :
+        List.of(
+            builder().discard(FieldPath.of("g"), List.of("set")),
+            builder().discard(FieldPath.of("f"), List.of("negative")))) {
+      assertFailure(ErrorCode.INVALID_REQUEST, () -> siteA.save(discard, siteA.getContext()));
+    }
+  }
+
+  @ParameterizedTest(name = "keptIndex={0}")
+  @ValueSource(ints = {0, 1})
+  void discardOfTheLastValueIsRefused(int keptIndex) {
     siteA.update(builder().set("f", 1));
     siteB.update(builder().set("f", 2));
     converge();
     ReadContext context = siteA.getContext();
-    Update.Builder opposite = createDiscard("f", 0);
-    siteA.save(createDiscard("f", 1), context);
+    Update.Builder opposite = createDiscard("f", keptIndex);
+    siteA.save(createDiscard("f", 1 - keptIndex), context);
     assertFailure(ErrorCode.PRECONDITION_FAILED, () -> siteA.save(opposite, context));
   }
 
@@ -251,10 +316,14 @@ final class ProtectedWriteScenarioTest {
   }
 
   private Update.Builder createDiscard(String name, int index) {
+    return createDiscard(siteA, name, index);
+  }
+
+  private static Update.Builder createDiscard(Replica site, String name, int index) {
     FieldPath path = FieldPath.of(name);
     return builder()
         .discard(
-            path, List.of(siteA.read().conflicts().getOrDefault(path, List.of()).get(index).id()));
+            path, List.of(site.read().conflicts().getOrDefault(path, List.of()).get(index).id()));
   }
 
   private void converge() {

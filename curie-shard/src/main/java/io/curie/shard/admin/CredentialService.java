@@ -106,6 +106,12 @@ public final class CredentialService {
     arguments.checkNames("name", "fields", "token_hash", "expires_in_s", "grace_s");
     List<Credential> predecessors = getNamed(current, arguments);
     Credential template = chooseTemplate(current, predecessors);
+    if (!arguments.contains("expires_in_s")
+        && current.getExpiryMillis(template.tokenHash()) != Long.MAX_VALUE) {
+      throw CurieException.invalidRequest(
+          "token %s expires, so its successor needs expires_in_s (--expires-in-days)"
+              .formatted(template.name()));
+    }
     var successor =
         new Credential(
             template.name(),

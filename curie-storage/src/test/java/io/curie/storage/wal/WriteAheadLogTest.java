@@ -68,7 +68,7 @@ final class WriteAheadLogTest {
     MemoryDisk original = disk;
     String name =
         disk.listFiles().stream().filter(file -> disk.readFile(file)[7] != 0).findAny().get();
-    for (int offset = 0; offset < 5 * Disk.BLOCK_BYTES; offset++) {
+    for (int offset = 0; offset < SEGMENT_BYTES; offset++) {
       disk = original.copy();
       disk.corrupt(name, offset);
       boolean isInFrame = offset % Disk.BLOCK_BYTES < frameBytes;
