@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** The control plane of one shard. Confined to the shard's thread. */
 public final class ControlPlane implements EpochService {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+  private static final long ANNOUNCEMENT_TIMEOUT_NANOS = Duration.ofMillis(1500).toNanos();
 
   /** The parts that need the shard's Raft groups. */
   private record GroupServices(
@@ -61,6 +62,7 @@ public final class ControlPlane implements EpochService {
   private @Nullable GroupServices groups;
   private @Nullable Bootstrap bootstrap;
   private @Nullable ControlReplica controlReplica;
+  private long announcementDeadlineNanos = Long.MIN_VALUE;
 
   /** Loads the layout that {@code store} holds, if any. */
   public ControlPlane(Environment environment, Store store) {
@@ -156,6 +158,11 @@ public final class ControlPlane implements EpochService {
   }
 
   @Override
+  public boolean hasCoordinator() {
+    return environment.clock().getMonotonicNanos() < announcementDeadlineNanos;
+  }
+
+  @Override
   public void reportProgress(PartitionProgress progress) {
     coordinatorClient.reportProgress(progress);
   }
@@ -194,6 +201,7 @@ public final class ControlPlane implements EpochService {
       coordinatorClient.setCoordinatorNode(source.node());
       directory.setHints(announcement.leaderHints(), announcement.downNodeIds());
     }
+    announcementDeadlineNanos = environment.clock().getMonotonicNanos() + ANNOUNCEMENT_TIMEOUT_NANOS;
     directory.setSiteLinks(announcement.connectedSites(), announcement.divergedSites());
     if (announcement.layoutVersion() > layout.version()) {
       coordinatorClient.scheduleReport();

@@ -257,6 +257,11 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   }
 
   @Override
+  public boolean hasCoordinator() {
+    return true;
+  }
+
+  @Override
   public long getReleasedEpoch() {
     return epochNumber;
   }

@@ -32,6 +32,9 @@ public interface EpochService {
   /** Registers {@code listener} for each increase of {@link #getReleasedEpoch}. */
   void addReleaseListener(Runnable listener);
 
+  /** Returns whether a coordinator has recently announced an epoch, new or not. */
+  boolean hasCoordinator();
+
   /** Sends {@code progress} to the coordinator. Leaders call it on change and every 250 ms. */
   void reportProgress(PartitionProgress progress);
 }
