@@ -201,7 +201,8 @@ public final class ControlPlane implements EpochService {
       coordinatorClient.setCoordinatorNode(source.node());
       directory.setHints(announcement.leaderHints(), announcement.downNodeIds());
     }
-    announcementDeadlineNanos = environment.clock().getMonotonicNanos() + ANNOUNCEMENT_TIMEOUT_NANOS;
+    announcementDeadlineNanos =
+        environment.clock().getMonotonicNanos() + ANNOUNCEMENT_TIMEOUT_NANOS;
     directory.setSiteLinks(announcement.connectedSites(), announcement.divergedSites());
     if (announcement.layoutVersion() > layout.version()) {
       coordinatorClient.scheduleReport();

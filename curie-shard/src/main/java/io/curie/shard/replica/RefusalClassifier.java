@@ -5,7 +5,6 @@ import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
 import io.curie.runtime.Environment;
 import io.curie.shard.rpc.ReplicaReply;
-import java.time.Duration;
 import java.util.BitSet;
 
 /**
