@@ -22,7 +22,7 @@ public final class HistoryCheck {
   private static final Duration STEP_DELAY = Duration.ofMillis(10);
   private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
   private static final int LARGE_SITE_SIZE = 7;
-  private static final long LARGE_SITE_STALENESS_MICROS = 1_000_000;
+  private static final long QUERY_STALENESS_MICROS = 1_000_000;
   private static final List<CheckSession.Mode> MODES = List.of(CheckSession.Mode.values());
 
   /** A step of a workload: one call, or a few that depend on each other. */
@@ -96,17 +96,16 @@ public final class HistoryCheck {
     }
   }
 
-  /** Lookups without {@code Curie-After} may miss the last {@code stalenessMicros}. */
   static void checkHistory(
-      History history, boolean areFaultsKnown, long stalenessMicros, Findings findings) {
+      History history, boolean areFaultsKnown, Staleness staleness, Findings findings) {
     OutcomeChecker.check(history, areFaultsKnown, findings);
     LinearizabilityChecker.check(history, findings);
     CausalChecker.check(history, findings);
     EditChecker.check(history, findings);
     CounterChecker.check(history, findings);
     ErasureChecker.check(history, findings);
-    IndexChecker.check(history, findings);
-    LookupChecker.check(history, stalenessMicros, findings);
+    IndexChecker.check(history, new Staleness(0, staleness.remoteMicros()), findings);
+    LookupChecker.check(history, staleness, findings);
     ContextChecker.check(history, findings);
     ChangeFeedChecker.check(history, findings);
   }
@@ -155,7 +154,11 @@ public final class HistoryCheck {
     if (options.historyFile() != null) {
       history.write(options.historyFile());
     }
-    checkHistory(history, cluster != null, getStalenessMicros(), findings);
+    checkHistory(
+        history,
+        cluster != null,
+        new Staleness(getLocalStalenessMicros(), QUERY_STALENESS_MICROS),
+        findings);
     return new CheckReport(
         options.seed(),
         history.operations().stream()
@@ -170,12 +173,12 @@ public final class HistoryCheck {
         findings.listVerdicts());
   }
 
-  private long getStalenessMicros() {
+  private long getLocalStalenessMicros() {
     int temporaryNodeCount = options.faults().contains(FaultKind.MEMBERSHIP) ? 1 : 0;
     boolean hasLargeSite =
         IntStream.range(0, siteCount)
             .anyMatch(site -> http.listUrls(site).size() + temporaryNodeCount >= LARGE_SITE_SIZE);
-    return hasLargeSite ? LARGE_SITE_STALENESS_MICROS : 0;
+    return hasLargeSite ? QUERY_STALENESS_MICROS : 0;
   }
 
   private void createTables() throws IOException, InterruptedException {

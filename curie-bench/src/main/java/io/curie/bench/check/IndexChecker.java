@@ -47,18 +47,20 @@ final class IndexChecker {
   }
 
   private final Findings findings;
+  private final Staleness staleness;
 
   /** The write that was not refused, of which each phase has at most one. */
   private final Map<KeyPhase, Operation> writes = new HashMap<>();
 
   private final Map<Integer, SiteState> sites = new HashMap<>();
 
-  private IndexChecker(Findings findings) {
+  private IndexChecker(Findings findings, Staleness staleness) {
+    this.staleness = staleness;
     this.findings = findings;
   }
 
-  static void check(History history, Findings findings) {
-    var checker = new IndexChecker(findings);
+  static void check(History history, Staleness staleness, Findings findings) {
+    var checker = new IndexChecker(findings, staleness);
     List<Operation> operations = history.listOperations(Table.CASES);
     for (Operation write : operations) {
       if (write.kind().isWrite() && write.outcome() != Outcome.REFUSED) {
@@ -190,6 +192,8 @@ final class IndexChecker {
         candidates.remove();
       } else if (candidate.phase() == phase
           && sighting != null
+          && sighting.endMicros()
+              < staleness.getHorizonMicros(query, writes.getOrDefault(candidate, sighting))
           && (nextWrite == null || !nextWrite.mayAffect(query))) {
         int hitCount = hitCounts.getOrDefault(candidate.key(), 0);
         findings.check(

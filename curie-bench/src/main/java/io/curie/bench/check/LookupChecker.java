@@ -52,17 +52,16 @@ final class LookupChecker {
   }
 
   private final Findings findings;
-  private final long stalenessMicros;
+  private final Staleness staleness;
   private final Map<String, List<Lifetime>> lifetimesByTerm = new HashMap<>();
 
-  private LookupChecker(Findings findings, long stalenessMicros) {
+  private LookupChecker(Findings findings, Staleness staleness) {
     this.findings = findings;
-    this.stalenessMicros = stalenessMicros;
+    this.staleness = staleness;
   }
 
-  /** A request without {@code Curie-After} may miss the last {@code stalenessMicros}. */
-  static void check(History history, long stalenessMicros, Findings findings) {
-    var checker = new LookupChecker(findings, stalenessMicros);
+  static void check(History history, Staleness staleness, Findings findings) {
+    var checker = new LookupChecker(findings, staleness);
     List<Operation> operations = history.listOperations(Table.LOOKUPS);
     Map<String, Lifetime> lifetimesByKey = new HashMap<>();
     for (Operation write : operations) {
@@ -92,16 +91,20 @@ final class LookupChecker {
     JsonNode response = lookup.parseResponse();
     boolean isCount = lookup.kind() == Call.Kind.COUNT;
     List<String> keys = Json.listTexts(response.path("keys"));
-    long horizonMicros = lookup.startMicros() - (lookup.isAfter() ? 0 : stalenessMicros);
     Set<String> requiredKeys = new HashSet<>();
     Set<String> allowedKeys = new HashSet<>();
     for (Lifetime match : getMatches(lookup.parseRequest().path("where").path(lookup.target()))) {
       String key = match.insert.target();
+      long horizonMicros = staleness.getHorizonMicros(lookup, match.insert);
       if (match.isRequiredIn(lookup, horizonMicros)) {
         requiredKeys.add(key);
       }
       // Only a count may be stale in both directions: a returned key matched during the request.
-      if (match.isAllowedIn(lookup, isCount ? horizonMicros : lookup.startMicros())) {
+      if (match.isAllowedIn(
+          lookup,
+          isCount && match.delete != null
+              ? staleness.getHorizonMicros(lookup, match.delete)
+              : lookup.startMicros())) {
         allowedKeys.add(key);
       }
       if (keys.contains(key)) {

@@ -24,7 +24,10 @@ public enum Promise {
   EXACT_COUNTERS,
   /** Every key that a query returns matches. */
   INDEX_MATCH,
-  /** A query or count includes the site's writes; in a large site, all but the last second's. */
+  /**
+   * A query or count includes the site's writes; it may miss the last second's in a large site, or
+   * from other sites.
+   */
   INDEX_FRESHNESS,
   /**
    * A paged query returns each key that matches throughout exactly once, in order and full pages.

@@ -9,7 +9,7 @@ import java.util.List;
  * <pre>
  * CLIENT SITE START END KIND TARGET REQUEST -> RESPONSE or ERROR_CODE
  * fault EFFECT SITE START END
- * staleness DURATION
+ * staleness LOCAL_DURATION REMOTE_DURATION
  * </pre>
  *
  * <p>Client 9 is a Java client, the client {@code final} makes the final reads, and a kind with the
@@ -21,11 +21,11 @@ final class Histories {
   static List<Promise> listViolations(Table table, String text) {
     List<Operation> operations = new ArrayList<>();
     List<Fault> faults = new ArrayList<>();
-    long stalenessMicros = 0;
+    var staleness = new Staleness(0, 0);
     for (String line : text.replace('\'', '"').lines().toList()) {
       String[] words = line.strip().split(" +", 7);
       if (words[0].equals("staleness")) {
-        stalenessMicros = Long.parseLong(words[1]);
+        staleness = new Staleness(Long.parseLong(words[1]), Long.parseLong(words[2]));
       } else if (words[0].equals("fault")) {
         faults.add(
             new Fault(
@@ -38,7 +38,7 @@ final class Histories {
       }
     }
     var findings = new Findings();
-    HistoryCheck.checkHistory(new History(operations, faults), true, stalenessMicros, findings);
+    HistoryCheck.checkHistory(new History(operations, faults), true, staleness, findings);
     return listViolations(findings);
   }
 
