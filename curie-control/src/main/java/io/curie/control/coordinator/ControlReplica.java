@@ -1,5 +1,7 @@
 package io.curie.control.coordinator;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Coordinator} while it leads. The result of a command is always true.
  */
 public final class ControlReplica implements StateMachine<Boolean> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControlReplica.class);
   private static final Duration BARRIER_RETRY_INTERVAL = Duration.ofMillis(20);
 
   /**
@@ -75,6 +78,7 @@ public final class ControlReplica implements StateMachine<Boolean> {
       coordinator = null;
     }
     if (isLeader) {
+      LOGGER.info("{} is now the coordinator", services.environment().address());
       exportState();
       services.registerMember().setServing(true);
       coordinator = new Coordinator(services, group, state);
