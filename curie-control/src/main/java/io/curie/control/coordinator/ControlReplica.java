@@ -1,7 +1,5 @@
 package io.curie.control.coordinator;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
@@ -21,6 +19,8 @@ import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One replica of the control group. It feeds the shard's register member, and runs a {@link

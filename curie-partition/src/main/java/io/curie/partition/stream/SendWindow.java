@@ -58,6 +58,9 @@ public final class SendWindow {
 
     /** Releases the transmissions that end at or before {@code sequence}. */
     public void acknowledge(long sequence) {
+      if (windowBytes > maxIdleBytes && inFlightBytes < getAvailableBytes() / 3) {
+        windowBytes = Math.max(maxIdleBytes, windowBytes - windowBytes / 8);
+      }
       long byteCount = 0;
       Transmission newest = null;
       while (!transmissions.isEmpty() && transmissions.getFirst().lastSequence() <= sequence) {
@@ -83,6 +86,7 @@ public final class SendWindow {
   private final Clock clock;
   private final long targetDelayNanos;
   private final long minBytes;
+  private final long maxIdleBytes;
   private final long maxBytes;
   private long windowBytes;
   private long largeInFlightBytes;
@@ -91,6 +95,12 @@ public final class SendWindow {
   private long lastCloseNanos;
 
   public SendWindow(Clock clock, Duration targetDelay, long minBytes, long maxBytes) {
+    this(clock, targetDelay, minBytes, maxBytes, maxBytes);
+  }
+
+  /** Creates a window that shrinks to {@code maxIdleBytes} while less than a quarter is used. */
+  SendWindow(Clock clock, Duration targetDelay, long minBytes, long maxIdleBytes, long maxBytes) {
+    this.maxIdleBytes = maxIdleBytes;
     this.clock = clock;
     this.minBytes = minBytes;
     this.maxBytes = maxBytes;

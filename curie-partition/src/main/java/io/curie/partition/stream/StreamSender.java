@@ -13,11 +13,14 @@ final class StreamSender {
   /** Above the period of the statuses that acknowledge a stream, and below the link timeout. */
   private static final Duration TARGET_DELAY = Duration.ofMillis(300);
 
-  /** The most chunks in flight over all partitions: 24 MiB by default, or 200 ms at 1 Gbit/s. */
+  /** The most chunks in a burst of all partitions: 24 MiB by default, or 200 ms at 1 Gbit/s. */
   private static final int SITE_CHUNK_COUNT = 384;
 
+  /** A partition with a hot key may exceed its share, up to 4 MiB by default, while it uses it. */
+  private static final int BUSY_CHUNK_COUNT = 64;
+
   private static final int MIN_CHUNK_COUNT = 2;
-  private static final int MAX_TO_MIN_WINDOW_RATIO = 64;
+  private static final int SHARE_TO_MIN_WINDOW_RATIO = 64;
 
   private static final class Subscription {
     final long generation;
@@ -48,7 +51,7 @@ final class StreamSender {
     int chunkCount =
         Math.max(MIN_CHUNK_COUNT, SITE_CHUNK_COUNT / environment.cluster().partitionCount());
     return Math.ceilDiv(
-        (long) chunkCount * environment.tuning().chunkBytes(), MAX_TO_MIN_WINDOW_RATIO);
+        (long) chunkCount * environment.tuning().chunkBytes(), SHARE_TO_MIN_WINDOW_RATIO);
   }
 
   void receiveStatus(Status status) {
@@ -79,8 +82,10 @@ final class StreamSender {
 
   private SendWindow.Flow openFlow() {
     long minBytes = getMinWindowBytes(environment);
-    return new SendWindow(
-            environment.clock(), TARGET_DELAY, minBytes, MAX_TO_MIN_WINDOW_RATIO * minBytes)
+    long shareBytes = SHARE_TO_MIN_WINDOW_RATIO * minBytes;
+    long maxBytes =
+        Math.max(shareBytes, (long) BUSY_CHUNK_COUNT * environment.tuning().chunkBytes());
+    return new SendWindow(environment.clock(), TARGET_DELAY, minBytes, shareBytes, maxBytes)
         .openFlow();
   }
 

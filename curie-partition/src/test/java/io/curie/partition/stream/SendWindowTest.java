@@ -51,6 +51,20 @@ final class SendWindowTest implements Clock {
   }
 
   @Test
+  void unusedWindowShrinksToItsIdleBound() {
+    int maxIdleBytes = MAX_BYTES / 32;
+    SendWindow.Flow flow =
+        new SendWindow(this, Duration.ofMillis(100), MIN_BYTES, maxIdleBytes, MAX_BYTES).openFlow();
+    runRoundTrips(flow, 80);
+    assertThat(flow.getAvailableBytes()).isEqualTo(MAX_BYTES);
+
+    for (int index = 0; index < 30; index++) {
+      flow.acknowledge(nowNanos);
+    }
+    assertThat(flow.getAvailableBytes()).isEqualTo(maxIdleBytes);
+  }
+
+  @Test
   void windowOutlastsOnlyAShortPause() {
     SendWindow.Flow first = window.openFlow();
     runRoundTrips(first, 80);
