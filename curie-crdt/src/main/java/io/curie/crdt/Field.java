@@ -18,6 +18,9 @@ import java.util.Set;
  * @param pathLength the length of the field's path, which is a prefix of each entry's key
  */
 record Field(List<Entry> entries, int pathLength) {
+  /** Up to this many registers, comparing all pairs is faster than hashing their values. */
+  private static final int MAX_PAIRWISE_COUNT = 16;
+
   private static final Comparator<Entry> BY_STAMP =
       (left, right) -> left.stamp().compareTo(right.stamp());
 
@@ -56,7 +59,7 @@ record Field(List<Entry> entries, int pathLength) {
   /** Returns whether a displayed descendant of this single-valued map has several values. */
   boolean hasNestedConflict() {
     for (Field child : listChildren()) {
-      if (!child.isSingleValued() && child.listDistinctValues().size() > 1) {
+      if (child.hasConflict()) {
         return true;
       }
       if (child.isMap() && child.getDisplayedValue().hasNestedConflict()) {
@@ -66,9 +69,37 @@ record Field(List<Entry> entries, int pathLength) {
     return false;
   }
 
+  /** Returns whether this field itself has several distinct values. */
+  boolean hasConflict() {
+    if (getKind() != EntryKey.REGISTER) {
+      return !isSingleValued() && groupValues().size() > 1;
+    }
+    for (int index = 1; index < entries.size(); index++) {
+      if (!entries.get(index).hasSameValue(entries.getFirst())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns the first of each group of {@link #groupValues}. */
   List<Field> listDistinctValues() {
-    return groupValues().stream().map(List::getFirst).toList();
+    if (getKind() != EntryKey.REGISTER || entries.size() > MAX_PAIRWISE_COUNT) {
+      return groupValues().stream().map(List::getFirst).toList();
+    }
+    List<Entry> registers = new ArrayList<>(entries);
+    registers.sort(BY_STAMP.reversed());
+    List<Field> values = new ArrayList<>(registers.size());
+    for (int index = 0; index < registers.size(); index++) {
+      int equalIndex = 0;
+      while (equalIndex < index && !registers.get(equalIndex).hasSameValue(registers.get(index))) {
+        equalIndex++;
+      }
+      if (equalIndex == index) {
+        values.add(new Field(List.of(registers.get(index)), pathLength));
+      }
+    }
+    return values;
   }
 
   /**

@@ -193,7 +193,7 @@ final class ObservedValues {
       Field value = field.getDisplayedValue();
       Entry first = value.entries().getFirst();
       long pathHash = hashBytes(first.bytes(), first.offset(), field.pathLength());
-      if (hasConflicts && !field.isSingleValued() && field.listDistinctValues().size() > 1) {
+      if (hasConflicts && field.hasConflict()) {
         fields.writeLong(hashContent(pathHash, CONFLICT));
       }
       if (value.getKind() == EntryKey.REGISTER) {

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import java.util.Arrays;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,7 @@ final class SegmentWriter {
   private final List<Run> runs = new ArrayList<>();
 
   /** Each stamp's packed dot, then its timestamp. */
-  private final long[] stamps;
+  private long[] stamps = new long[16];
 
   /** By a stamp's index in the source of the copies, one more than its index here, or 0. */
   private final byte[] copiedStamps = new byte[Segment.MAX_ENTRY_COUNT];
@@ -56,7 +57,6 @@ final class SegmentWriter {
   SegmentWriter(VersionVector actors, int entryCount) {
     this.actors = actors;
     this.entryCount = entryCount;
-    stamps = new long[2 * entryCount];
   }
 
   /** Returns {@code prefix}, followed by {@code entries} as a segment. */
@@ -215,6 +215,9 @@ final class SegmentWriter {
   }
 
   private int addStamp(long packedDot, long timestampMillis) {
+    if (2 * stampCount == stamps.length) {
+      stamps = Arrays.copyOf(stamps, 2 * entryCount);
+    }
     stamps[2 * stampCount] = packedDot;
     stamps[2 * stampCount + 1] = timestampMillis;
     return stampCount++;
