@@ -1,8 +1,8 @@
 package io.curie.crdt;
 
-import java.util.Arrays;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

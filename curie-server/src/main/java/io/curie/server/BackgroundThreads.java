@@ -31,14 +31,14 @@ final class BackgroundThreads {
   static final int NICE_INCREMENT = 10;
 
   /** Until the compilers have run this long, they speed requests up more than they delay them. */
-  private static final Duration WARM_UP_COMPILATION_TIME = Duration.ofSeconds(60);
+  private static final Duration WARM_UP_COMPILATION_TIME = Duration.ofSeconds(40);
 
   /**
-   * Linux truncates thread names to 15 characters. The collector is not listed, because a shard
-   * stalls if it allocates faster than the collector frees.
+   * Linux truncates thread names to 15 characters. Of the collectors only the marking of G1 is
+   * listed: a shard stalls if it allocates faster than ZGC frees.
    */
   private static final Pattern BACKGROUND_NAME =
-      Pattern.compile("audit|curie-(checkpoin|compactio|wal-alloc)|rocksdb:");
+      Pattern.compile("audit|curie-(checkpoin|compactio|wal-alloc)|rocksdb:|G1 Conc");
 
   private static final Pattern COMPILER_NAME = Pattern.compile("C[12] Compiler");
   private static final int PRIO_PROCESS = 0;

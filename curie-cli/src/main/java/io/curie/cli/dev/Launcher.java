@@ -18,8 +18,15 @@ record Launcher(DevDirectory directory) {
   private static final String SERVER_MAIN_CLASS = "io.curie.cli.Main";
   private static final int AUDIT_MEBIBYTES = 64;
 
-  /** In a smaller heap, the allocation stalls of ZGC are longer than the pauses of G1. */
-  private static final int MIN_ZGC_HEAP_MEBIBYTES = 1024;
+  // The script bin/curie has the same options; see journal/heap-and-collector.md.
+  private static final List<String> NODE_JVM_OPTIONS =
+      List.of("-XX:+UseCompactObjectHeaders", "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
+  private static final List<String> COLLECTOR_OPTIONS =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=8",
+          "-XX:MaxTenuringThreshold=1",
+          "-XX:G1HeapRegionSize=2m");
 
   private static final List<String> PROXY_JVM_OPTIONS =
       List.of("-Xmx128m", "-Xmn16m", "-XX:MaxDirectMemorySize=2g", "-XX:+UseSerialGC");
@@ -72,19 +79,23 @@ record Launcher(DevDirectory directory) {
 
   private static List<String> getNodeJvmOptions(DevState state) {
     List<String> extraOptions = state.options().jvmOptions();
-    List<String> options = new ArrayList<>();
+    List<String> options = new ArrayList<>(NODE_JVM_OPTIONS);
     options.add("-Xmx" + state.options().heapMebibytes() + "m");
     options.add("-Xms64m");
     // Otherwise every node sizes its collector and compiler pools for the whole machine.
     options.add("-XX:ActiveProcessorCount=" + (state.shape().shardCount() + 1));
     if (extraOptions.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-      options.addAll(
-          state.options().heapMebibytes() >= MIN_ZGC_HEAP_MEBIBYTES
-              ? List.of("-XX:+UseZGC")
-              : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+      options.addAll(COLLECTOR_OPTIONS);
+      // Collector threads that share a core spin while they wait for each other.
+      options.add("-XX:ParallelGCThreads=" + state.shape().shardCount());
+      if (System.getProperty("os.name").equals("Linux")) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
     }
-    options.add("-XX:+UseCompactObjectHeaders");
-    options.add("-XX:+AlwaysPreTouch");
+    // G1 would touch the pages of a growing heap during a pause.
+    if (extraOptions.stream().anyMatch(option -> option.startsWith("-Xms"))) {
+      options.add("-XX:+AlwaysPreTouch");
+    }
     options.addAll(extraOptions);
     return options;
   }
