@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the result of a command
  */
 final class BackgroundCredit<R> {
-  /** The groups that a shard leads divide this window, which hides the latency of a commit. */
+  /** The groups that an idle shard leads divide this window, which hides the latency of a commit. */
   static final int SHARD_WINDOW_ENTRY_COUNT = 24;
 
-  private static final int MIN_WINDOW_ENTRY_COUNT = 2;
+  
 
   /** Replaces a grant that was lost with its message or in a restart. */
   private static final int TIMEOUT_TICKS = 20;
@@ -31,7 +31,7 @@ final class BackgroundCredit<R> {
   private final Queue<WaitingCommand<R>> waitingCommands = new ArrayDeque<>();
   private final Queue<AppendedEntry> window = new ArrayDeque<>();
   private final Map<Integer, Long> grantedIndexesByNode = new HashMap<>();
-  private int windowEntryCount = MIN_WINDOW_ENTRY_COUNT;
+  private int windowEntryCount = 1;
   private long tickCount;
 
   void add(byte[] command, @Nullable ProposalListener<R> listener) {
@@ -59,15 +59,15 @@ final class BackgroundCredit<R> {
   }
 
   /**
-   * Counts a tick, at which {@code activeGroupCount} groups of the shard were {@link #isActive}.
-   */
-  void tick(int activeGroupCount) {
-    tickCount++;
-    windowEntryCount =
-        activeGroupCount == 0
-            ? MIN_WINDOW_ENTRY_COUNT
-            : Math.max(MIN_WINDOW_ENTRY_COUNT, SHARD_WINDOW_ENTRY_COUNT / activeGroupCount);
-  }
+ * Returns the window of each of a shard's {@code activeGroupCount} {@link #isActive} groups. A whole window can arrive at once, so
+ * it shrinks faster than {@code backgroundShare} when requests are late.
+ */
+static int computeWindow(int activeGroupCount, double backgroundShare) {
+double shardEntryCount = SHARD_WINDOW_ENTRY_COUNT * backgroundShare * backgroundShare;
+return activeGroupCount == 0 ? 1 : Math.max(1, (int) (shardEntryCount / activeGroupCount));
+}
+
+void tick(int newWindowEntryCount) { tickCount++; windowEntryCount = newWindowEntryCount; }
 
   /** Drops the waiting commands, because the leadership has ended. */
   void abandon() {

@@ -371,11 +371,12 @@ public final class GroupHost {
     }
     int backgroundGroupCount =
         (int) replicas.stream().filter(GroupReplica::hasBackgroundEntries).count();
+int windowEntryCount = BackgroundCredit.computeWindow(backgroundGroupCount, work.getShare());
     for (GroupReplica<?> replica : replicas) {
       if (tickCount % MARK_EXCHANGE_TICKS == 0) {
         peers.exchangeMarks(replica.getLatestMembership());
       }
-      replica.tick(tickCount, backgroundGroupCount);
+      replica.tick(tickCount, windowEntryCount);
       lostLeadershipCount += replica.pollLostLeadershipCount();
       if (!replica.isDestroyed()) {
         snapshotSenders.tick(replica, tickCount);
@@ -428,7 +429,8 @@ public final class GroupHost {
     }
     log.flush();
     peers.flush();
-    if (log.isCheckpointDue()) {
+    // A checkpoint must first finish each entry in progress, in one step.
+if (log.isCheckpointDue() && (log.isStoreBehind() || replicas.stream().noneMatch(GroupReplica::isInsideEntry))) {
       checkpoint();
     }
   }

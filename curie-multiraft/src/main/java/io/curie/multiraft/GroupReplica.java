@@ -100,11 +100,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     return isDestroyed;
   }
 
-  void tick(long tickCount, int backgroundGroupCount) {
+  void tick(long tickCount, int windowEntryCount) {
     raft.tick(tickCount);
     barriers.tick();
     updateLeadership();
-    credit.tick(backgroundGroupCount);
+    credit.tick(windowEntryCount);
     appendBackgroundCommands();
   }
 
@@ -142,7 +142,9 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     return next.type() == Entry.Type.COMMAND && getStateMachine().mayOvertake(next.data());
   }
 
-  boolean hasUnappliedEntries() {
+  boolean isInsideEntry() { return hasState() && unfinishedClass != null; }
+
+boolean hasUnappliedEntries() {
     return getApplicableCount() > 0;
   }
 
