@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the result of a command
  */
 final class BackgroundCredit<R> {
-  /** The groups that an idle shard leads divide this window, which hides the latency of a commit. */
+  /**
+   * The groups that an idle shard leads divide this window, which hides the latency of a commit.
+   */
   static final int SHARD_WINDOW_ENTRY_COUNT = 24;
-
-  
 
   /** Replaces a grant that was lost with its message or in a restart. */
   private static final int TIMEOUT_TICKS = 20;
@@ -59,15 +59,19 @@ final class BackgroundCredit<R> {
   }
 
   /**
- * Returns the window of each of a shard's {@code activeGroupCount} {@link #isActive} groups. A whole window can arrive at once, so
- * it shrinks faster than {@code backgroundShare} when requests are late.
- */
-static int computeWindow(int activeGroupCount, double backgroundShare) {
-double shardEntryCount = SHARD_WINDOW_ENTRY_COUNT * backgroundShare * backgroundShare;
-return activeGroupCount == 0 ? 1 : Math.max(1, (int) (shardEntryCount / activeGroupCount));
-}
+   * Returns the window of each of a shard's {@code activeGroupCount} {@link #isActive} groups. A
+   * whole window can arrive at once, so it shrinks faster than {@code backgroundShare} when
+   * requests are late.
+   */
+  static int computeWindow(int activeGroupCount, double backgroundShare) {
+    double shardEntryCount = SHARD_WINDOW_ENTRY_COUNT * backgroundShare * backgroundShare;
+    return activeGroupCount == 0 ? 1 : Math.max(1, (int) (shardEntryCount / activeGroupCount));
+  }
 
-void tick(int newWindowEntryCount) { tickCount++; windowEntryCount = newWindowEntryCount; }
+  void tick(int newWindowEntryCount) {
+    tickCount++;
+    windowEntryCount = newWindowEntryCount;
+  }
 
   /** Drops the waiting commands, because the leadership has ended. */
   void abandon() {

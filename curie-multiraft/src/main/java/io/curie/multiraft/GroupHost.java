@@ -371,7 +371,7 @@ public final class GroupHost {
     }
     int backgroundGroupCount =
         (int) replicas.stream().filter(GroupReplica::hasBackgroundEntries).count();
-int windowEntryCount = BackgroundCredit.computeWindow(backgroundGroupCount, work.getShare());
+    int windowEntryCount = BackgroundCredit.computeWindow(backgroundGroupCount, work.getShare());
     for (GroupReplica<?> replica : replicas) {
       if (tickCount % MARK_EXCHANGE_TICKS == 0) {
         peers.exchangeMarks(replica.getLatestMembership());
@@ -430,7 +430,8 @@ int windowEntryCount = BackgroundCredit.computeWindow(backgroundGroupCount, work
     log.flush();
     peers.flush();
     // A checkpoint must first finish each entry in progress, in one step.
-if (log.isCheckpointDue() && (log.isStoreBehind() || replicas.stream().noneMatch(GroupReplica::isInsideEntry))) {
+    if (log.isCheckpointDue()
+        && (log.isStoreBehind() || replicas.stream().noneMatch(GroupReplica::isInsideEntry))) {
       checkpoint();
     }
   }

@@ -142,9 +142,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     return next.type() == Entry.Type.COMMAND && getStateMachine().mayOvertake(next.data());
   }
 
-  boolean isInsideEntry() { return hasState() && unfinishedClass != null; }
+  boolean isInsideEntry() {
+    return hasState() && unfinishedClass != null;
+  }
 
-boolean hasUnappliedEntries() {
+  boolean hasUnappliedEntries() {
     return getApplicableCount() > 0;
   }
 

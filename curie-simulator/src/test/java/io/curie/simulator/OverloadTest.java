@@ -29,10 +29,12 @@ import org.junit.jupiter.api.Test;
 final class OverloadTest {
   private static final int KEY_COUNT = 6000;
   private static final int CHANGED_KEY_COUNT = KEY_COUNT / 4;
-private static final int CLIENT_COUNT = 200;
+  private static final int CLIENT_COUNT = 200;
 
   /** The log holds seconds of the load, as on a server, and most records are on disk. */
-  private static final Tuning BOUNDS = new Tuning(256 << 10, 1 << 20, 512, 1 << 20, 64 << 10, 4 << 10, 2000, 128 << 20, Duration.ofDays(1));
+  private static final Tuning BOUNDS =
+      new Tuning(
+          256 << 10, 1 << 20, 512, 1 << 20, 64 << 10, 4 << 10, 2000, 128 << 20, Duration.ofDays(1));
 
   private final Set<ErrorCode> errors = new HashSet<>();
   private final Set<Class<?>> messageTypes = new HashSet<>();
@@ -40,7 +42,7 @@ private static final int CLIENT_COUNT = 200;
   private ScriptedCluster sites;
   private int preVoteCount;
   private int startedCount;
-private long maxLatencyNanos;
+  private long maxLatencyNanos;
   private boolean isLoadRunning;
 
   @Test
@@ -48,8 +50,8 @@ private long maxLatencyNanos;
     startCluster(2);
     double capacity = measureCapacity();
     sites.isolate(1);
-sites.runSeconds(4);
-runClosedLoop(1, CHANGED_KEY_COUNT, index -> createWrite(index, "status", "closed"));
+    sites.runSeconds(4);
+    runClosedLoop(1, CHANGED_KEY_COUNT, index -> createWrite(index, "status", "closed"));
     startLoad(0.6 * capacity);
     sites.heal();
 
@@ -69,17 +71,17 @@ runClosedLoop(1, CHANGED_KEY_COUNT, index -> createWrite(index, "status", "close
     double capacity = measureCapacity();
     sites.isolate(1);
     startLoad(0.4 * capacity);
-sendNextRequest(1, 1e9 / (0.4 * capacity));
-sites.runSeconds(2.5);
-maxLatencyNanos = 0;
-sites.heal();
+    sendNextRequest(1, 1e9 / (0.4 * capacity));
+    sites.runSeconds(2.5);
+    maxLatencyNanos = 0;
+    sites.heal();
 
-sites.runSeconds(5);
+    sites.runSeconds(5);
 
     verifyUndisturbed(StreamMessage.Batch.class);
     // Admitting the whole backlog at once delays requests by about half a second.
-assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(250));
-assertThat(messageTypes).doesNotContain(CatchUpMessage.RowChunk.class);
+    assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(250));
+    assertThat(messageTypes).doesNotContain(CatchUpMessage.RowChunk.class);
   }
 
   @Test
@@ -115,14 +117,19 @@ assertThat(messageTypes).doesNotContain(CatchUpMessage.RowChunk.class);
   private void startCluster(int siteCount) {
     ClusterSettings settings = ClusterSettings.of(siteCount, 3, 6, 1, BOUNDS);
     sites = new ScriptedCluster(1, settings.withCosts(CostModel.of(10)));
-    runClosedLoop(0, KEY_COUNT, index -> createWrite(index, "status", index < CHANGED_KEY_COUNT ? "open" : "new"));
+    runClosedLoop(
+        0,
+        KEY_COUNT,
+        index -> createWrite(index, "status", index < CHANGED_KEY_COUNT ? "open" : "new"));
     assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT);
   }
 
   /** Spans several checkpoints, because reads from the write buffer are free. */
-private double measureCapacity() { return runClosedLoop(0, 3 * KEY_COUNT, _ -> createMixedRequest()); }
+  private double measureCapacity() {
+    return runClosedLoop(0, 3 * KEY_COUNT, _ -> createMixedRequest());
+  }
 
-private void verifyUndisturbed(Class<?> transferMessageType) {
+  private void verifyUndisturbed(Class<?> transferMessageType) {
     stopLoad();
     assertThat(messageTypes).contains(transferMessageType);
     assertThat(errors).isEmpty();
@@ -161,7 +168,10 @@ private void verifyUndisturbed(Class<?> transferMessageType) {
     if (isLoadRunning) {
       submit(site, createMixedRequest(), () -> {});
       long delayNanos = (long) (random.nextExponential() * meanIntervalNanos);
-      sites.cluster.getEvents().schedule(delayNanos, () -> sendNextRequest(site, meanIntervalNanos));
+      sites
+          .cluster
+          .getEvents()
+          .schedule(delayNanos, () -> sendNextRequest(site, meanIntervalNanos));
     }
   }
 
@@ -176,8 +186,8 @@ private void verifyUndisturbed(Class<?> transferMessageType) {
         site,
         request,
         response -> {
-          
-maxLatencyNanos = Math.max(maxLatencyNanos, sites.cluster.getEvents().getNowNanos() - startNanos);
+          maxLatencyNanos =
+              Math.max(maxLatencyNanos, sites.cluster.getEvents().getNowNanos() - startNanos);
           if (response instanceof Response.Failure failure) {
             errors.add(failure.code());
           }
@@ -199,8 +209,8 @@ maxLatencyNanos = Math.max(maxLatencyNanos, sites.cluster.getEvents().getNowNano
 
   private List<String> listKeys(Request query) {
     Response response = sites.call(0, query);
-assertThat(response).isInstanceOf(Response.QueryPage.class);
-return ((Response.QueryPage) response).keys();
+    assertThat(response).isInstanceOf(Response.QueryPage.class);
+    return ((Response.QueryPage) response).keys();
   }
 
   private Request createMixedRequest() {

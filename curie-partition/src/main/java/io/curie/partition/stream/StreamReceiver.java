@@ -17,12 +17,10 @@ final class StreamReceiver {
   /** The bound on one actor's deltas in a partition, as a multiple of the backlog bound. */
   private static final int STAGING_BOUND_FACTOR = 1024;
 
-  
+  /** Two thirds of the shortest epoch. */
+  private static final long NANOS_PER_WINDOW_EPOCH = Duration.ofMillis(67).toNanos();
 
-/** Two thirds of the shortest epoch. */
-private static final long NANOS_PER_WINDOW_EPOCH = Duration.ofMillis(67).toNanos();
-
-/** Beyond the window of epochs, at most this many deltas are admissible at a time. */
+  /** Beyond the window of epochs, at most this many deltas are admissible at a time. */
   private static final int MAX_ADMISSION_DELTA_COUNT = 64;
 
   /** An admission holds its deltas in memory, so it ends with the epoch that reaches this size. */
@@ -47,12 +45,11 @@ private static final long NANOS_PER_WINDOW_EPOCH = Duration.ofMillis(67).toNanos
 
   private long pendingSequence;
 
-  
-/** The first delta that could be admitted, or 0 if there is none. */
-private long waitingSequence;
+  /** The first delta that could be admitted, or 0 if there is none. */
+  private long waitingSequence;
 
-private long waitingSinceNanos;
-private long lastWaitNanos;
+  private long waitingSinceNanos;
+  private long lastWaitNanos;
 
   StreamReceiver(
       Environment environment, int actor, DeltaLogView deltas, Consumer<DeltaRun> stager) {
@@ -107,14 +104,16 @@ private long lastWaitNanos;
   }
 
   /**
- * Requests wait while an admission is merged, so it covers little more than the origin can write during one admission.
- */
-private long getWindowEpochCount() {
-updateWait();
-return Math.min(1 + lastWaitNanos / NANOS_PER_WINDOW_EPOCH, PartitionProgress.WINDOW_EPOCH_COUNT);
-}
+   * Requests wait while an admission is merged, so it covers little more than the origin can write
+   * during one admission.
+   */
+  private long getWindowEpochCount() {
+    updateWait();
+    return Math.min(
+        1 + lastWaitNanos / NANOS_PER_WINDOW_EPOCH, PartitionProgress.WINDOW_EPOCH_COUNT);
+  }
 
-private long getEpochWithinDeltaCount(double backgroundShare) {
+  private long getEpochWithinDeltaCount(double backgroundShare) {
     int deltaCount = (int) (MAX_ADMISSION_DELTA_COUNT * backgroundShare);
     long nextSequence = deltas.getAppliedSequences().get(actor) + 1;
     if (deltas.getStagedSequence(actor) < nextSequence + deltaCount) {
@@ -132,21 +131,26 @@ private long getEpochWithinDeltaCount(double backgroundShare) {
    * that went away before all partitions had their epoch could otherwise do so forever.
    */
   boolean isAwaitingAdmission() {
-updateWait();
-return waitingSequence != 0 && environment.clock().getMonotonicNanos() - waitingSinceNanos < STALL_TIMEOUT_NANOS;
-}
+    updateWait();
+    return waitingSequence != 0
+        && environment.clock().getMonotonicNanos() - waitingSinceNanos < STALL_TIMEOUT_NANOS;
+  }
 
-private void updateWait() {
-long nextSequence = deltas.getAppliedSequences().get(actor) + 1;
-boolean isAdmissible = deltas.getStagedSequence(actor) >= nextSequence && deltas.getEpoch(actor, nextSequence) <= getSealedEpoch();
-long sequence = isAdmissible ? nextSequence : 0;
-if (sequence != waitingSequence) {
- long nowNanos = environment.clock().getMonotonicNanos();
- if (waitingSequence != 0) { lastWaitNanos = nowNanos - waitingSinceNanos; }
- waitingSequence = sequence;
- waitingSinceNanos = nowNanos;
-}
-}
+  private void updateWait() {
+    long nextSequence = deltas.getAppliedSequences().get(actor) + 1;
+    boolean isAdmissible =
+        deltas.getStagedSequence(actor) >= nextSequence
+            && deltas.getEpoch(actor, nextSequence) <= getSealedEpoch();
+    long sequence = isAdmissible ? nextSequence : 0;
+    if (sequence != waitingSequence) {
+      long nowNanos = environment.clock().getMonotonicNanos();
+      if (waitingSequence != 0) {
+        lastWaitNanos = nowNanos - waitingSinceNanos;
+      }
+      waitingSequence = sequence;
+      waitingSinceNanos = nowNanos;
+    }
+  }
 
   /** Records that the site has admitted {@code epoch}, so that this partition holds all of it. */
   void recordAdmission(long epoch) {

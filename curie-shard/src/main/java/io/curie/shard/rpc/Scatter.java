@@ -31,6 +31,9 @@ public final class Scatter<R extends ReplicaReply> {
   /** Ends a call whose replica is alive but makes no progress. */
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
+  private static final Failure INDEX_BUILDING =
+      new Failure(ErrorCode.INDEX_BUILDING, "the index is still being built");
+
   private final SiteClient siteClient;
 
   private final Class<R> replyType;
@@ -42,6 +45,7 @@ public final class Scatter<R extends ReplicaReply> {
   private final BitSet unanswered;
   private final Map<Address, BitSet> excluded;
   private final BitSet building = new BitSet();
+  private final BitSet refusedForNow = new BitSet();
   private int retryCount;
   private boolean hasFailed;
 
@@ -161,10 +165,12 @@ public final class Scatter<R extends ReplicaReply> {
 
   /** Handles {@code partitions}, none of whose replicas has served them. */
   private void retryLater(BitSet partitions) {
-    if (partitions.intersects(building)) {
-      fail(new Failure(ErrorCode.INDEX_BUILDING, "the index is still being built"));
+    // A replica that has refused may have the index, as when only a refilled node builds it.
+    if (partitions.intersects(building) && !partitions.intersects(refusedForNow)) {
+      fail(INDEX_BUILDING);
     } else {
       excluded.values().forEach(refused -> refused.andNot(partitions));
+      refusedForNow.andNot(partitions);
       siteClient.scheduleRetry(++retryCount, () -> dispatch(partitions));
     }
   }
@@ -176,8 +182,8 @@ public final class Scatter<R extends ReplicaReply> {
     deadline.recordReply(reply);
     switch (reply) {
       case ReplicaReply.Failed(Failure failure) -> fail(failure);
-      case ReplicaReply.Unreadable(BitSet refused) -> reassign(assignment, refused);
-      case ReplicaReply.TimedOut(BitSet refused) -> reassign(assignment, refused);
+      case ReplicaReply.Unreadable(BitSet refused) -> onRefusal(assignment, refused);
+      case ReplicaReply.TimedOut(BitSet refused) -> onRefusal(assignment, refused);
       case ReplicaReply.Unknown _, ReplicaReply.NotSent _ ->
           reassign(assignment, assignment.partitions());
       case ReplicaReply.IndexBuilding _ -> {
@@ -200,10 +206,18 @@ public final class Scatter<R extends ReplicaReply> {
     }
   }
 
+  private void onRefusal(Assignment assignment, BitSet refused) {
+    refusedForNow.or(refused);
+    reassign(assignment, refused);
+  }
+
   private void reassign(Assignment assignment, BitSet refused) {
     excluded.computeIfAbsent(assignment.shard(), _ -> new BitSet()).or(refused);
     if (deadline.hasPassed()) {
-      fail(deadline.createFailure(refused.nextSetBit(0)));
+      fail(
+          refused.intersects(building)
+              ? INDEX_BUILDING
+              : deadline.createFailure(refused.nextSetBit(0)));
     } else {
       dispatch(assignment.partitions());
     }
