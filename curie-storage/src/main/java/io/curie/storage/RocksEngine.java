@@ -384,16 +384,20 @@ final class RocksEngine implements Engine {
   private final class RocksSnapshot implements StoreSnapshot {
     private final Snapshot snapshot = database.getSnapshot();
 
-    // Snapshots serve bulk transfers, which must not evict the blocks of live traffic.
+    /** Scans must not evict the blocks of live traffic. */
     private final ReadOptions options = new ReadOptions();
+
+    /** Without the cache, each point read would load and decompress its file's index again. */
+    private final ReadOptions pointOptions = new ReadOptions();
 
     RocksSnapshot() {
       options.setSnapshot(snapshot).setFillCache(false);
+      pointOptions.setSnapshot(snapshot);
     }
 
     @Override
     public byte @Nullable [] get(StoreTable table, byte[] key) {
-      return getWithOptions(options, table, key);
+      return getWithOptions(pointOptions, table, key);
     }
 
     @Override
@@ -406,6 +410,7 @@ final class RocksEngine implements Engine {
     public void close() {
       if (openSnapshots.remove(this)) {
         options.close();
+        pointOptions.close();
         database.releaseSnapshot(snapshot);
       }
     }

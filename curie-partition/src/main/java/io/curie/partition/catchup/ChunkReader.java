@@ -19,7 +19,7 @@ final class ChunkReader {
   private static final int MAX_CHUNK_ROW_COUNT = 16;
 
   /** Keys counted per chunk, for the receiver's estimate of the time left. */
-  private static final int COUNTED_KEYS_PER_CHUNK = 4 * MAX_CHUNK_ROW_COUNT;
+  private static final int COUNTED_KEYS_PER_CHUNK = 16 * MAX_CHUNK_ROW_COUNT;
 
   private final PinnedState state;
   private final RowRequest request;

@@ -13,7 +13,8 @@ final class ShareController {
 
   private static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final double MIN_INCREMENT = 0.02;
-  private static final double DECREASE_FACTOR = 0.7;
+  private static final double MIN_DECREASE_FACTOR = 0.7;
+  private static final double UNUSED_DECAY_FACTOR = 0.95;
 
   /** The fraction of the requests that exceed the normal delay, which is thus a 95th percentile. */
   private static final double TAIL_FRACTION = 0.05;
@@ -65,11 +66,17 @@ final class ShareController {
       normalDelayNanos =
           Math.max((double) MIN_NORMAL_DELAY_NANOS, normalDelayNanos * (1 + LEARNING_RATE * error));
     }
-    // An unused share is untested, so it does not accumulate. Fewer requests permit a larger step.
-    double nextShare =
-        lateCount > expectedTailCount + IGNORED_LATE_COUNT
-            ? usedShare * DECREASE_FACTOR
-            : Math.min(share, 2 * usedShare) + Math.max(MIN_INCREMENT, 1.0 / (1 + requestCount));
+    double nextShare;
+    if (lateCount > expectedTailCount + IGNORED_LATE_COUNT) {
+      // In proportion to the late requests, as in DCTCP, because they come in bursts even without work.
+      nextShare = share * Math.max(MIN_DECREASE_FACTOR, 1 - 0.5 * lateCount / requestCount);
+    } else if (2 * usedShare < share && requestCount > IGNORED_LATE_COUNT) {
+      // An unused share is untested, so it does not accumulate.
+      nextShare = share * UNUSED_DECAY_FACTOR;
+    } else {
+      // Fewer requests permit a larger step, but a stall completes none either.
+      nextShare = share + Math.clamp(1.0 / (1 + requestCount), MIN_INCREMENT, share);
+    }
     share = Math.clamp(nextShare, MIN_SHARE, 1);
     intervalStartNanos = nowNanos;
     workNanos = 0;

@@ -25,14 +25,14 @@ public final class WorkScheduler {
   /** The time for which a step may keep input waiting. */
   public static final long SLICE_NANOS = 300_000;
 
-  /** On a saturated shard, a slice grows up to this length to keep the least share. */
+  /** On a busy shard, a slice grows up to this length to keep the share. */
   private static final long MAX_SLICE_NANOS = Duration.ofMillis(3).toNanos();
 
   /** Unused time counts up to this much, which makes up for slices that start late. */
   private static final long MAX_BURST_NANOS = Duration.ofMillis(2).toNanos();
 
   private static final int MAX_SLICE_STEP_COUNT = 32;
-  private static final long CHECKPOINT_POLL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long POLL_NANOS = Duration.ofMillis(5).toNanos();
 
   private static final class ClassQueue {
     final WorkClass workClass;
@@ -40,6 +40,9 @@ public final class WorkScheduler {
 
     /** The charged time divided by the weight. The queue with the lowest value runs next. */
     long virtualNanos;
+
+    /** The time at which the share has covered the time on other threads. */
+    long resumeNanos;
 
     long totalNanos;
 
@@ -119,13 +122,13 @@ public final class WorkScheduler {
 
   /** Charges the running step with {@code durationNanos} of work that it stands for. */
   public void charge(WorkClass workClass, long durationNanos) {
-    chargeQueue(getQueue(workClass), clock.getMonotonicNanos(), durationNanos, true);
+    chargeQueue(getQueue(workClass), clock.getMonotonicNanos(), durationNanos);
   }
 
   /**
    * Lets the running step pass {@code task} to {@code executor}, which runs it on another thread
-   * and then {@code onResult} on this one. Its time counts against the share and the weight of
-   * {@code workClass}, but does not occupy the shard.
+   * and then {@code onResult} on this one. {@code workClass} then pauses so that this time stays
+   * within the share too. Other classes go on, because the task does not occupy the shard.
    */
   public <T> void runOffThread(
       WorkClass workClass,
@@ -141,7 +144,11 @@ public final class WorkScheduler {
           return result;
         },
         result -> {
-          chargeQueue(getQueue(workClass), clock.getMonotonicNanos(), durationNanos[0], false);
+          ClassQueue queue = getQueue(workClass);
+          long nowNanos = clock.getMonotonicNanos();
+          queue.totalNanos += durationNanos[0];
+          queue.resumeNanos =
+              Math.max(queue.resumeNanos, nowNanos) + getPauseNanos(nowNanos, durationNanos[0]);
           onResult.accept(result);
         });
   }
@@ -171,7 +178,7 @@ public final class WorkScheduler {
 
   private void runSlice(long scheduledNanos) {
     long nowNanos = clock.getMonotonicNanos();
-    long guaranteedNanos = (long) ((nowNanos - scheduledNanos) * ShareController.MIN_SHARE);
+    long guaranteedNanos = (long) ((nowNanos - scheduledNanos) * controller.getShare(nowNanos));
     sliceEndNanos = nowNanos + Math.clamp(guaranteedNanos, SLICE_NANOS, MAX_SLICE_NANOS);
     ClassQueue queue = selectQueue();
     for (int count = 0; queue != null && count < MAX_SLICE_STEP_COUNT; count++) {
@@ -184,10 +191,10 @@ public final class WorkScheduler {
     isSliceScheduled = false;
     if (queue != null) {
       scheduleSlice();
-    } else if (!isPollScheduled && isStoreBehind.getAsBoolean()) {
+    } else if (!isPollScheduled && queues.stream().anyMatch(other -> !other.steps.isEmpty())) {
       isPollScheduled = true;
       scheduler.schedule(
-          Duration.ofNanos(CHECKPOINT_POLL_NANOS),
+          Duration.ofNanos(POLL_NANOS),
           () -> {
             isPollScheduled = false;
             scheduleSlice();
@@ -199,14 +206,16 @@ public final class WorkScheduler {
     virtualNanos = Math.max(virtualNanos, queue.virtualNanos);
     long startNanos = clock.getMonotonicNanos();
     queue.steps.remove().run();
-    chargeQueue(queue, startNanos, clock.getMonotonicNanos() - startNanos, true);
+    chargeQueue(queue, startNanos, clock.getMonotonicNanos() - startNanos);
   }
 
   private @Nullable ClassQueue selectQueue() {
     boolean mayWrite = !isStoreBehind.getAsBoolean();
+    long nowNanos = clock.getMonotonicNanos();
     ClassQueue selected = null;
     for (ClassQueue queue : queues) {
       if (!queue.steps.isEmpty()
+          && queue.resumeNanos <= nowNanos
           && (mayWrite || !queue.workClass.writesToStore)
           && (selected == null || queue.virtualNanos < selected.virtualNanos)) {
         selected = queue;
@@ -215,19 +224,18 @@ public final class WorkScheduler {
     return selected;
   }
 
-  private void chargeQueue(
-      ClassQueue queue, long startNanos, long durationNanos, boolean occupiesShard) {
+  private void chargeQueue(ClassQueue queue, long startNanos, long durationNanos) {
     queue.totalNanos += durationNanos;
-    double share = controller.getShare(startNanos);
+    long pauseNanos = getPauseNanos(startNanos, durationNanos);
     controller.recordWork(durationNanos);
     queue.virtualNanos =
         Math.max(queue.virtualNanos, virtualNanos) + 1 + durationNanos / queue.workClass.weight;
-    // A step that took very long was probably paused, which must not stop the work ten times
-    // longer.
-    long pauseNanos = (long) (Math.min(durationNanos, 10 * MAX_SLICE_NANOS) * (1 / share - 1));
-    resumeNanos =
-        Math.max(resumeNanos, startNanos - MAX_BURST_NANOS)
-            + (occupiesShard ? durationNanos : 0)
-            + pauseNanos;
+    resumeNanos = Math.max(resumeNanos, startNanos - MAX_BURST_NANOS) + durationNanos + pauseNanos;
+  }
+
+  /** A very long step was probably paused, which must not stop the work ten times as long. */
+  private long getPauseNanos(long startNanos, long durationNanos) {
+    double share = controller.getShare(startNanos);
+    return (long) (Math.min(durationNanos, 10 * MAX_SLICE_NANOS) * (1 / share - 1));
   }
 }

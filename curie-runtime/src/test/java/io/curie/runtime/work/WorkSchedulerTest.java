@@ -47,6 +47,30 @@ final class WorkSchedulerTest implements Clock {
   }
 
   @Test
+  void shortBurstsOfLateRequestsDoNotStarveTheWork() {
+    // Every 500 ms, the requests of 10 ms are late, with or without background work.
+    DoubleSupplier delayMillis = () -> nowNanos / MILLISECOND_NANOS % 500 < 10 ? 50 : 5;
+    runRequests(20, delayMillis);
+    submitEndlessWork(WorkClass.CATCH_UP_RECEIVE);
+    assertThat(runRequests(20, delayMillis)).isGreaterThan(0.6);
+  }
+
+  @Test
+  void workOnOtherThreadsPausesOnlyItsOwnClass() {
+    runRequests(20, () -> 5);
+    work.runOffThread(
+        WorkClass.BACKUP,
+        (task, onResult) -> onResult.accept(task.get()),
+        () -> nowNanos += 20 * MILLISECOND_NANOS,
+        _ -> submitEndlessWork(WorkClass.BACKUP));
+    work.submit(WorkClass.SCRUB, () -> processRow(WorkClass.SCRUB));
+    scheduler.runTasks();
+    assertThat(workNanos).containsOnlyKeys(WorkClass.SCRUB);
+    runRequests(1, () -> 5);
+    assertThat(workNanos).containsOnlyKeys(WorkClass.BACKUP);
+  }
+
+  @Test
   void keepsTheLeastShareOfASaturatedShard() {
     submitEndlessWork(WorkClass.SNAPSHOT_SEND);
     Runnable longIteration =
