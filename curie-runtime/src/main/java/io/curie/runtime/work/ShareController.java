@@ -68,7 +68,8 @@ final class ShareController {
     }
     double nextShare;
     if (lateCount > expectedTailCount + IGNORED_LATE_COUNT) {
-      // In proportion to the late requests, as in DCTCP, because they come in bursts even without work.
+      // In proportion to the late requests, as in DCTCP, because they come in bursts even without
+      // work.
       nextShare = share * Math.max(MIN_DECREASE_FACTOR, 1 - 0.5 * lateCount / requestCount);
     } else if (2 * usedShare < share && requestCount > IGNORED_LATE_COUNT) {
       // An unused share is untested, so it does not accumulate.
