@@ -13,10 +13,9 @@ import java.util.TreeSet;
 /**
  * Discards some of a field's concurrent values.
  *
- * <p>Two sites that each discard the value that the other keeps would together remove both. So a
- * kept register or object gets a new dot, which no concurrent removal has observed, and opposite
- * choices conflict again. That would undo concurrent removals from a set or a map of dotted fields,
- * so these are renewed only by whoever discards the value that all sites rank first.
+ * <p>Two sites that each discard the value that the other keeps would together remove both. So all
+ * sites rank the values alike, and whoever discards the first gives a kept one a new dot, which no
+ * concurrent removal has observed. Keeping the first value writes no entry.
  */
 final class ConflictResolver {
   /** Display order, but a counter is first: if two sites renewed it, it would double. */
@@ -71,9 +70,7 @@ final class ConflictResolver {
           Entries.filter(
               field.entries(), entry -> entry.getKindAt(field.pathLength()) == EntryKey.CHILD));
     }
-    Field firstKept = kept.getFirst();
-    if ((ValueIds.isWrittenWhole(firstKept) && isObserved(firstKept))
-        || discarded.getFirst().getId().equals(groups.getFirst().getFirst().getId())) {
+    if (discarded.getFirst().getId().equals(groups.getFirst().getFirst().getId())) {
       kept.stream()
           .filter(this::isObserved)
           .findFirst()

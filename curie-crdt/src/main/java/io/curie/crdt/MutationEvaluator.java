@@ -104,6 +104,14 @@ final class MutationEvaluator {
   }
 
   private Delta evaluateEdits(Mutation.Edit mutation) {
+    if (mutation.keep()
+        && mutation.edits().isEmpty()
+        && context != null
+        && protection != Protection.NONE
+        && !record.isPresent()) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED, "keep=true, but the record was deleted since its read");
+    }
     // A context comes from a read that found the record, so its update follows a concurrent delete.
     boolean mayCreate = context == null || mutation.require() == Requirement.ABSENT;
     if (FieldEdit.Put.areAllConcurrent(mutation.edits())) {

@@ -39,7 +39,12 @@ final class ValueAssigner {
     if (!followsRead && reader.findFirst(path) == null) {
       delta.addTypedValue(path, value);
     } else if (!followsRead || !isUnchanged(path, value.value())) {
-      replaceValue(path, value, /* hasConcurrentObject= */ false);
+      List<Integer> kinds = baseline.listKinds(path);
+      if (kinds.isEmpty() || baseline.isDisplayed(path, kinds.getFirst())) {
+        replaceValue(path, value, /* hasConcurrentObject= */ false);
+      } else {
+        addToUnreadField(path, value, kinds);
+      }
     }
   }
 
@@ -56,7 +61,11 @@ final class ValueAssigner {
       }
       baseline.checkFieldsAreKnown();
     } else if (!baseline.isDisplayed(path, kinds.getFirst())) {
-      saveUndisplayedInput(path, input, kinds);
+      if (value instanceof Value.ObjectValue && kinds.contains(EntryKey.MARKER)) {
+        saveMembers(path, value);
+      } else if (!isBlank(value)) {
+        addToUnreadField(path, input, kinds);
+      }
       return;
     } else if (value instanceof Value.NullValue && kinds.getFirst() != EntryKey.REGISTER) {
       removeDisplayed(path);
@@ -76,20 +85,17 @@ final class ValueAssigner {
     }
   }
 
-  /** The user saw an empty input, so it adds to the field's values and removes none. */
-  private void saveUndisplayedInput(byte[] path, TypedValue input, List<Integer> kinds) {
+  /** Removes nothing, because the writer has not seen the field's values. */
+  private void addToUnreadField(byte[] path, TypedValue input, List<Integer> kinds) {
     Value value = input.value();
-    if (isBlank(value)) {
-      return;
-    }
     switch (chooseKind(path, input, kinds)) {
       case EntryKey.ELEMENT -> createAssignedElements(path, value).forEach(delta::add);
       case EntryKey.REGISTER -> delta.add(delta.createRegister(path, value));
       case EntryKey.COUNTER ->
           throw new CurieException(
               ErrorCode.PRECONDITION_FAILED,
-              "form has an input for a counter that the context's read did not select");
-      default -> saveMembers(path, value);
+              "update assigns a counter that the context's read did not select");
+      default -> delta.addTypedValue(path, input);
     }
   }
 

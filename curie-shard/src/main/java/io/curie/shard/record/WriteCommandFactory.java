@@ -33,7 +33,9 @@ record WriteCommandFactory(ContextAuthenticator contextAuthenticator) {
         boolean comparesValues =
             update.context() != null
                 && protection != Protection.NONE
-                && update.edits().stream().anyMatch(Mutation::isAssignment);
+                && update.edits().stream()
+                    .anyMatch(
+                        edit -> Mutation.isAssignment(edit) || edit instanceof FieldEdit.Discard);
         ReadContext context = parseContext(key, update.context(), update.require(), comparesValues);
         yield new WriteCommand(key, Mutation.of(update, protection), context, id);
       }
