@@ -34,11 +34,14 @@ final class ListCommands {
     @Option(names = "--limit", paramLabel = "N", description = "Stop after N keys.")
     private long limit = Long.MAX_VALUE;
 
+    @Option(names = "--field", paramLabel = "FIELD", description = "Only conflicts that involve this field.")
+    private @Nullable String field;
+
     @Override
     void run() throws IOException {
       connect()
           .forEachPage(
-              ApiRequest.listConflicts(table).withAfter(after),
+              ApiRequest.listConflicts(table).withParameter("field", field).withAfter(after),
               limit,
               page -> page.path("keys").forEach(key -> printResult(key.asText())));
     }

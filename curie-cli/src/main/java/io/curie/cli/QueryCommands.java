@@ -2,6 +2,9 @@ package io.curie.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import io.curie.cli.JsonArguments.Assignment;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.Json;
@@ -30,11 +33,33 @@ final class QueryCommands {
         })
     private List<String> conditions = new ArrayList<>();
 
+    @Option(
+        names = "--filter",
+        paramLabel = "CONDITION",
+        description = "Like --where, for any field. It reads each record that --where matches.")
+    private List<String> filter = new ArrayList<>();
+
+    @Option(
+        names = "--include-conflicts",
+        description = "Match a field in conflict by any of its values, not only the displayed one.")
+    private boolean includesConflicts;
+
     final ObjectNode parseWhere() throws IOException {
+      return parseConditions("--where", conditions);
+    }
+
+    final ApiRequest addOptions(ApiRequest request) throws IOException {
+      return request
+          .withParameter("filter", filter.isEmpty() ? null : parseConditions("--filter", filter))
+          .withParameter("include_conflicts", includesConflicts ? true : null)
+          .withAfter(after);
+    }
+
+    private static ObjectNode parseConditions(String option, List<String> conditions) throws IOException {
       ObjectNode where = Json.createObject();
       for (String condition : conditions) {
         if (condition.stripLeading().startsWith("{")) {
-          JsonArguments.parseObject("--where", condition)
+          JsonArguments.parseObject(option, condition)
               .forEachEntry((field, value) -> new Assignment(field, value).addTo(where));
         } else {
           Assignment.parse(condition).addTo(where);
@@ -62,10 +87,9 @@ final class QueryCommands {
     @Override
     void run() throws IOException {
       ApiRequest request =
-          ApiRequest.queryIndex(table, index, parseWhere())
+          addOptions(ApiRequest.queryIndex(table, index, parseWhere()))
               .withParameter("fields", fields)
-              .withParameter("order", order)
-              .withAfter(after);
+              .withParameter("order", order);
       connect().forEachPage(request, limit, this::printPage);
     }
 
@@ -80,15 +104,27 @@ final class QueryCommands {
 
   @Command(name = "count", description = "Count the records that match an index filter.")
   static final class Count extends FilterCommand {
-    @Option(names = "--group-by", paramLabel = "FIELD", description = "One of the index's fields.")
-    private @Nullable String groupBy;
+    private static final Pattern BUCKETED_FIELD = Pattern.compile("(.+):(day|week|month)");
+
+    @Option(
+        names = "--group-by",
+        paramLabel = "FIELD",
+        description = {
+          "One of the index's fields; at most twice.",
+          "FIELD:day, FIELD:week and FIELD:month group dates by period."
+        })
+    private List<String> groupBy = new ArrayList<>();
 
     @Override
     void run() throws IOException {
       printResponse(
-          ApiRequest.countIndex(table, index, parseWhere())
-              .withParameter("group_by", groupBy)
-              .withAfter(after));
+          addOptions(ApiRequest.countIndex(table, index, parseWhere()))
+              .withParameter("group_by", groupBy.stream().map(Count::parseGrouping).toList()));
+    }
+
+    private static Map<String, String> parseGrouping(String text) {
+      Matcher matcher = BUCKETED_FIELD.matcher(text);
+      return matcher.matches() ? Map.of("field", matcher.group(1), "bucket", matcher.group(2)) : Map.of("field", text);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.client;
 
+import io.curie.protocol.Grouping;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
@@ -130,9 +131,17 @@ public final class Index {
   }
 
   public CompletableFuture<Response.Counts> countAsync(Where where, @Nullable String groupBy) {
+    return groupBy == null ? countGroupsAsync(where) : countGroupsAsync(where, Grouping.of(groupBy));
+  }
+
+  /** Counts by up to two {@code groupings}. With two, each group's value is an array of two. */
+  public Response.Counts countGroups(Where where, Grouping... groupings) {
+    return client.await(() -> countGroupsAsync(where, groupings));
+  }
+
+  public CompletableFuture<Response.Counts> countGroupsAsync(Where where, Grouping... groupings) {
     return client.submit(
-        new Request.Count(
-            table.getName(), name, where, groupBy == null ? null : FieldPath.parse(groupBy)),
+        new Request.Count(table.getName(), name, List.of(groupings), where),
         Response.Counts.class,
         counts -> counts);
   }

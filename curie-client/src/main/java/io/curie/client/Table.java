@@ -183,11 +183,17 @@ public final class Table {
 
   /** Returns the keys of records with unresolved conflicts, {@code pageSize} at a time. */
   public Pages<String> listConflicts(int pageSize) {
+    return listConflicts(null, pageSize);
+  }
+
+  /** Lists only the conflicts that involve the dotted name {@code field}, unless that is null. */
+  public Pages<String> listConflicts(@Nullable String field, int pageSize) {
+    FieldPath path = field == null ? null : FieldPath.parse(field);
     return new Pages<>(
         client,
         cursor ->
             client.submit(
-                new Request.ListConflicts(name, pageSize, cursor),
+                new Request.ListConflicts(name, pageSize, cursor, path),
                 Response.KeyPage.class,
                 page -> new Pages.Page<>(page.keys(), page.cursor())));
   }

@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 
 /**
  * Extracts the encoded scalars by which one field is indexed: the displayed value of a register or
- * counter, or the scalar elements of a set or array. A map has none.
+ * counter, or the scalar elements of a set or array. A map has none. A path that reaches an array continues in each of its objects.
  */
 final class FieldTerms {
   /** The terms of a field that has none of its own, unless it is the first of its index. */
@@ -34,12 +34,14 @@ final class FieldTerms {
       return terms;
     }
 
-    Set<Dot> hiddenDots = new HiddenObjects(reader).findDots(path);
+    var hiddenObjects = new HiddenObjects(reader);
+    Set<Dot> hiddenDots = hiddenObjects.findDots(path);
     Entry first =
         reader.scan(path, entry -> entry.startsWith(path) && Field.isHidden(entry, hiddenDots));
-    if (first == null
-        || !first.startsWith(path)
-        || first.getKindAt(path.length) <= EntryKey.CHILD) {
+    if (first == null || !first.startsWith(path)) {
+      return collectTerms(listDisplayedAncestorRegisters(reader, path, hiddenObjects), path, range, limit);
+    }
+    if (first.getKindAt(path.length) <= EntryKey.CHILD) {
       return terms;
     }
     byte[] prefix = first.copyPrefix(path.length + 1);
@@ -52,17 +54,62 @@ final class FieldTerms {
       return terms;
     }
     List<Entry> entries = Field.removeHidden(reader.list(prefix), hiddenDots);
+    return collectTerms(List.of(new Field(entries, path.length).getDisplayedValue()), path, range, limit);
+  }
+
+  /** Like {@link #list}, but for all concurrent values of the field and of its ancestors. */
+  static List<byte[]> listConcurrent(EntryReader reader, byte[] path, TermRange range) {
+    List<Field> values = new ArrayList<>();
+    List<Entry> registers = listAncestorRegisters(reader, path);
+    registers.addAll(reader.list(EntryKey.appendKind(path, EntryKey.REGISTER)));
+    registers.forEach(register -> values.add(new Field(List.of(register), register.pathLength())));
+    for (int kind : new int[] {EntryKey.ELEMENT, EntryKey.COUNTER}) {
+      List<Entry> entries = reader.list(EntryKey.appendKind(path, kind));
+      if (!entries.isEmpty()) {
+        values.add(new Field(entries, path.length));
+      }
+    }
+    return collectTerms(values, path, range, Integer.MAX_VALUE);
+  }
+
+  private static List<Entry> listAncestorRegisters(EntryReader reader, byte[] path) {
+    List<Entry> registers = new ArrayList<>();
+    for (int length = EntryKey.skipName(path, 0); length < path.length; length = EntryKey.skipName(path, length)) {
+      registers.addAll(reader.list(EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.REGISTER)));
+    }
+    return registers;
+  }
+
+  /** Returns at most one, since a field with descendants displays its map. */
+  private static List<Field> listDisplayedAncestorRegisters(EntryReader reader, byte[] path, HiddenObjects hiddenObjects) {
+    int length = 0;
+    for (Entry register : listAncestorRegisters(reader, path)) {
+      if (register.pathLength() > length) {
+        length = register.pathLength();
+        List<Entry> entries = hiddenObjects.listVisibleEntries(Arrays.copyOf(path, length));
+        if (!entries.isEmpty() && entries.getFirst().getKindAt(length) == EntryKey.REGISTER) {
+          return List.of(new Field(entries, length).getDisplayedValue());
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /** Each of {@code values} is a single value of the field at {@code path}, or of an ancestor. */
+  private static List<byte[]> collectTerms(List<Field> values, byte[] path, TermRange range, int limit) {
     SortedSet<byte[]> distinct = new TreeSet<>(Arrays::compareUnsigned);
-    visitTerms(
-        new Field(entries, path.length).getDisplayedValue(),
-        term -> {
-          if (range.contains(term)) {
-            distinct.add(term);
-          }
-          return distinct.size() < limit;
-        });
-    terms.addAll(distinct);
-    return terms;
+    for (Field value : values) {
+      visitTerms(
+          value,
+          path,
+          term -> {
+            if (range.contains(term)) {
+              distinct.add(term);
+            }
+            return distinct.size() < limit;
+          });
+    }
+    return new ArrayList<>(distinct);
   }
 
   private static byte[] getElement(Entry entry) {
@@ -70,21 +117,40 @@ final class FieldTerms {
   }
 
   /** Decodes one element of an array at a time, until {@code visitor} returns false. */
-  private static void visitTerms(Field value, Predicate<byte[]> visitor) {
+  private static void visitTerms(Field value, byte[] path, Predicate<byte[]> visitor) {
+    if (value.getKind() == EntryKey.ELEMENT) {
+      var _ = value.entries().stream().map(FieldTerms::getElement).allMatch(visitor);
+      return;
+    }
     if (value.getKind() == EntryKey.COUNTER) {
       var _ =
           visitor.test(TermCodec.encodeNumber(new BigDecimal(Counters.getValue(value.entries()))));
       return;
     }
+    List<String> names =
+        value.pathLength() == path.length
+            ? List.of()
+            : EntryKey.decodePath(path, value.pathLength(), path.length - value.pathLength()).segments();
     ByteReader reader = value.entries().getFirst().readValue();
     int delimiterBytes = reader.array()[reader.position()] == ValueCodec.ARRAY ? 1 : 0;
     reader.skip(delimiterBytes);
     while (reader.remaining() > delimiterBytes) {
-      Value element = Value.decode(reader);
-      if (element.isScalar() && !visitor.test(TermCodec.encode(element))) {
+      if (!visitElement(Value.decode(reader), names, visitor)) {
         return;
       }
     }
+  }
+
+  /** Visits the scalars at the path {@code names} in {@code element}; returns whether to go on. */
+  private static boolean visitElement(Value element, List<String> names, Predicate<byte[]> visitor) {
+    if (names.isEmpty()) {
+      return !element.isScalar() || visitor.test(TermCodec.encode(element));
+    }
+    Value member = element instanceof Value.ObjectValue object ? object.members().get(names.getFirst()) : null;
+    List<String> remainingNames = names.subList(1, names.size());
+    return member instanceof Value.ArrayValue array
+        ? array.elements().stream().allMatch(next -> visitElement(next, remainingNames, visitor))
+        : member == null || visitElement(member, remainingNames, visitor);
   }
 
   /** Returns whether {@code terms} has room for another term. */

@@ -88,7 +88,7 @@ public final class IndexTerms {
    * @throws CurieException if the index cannot serve {@code where}
    */
   public TermQuery createQuery(Where where) {
-    return new TermQuery(paths, where.resolve(fields));
+    return new TermQuery(paths, where.resolve(fields), where);
   }
 
   /** Returns the length of the first {@code fieldCount} fields of {@code term}. */
@@ -109,9 +109,12 @@ public final class IndexTerms {
         : Arrays.copyOfRange(term, start, getPrefixLength(term, fieldIndex + 1));
   }
 
-  /** Returns the value of {@code group}. A number has its canonical text: 1.0 becomes 1. */
+  /** Returns the value of {@code group}, or an array of its two values. A number has its canonical text: 1.0 becomes 1. */
   public static Value decodeGroup(byte[] group) {
-    return TermCodec.decode(group);
+    Value first = TermCodec.decode(getGroup(group, 0));
+    return getPrefixLength(group, 1) == group.length
+        ? first
+        : new Value.ArrayValue(List.of(first, TermCodec.decode(getGroup(group, 1))));
   }
 
   private static void skipFields(ByteReader reader, int fieldCount) {

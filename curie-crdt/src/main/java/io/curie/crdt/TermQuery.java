@@ -3,143 +3,135 @@ package io.curie.crdt;
 import com.google.common.collect.Lists;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Condition;
-import io.curie.protocol.Value;
+import io.curie.protocol.Where;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A filter on one index. Its tests on records examine each field separately, so they are exact and
- * need no cross product, also for a record under {@link IndexTerms#OVERFLOW_TERM}. Thread-safe.
+ * A {@link Where} on one index. Its tests on records examine each field separately, so they are
+ * exact and need no cross product, also for a record under {@link IndexTerms#OVERFLOW_TERM}.
+ * Thread-safe.
  */
 public final class TermQuery {
   private final List<byte[]> paths;
 
-  /** For each field that has a condition, the matching values as ascending, disjoint ranges. */
-  private final List<List<TermRange>> rangesByField = new ArrayList<>();
+  /** One for each leading field of the index that has a condition. */
+  private final List<FieldMatcher> matchers = new ArrayList<>();
 
-  TermQuery(List<byte[]> paths, List<Condition> conditions) {
+  private final List<FieldMatcher> filter = new ArrayList<>();
+  private final boolean includesConflicts;
+
+  /** {@code conditions} are those of {@code where}, in the order of {@code paths}. */
+  TermQuery(List<byte[]> paths, List<Condition> conditions, Where where) {
     this.paths = paths;
-    conditions.forEach(condition -> rangesByField.add(createRanges(condition)));
+    for (Condition condition : conditions) {
+      matchers.add(FieldMatcher.of(paths.get(matchers.size()), condition));
+    }
+    where.filter().forEach((field, condition) -> filter.add(FieldMatcher.of(EntryKey.encodePath(field), condition)));
+    includesConflicts = where.includesConflicts();
   }
 
   /**
-   * Returns the matching terms as ascending, disjoint ranges; possibly none. Each range repeats the
-   * values of the leading fields, so the list creates it only on access.
+   * Returns the matching terms as ascending, disjoint ranges; possibly none. There is one for each
+   * combination of the fields' values, so the list creates it only on access.
    */
   public List<TermRange> getRanges() {
-    if (rangesByField.isEmpty()) {
+    if (matchers.isEmpty()) {
       return List.of(TermCodec.ALL);
     }
-    byte[] prefix = getPrefix(rangesByField.size() - 1);
-    if (prefix.length > IndexTerms.MAX_TERM_BYTES) {
-      return List.of(); // Only a record under the overflow term can match.
+    List<List<TermRange>> factors = new ArrayList<>(matchers.size());
+    for (FieldMatcher leading : matchers.subList(0, matchers.size() - 1)) {
+      List<TermRange> values = new ArrayList<>(leading.ranges());
+      // Only a record under the overflow term can have such a value.
+      values.removeIf(value -> value.from().length > IndexTerms.MAX_TERM_BYTES);
+      factors.add(values);
     }
-    return Lists.transform(
-        rangesByField.getLast(),
-        range ->
-            new TermRange(
-                EntryKey.concatenate(prefix, range.from()),
-                EntryKey.concatenate(prefix, range.toExclusive())));
+    factors.add(matchers.getLast().ranges());
+    return Lists.transform(Lists.cartesianProduct(factors), TermQuery::concatenateRanges);
   }
 
   /** Returns the start of all matching terms. The first {@code fieldCount} fields need equality. */
   public byte[] getPrefix(int fieldCount) {
-    byte[] prefix = {};
-    for (List<TermRange> equality : rangesByField.subList(0, fieldCount)) {
-      prefix = EntryKey.concatenate(prefix, equality.getFirst().from());
-    }
-    return prefix;
+    return concatenateValues(Lists.transform(matchers.subList(0, fieldCount), matcher -> matcher.ranges().getFirst()));
   }
 
+  /** Returns whether the whole {@link Where} selects the record. */
   public boolean matches(CrdtRecord record) {
-    return findFirstTerm(record, false) != null;
+    return matchesFilter(record) && !listValues(record, includesConflicts).isEmpty();
   }
 
-  /** Returns the record's lowest matching term (highest if descending), or null if it has none. */
-  public byte @Nullable [] findFirstTerm(CrdtRecord record, boolean isDescending) {
-    EntryReader reader = record.openReader();
-    var term = new ByteWriter();
-    for (int index = 0; index < paths.size(); index++) {
-      List<byte[]> values = listMatchingValues(reader, index);
-      if (values.isEmpty()) {
-        return null;
+  public boolean hasFilter() {
+    return !filter.isEmpty();
+  }
+
+  public boolean matchesFilter(CrdtRecord record) {
+    for (FieldMatcher matcher : filter) {
+      if (matcher.listValues(record.openReader(), includesConflicts && record.hasConflicts()).isEmpty()) {
+        return false;
       }
-      term.writeRaw(isDescending ? values.getLast() : values.getFirst());
     }
+    return true;
+  }
+
+  /**
+   * Returns the lowest matching term (highest if descending) of the record's displayed values, or
+   * null if it has none. It ignores the filter.
+   */
+  public byte @Nullable [] findFirstTerm(CrdtRecord record, boolean isDescending) {
+    return selectFirstTerm(listValues(record, false), isDescending);
+  }
+
+  /** Like {@link #findFirstTerm}, for a record that matches only by a value that is not displayed. */
+  public byte @Nullable [] findFirstConflictingTerm(CrdtRecord record, boolean isDescending) {
+    byte[] term = selectFirstTerm(listValues(record, true), isDescending);
+    return term != null && listValues(record, false).isEmpty() ? term : null;
+  }
+
+  /**
+   * Returns the matching values of each field of the index in ascending order, or an empty list if
+   * one field has none. It ignores the filter.
+   *
+   * @param includesHidden whether the conflicting values that are not displayed count too
+   */
+  public List<List<byte[]>> listValues(CrdtRecord record, boolean includesHidden) {
+    EntryReader reader = record.openReader();
+    List<List<byte[]>> valuesByField = new ArrayList<>(paths.size());
+    for (int index = 0; index < paths.size(); index++) {
+      boolean hasCondition = index < matchers.size();
+      FieldMatcher matcher =
+          hasCondition ? matchers.get(index) : new FieldMatcher(paths.get(index), List.of(TermCodec.ALL));
+      List<byte[]> values = matcher.listValues(reader, includesHidden && record.hasConflicts());
+      if (values.isEmpty() && (hasCondition || index == 0)) {
+        return List.of();
+      }
+      valuesByField.add(values.isEmpty() ? FieldTerms.MISSING : values);
+    }
+    return valuesByField;
+  }
+
+  private static byte @Nullable [] selectFirstTerm(List<List<byte[]>> valuesByField, boolean isDescending) {
+    if (valuesByField.isEmpty()) {
+      return null;
+    }
+    var term = new ByteWriter();
+    valuesByField.forEach(values -> term.writeRaw(isDescending ? values.getLast() : values.getFirst()));
     return term.toByteArray();
   }
 
-  /** Returns the distinct groups of the record's matching terms, in ascending order. */
-  public List<byte[]> listGroups(CrdtRecord record, int fieldIndex) {
-    List<byte[]> groups = new ArrayList<>();
-    if (matches(record)) {
-      for (byte[] value : listMatchingValues(record.openReader(), fieldIndex)) {
-        groups.add(IndexTerms.getGroup(value, 0));
-      }
+  /** All but the last of {@code ranges} have one value. */
+  private static TermRange concatenateRanges(List<TermRange> ranges) {
+    byte[] prefix = concatenateValues(ranges.subList(0, ranges.size() - 1));
+    return new TermRange(
+        EntryKey.concatenate(prefix, ranges.getLast().from()),
+        EntryKey.concatenate(prefix, ranges.getLast().toExclusive()));
+  }
+
+  private static byte[] concatenateValues(List<TermRange> values) {
+    byte[] prefix = {};
+    for (TermRange value : values) {
+      prefix = EntryKey.concatenate(prefix, value.from());
     }
-    return groups;
-  }
-
-  private List<byte[]> listMatchingValues(EntryReader reader, int fieldIndex) {
-    byte[] path = paths.get(fieldIndex);
-    if (fieldIndex >= rangesByField.size()) {
-      List<byte[]> values = FieldTerms.list(reader, path, TermCodec.ALL, Integer.MAX_VALUE);
-      return values.isEmpty() && fieldIndex > 0 ? FieldTerms.MISSING : values;
-    }
-    List<TermRange> ranges = rangesByField.get(fieldIndex);
-    if (ranges.isEmpty()) {
-      return List.of();
-    }
-    var span = new TermRange(ranges.getFirst().from(), ranges.getLast().toExclusive());
-    List<byte[]> values = FieldTerms.list(reader, path, span, Integer.MAX_VALUE);
-    if (ranges.size() > 1) {
-      // Only an "in" has several ranges, each of which starts at its one value.
-      values.removeIf(
-          value ->
-              Collections.binarySearch(
-                      ranges,
-                      new TermRange(value, value),
-                      (left, right) -> Arrays.compareUnsigned(left.from(), right.from()))
-                  < 0);
-    }
-    return values;
-  }
-
-  private static List<TermRange> createRanges(Condition condition) {
-    return switch (condition) {
-      case Condition.Equal equal -> createPointRanges(List.of(equal.value()));
-      case Condition.In in -> createPointRanges(in.values());
-      case Condition.Range range -> createBoundedRanges(range.lower(), range.upper());
-    };
-  }
-
-  private static List<TermRange> createPointRanges(List<Value> values) {
-    SortedSet<byte[]> terms = new TreeSet<>(Arrays::compareUnsigned);
-    values.forEach(value -> terms.add(TermCodec.encode(value)));
-    List<TermRange> ranges = new ArrayList<>(terms.size());
-    terms.forEach(term -> ranges.add(new TermRange(term, EntryKey.getSuccessor(term))));
-    return ranges;
-  }
-
-  private static List<TermRange> createBoundedRanges(
-      Condition.@Nullable Bound lower, Condition.@Nullable Bound upper) {
-    Condition.Bound anyBound = lower != null ? lower : upper;
-    TermRange type =
-        anyBound != null && anyBound.value() instanceof Value.StringValue
-            ? TermCodec.createTagRange(TermCodec.STRING, TermCodec.STRING)
-            : TermCodec.createTagRange(TermCodec.NEGATIVE, TermCodec.POSITIVE);
-    byte[] from = lower == null ? type.from() : encodeBound(lower.value(), !lower.inclusive());
-    byte[] to = upper == null ? type.toExclusive() : encodeBound(upper.value(), upper.inclusive());
-    return Arrays.compareUnsigned(from, to) < 0 ? List.of(new TermRange(from, to)) : List.of();
-  }
-
-  private static byte[] encodeBound(Value value, boolean isAfterValue) {
-    byte[] term = TermCodec.encode(value);
-    return isAfterValue ? EntryKey.getSuccessor(term) : term;
+    return prefix;
   }
 }

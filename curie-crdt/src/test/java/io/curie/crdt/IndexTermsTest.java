@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Condition;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Update;
@@ -98,8 +99,13 @@ final class IndexTermsTest {
           .isEqualTo(expected.isEmpty() ? null : expected.getLast());
       var groups = new TreeSet<byte[]>(Arrays::compareUnsigned);
       expected.forEach(term -> groups.add(IndexTerms.getGroup(term, 1)));
-      assertThat(query.listGroups(replica.record, 1)).containsExactlyElementsOf(groups);
+      assertThat(listGroups(query, replica.record)).containsExactlyElementsOf(groups);
     }
+  }
+
+  private static List<byte[]> listGroups(TermQuery query, CrdtRecord record) {
+    var bySecondField = new TermGroups(FieldPath.parseAll(List.of("a", "b")), List.of(Grouping.of("b")));
+    return bySecondField.listGroups(query.listValues(record, false));
   }
 
   @Test
@@ -123,7 +129,7 @@ final class IndexTermsTest {
     assertThat(INDEX.createQuery(Where.ALL).getRanges())
         .noneMatch(range -> range.contains(IndexTerms.OVERFLOW_TERM));
     TermQuery query = INDEX.createQuery(Where.equal("a", 777).andRange("b", 19_998, null));
-    assertThat(query.listGroups(replica.record, 1))
+    assertThat(listGroups(query, replica.record))
         .map(IndexTerms::decodeGroup)
         .containsExactly(Value.of(19_998), Value.of(19_999));
     assertThat(INDEX.createQuery(Where.equal("a", 20_000)).matches(replica.record)).isFalse();

@@ -198,14 +198,23 @@ public sealed interface Request {
     }
   }
 
-  /** Returns a {@link Response.KeyPage} of records with unresolved conflicts. */
-  record ListConflicts(String table, int limit, byte @Nullable [] cursor) implements TableRequest {
+  /**
+   * Returns a {@link Response.KeyPage} of records with unresolved conflicts.
+   *
+   * @param field unless null, only conflicts of this field, its ancestors and descendants count
+   */
+  record ListConflicts(String table, int limit, byte @Nullable [] cursor, @Nullable FieldPath field) implements TableRequest {
     public ListConflicts(String table, int limit, byte @Nullable [] cursor) {
+      this(table, limit, cursor, null);
+    }
+
+    public ListConflicts(String table, int limit, byte @Nullable [] cursor, @Nullable FieldPath field) {
       Limits.checkTableName(table);
       Limits.checkPageSize(limit);
       this.table = table;
       this.limit = limit;
       this.cursor = cursor;
+      this.field = field;
     }
   }
 
@@ -258,10 +267,26 @@ public sealed interface Request {
   }
 
   /** Returns {@link Response.Counts}. */
-  record Count(String table, String index, Where where, @Nullable FieldPath groupBy)
+  record Count(String table, String index, List<Grouping> groupings, Where where)
       implements TableRequest {
     public Count {
       checkIndex(table, index);
+      groupings = List.copyOf(groupings);
+      if (groupings.size() > Limits.MAX_GROUPING_COUNT
+          || (groupings.size() > 1 && groupings.get(0).field().equals(groupings.get(1).field()))) {
+        throw CurieException.invalidRequest(
+            "group_by must name at most " + Limits.MAX_GROUPING_COUNT + " fields, each once");
+      }
+    }
+
+    /** Groups by the values of {@code groupBy}, unless that is null. */
+    public Count(String table, String index, Where where, @Nullable FieldPath groupBy) {
+      this(table, index, groupBy == null ? List.of() : List.of(new Grouping(groupBy, null)), where);
+    }
+
+    /** Returns the field of the first grouping, or null if there is none. */
+    public @Nullable FieldPath groupBy() {
+      return groupings.isEmpty() ? null : groupings.get(0).field();
     }
   }
 

@@ -44,6 +44,10 @@ final class RequestCodec {
   private static final int REQUIREMENT_SHIFT = 2;
   private static final List<Requirement> REQUIREMENTS = List.of(Requirement.values());
 
+  // The flags of a conflict list.
+  private static final int CURSOR_FLAG = 1;
+  private static final int FIELD_FLAG = 2;
+
   static {
     registerWrites();
     registerRecordReads();
@@ -174,13 +178,7 @@ final class RequestCodec {
                 ScanSegment.decode(in)));
     CODEC.register(
         8,
-        ListConflicts.class,
-        (request, out) -> {
-          out.writeString(request.table()).writeVarInt(request.limit());
-          Codecs.writeNullableBytes(request.cursor(), out);
-        },
-        in ->
-            new ListConflicts(Utf8.readString(in), in.readVarInt(), Codecs.readNullableBytes(in)));
+ListConflicts.class, RequestCodec::writeListConflicts, RequestCodec::readListConflicts);
     CODEC.register(
         9,
         ReadChanges.class,
@@ -195,6 +193,33 @@ final class RequestCodec {
                 in.readVarInt(),
                 Codecs.readNullableBytes(in),
                 in.readVarLong()));
+  }
+
+  private static void writeListConflicts(ListConflicts request, ByteWriter writer) {
+    byte[] cursor = request.cursor();
+    FieldPath field = request.field();
+    writer.writeString(request.table()).writeVarInt(request.limit());
+    writer.writeByte((cursor != null ? CURSOR_FLAG : 0) | (field != null ? FIELD_FLAG : 0));
+    if (cursor != null) {
+      writer.writeBytes(cursor);
+    }
+    if (field != null) {
+      field.encode(writer);
+    }
+  }
+
+  private static ListConflicts readListConflicts(ByteReader reader) {
+    String table = Utf8.readString(reader);
+    int limit = reader.readVarInt();
+    int flags = reader.readByte();
+    if (flags > (CURSOR_FLAG | FIELD_FLAG)) {
+      throw new MalformedDataException("conflict list has an unknown flag");
+    }
+    return new ListConflicts(
+        table,
+        limit,
+        (flags & CURSOR_FLAG) != 0 ? reader.readBytes() : null,
+        (flags & FIELD_FLAG) != 0 ? FieldPath.decode(reader) : null);
   }
 
   private static void registerIndexReads() {
@@ -220,18 +245,32 @@ final class RequestCodec {
                 Codecs.readProjection(in)));
     CODEC.register(
         11,
-        Count.class,
-        (request, out) -> {
-          out.writeString(request.table()).writeString(request.index());
-          request.where().encode(out);
-          out.writeNullable(request.groupBy(), FieldPath::encode);
-        },
-        in ->
-            new Count(
-                Utf8.readString(in),
-                Utf8.readString(in),
-                Where.decode(in),
-                in.readNullable(FieldPath::decode)));
+Count.class, RequestCodec::writeCount, RequestCodec::readCount);
+  }
+
+  private static void writeCount(Count request, ByteWriter writer) {
+    writer.writeString(request.table()).writeString(request.index());
+    request.where().encode(writer);
+    List<Grouping> groupings = request.groupings();
+    if (groupings.isEmpty()) {
+      writer.writeByte(0);
+    } else if (groupings.size() == 1 && groupings.get(0).bucket() == null) {
+      groupings.get(0).field().encode(writer.writeByte(1));
+    } else {
+      writer.writeByte(2).writeList(groupings, Grouping::encode);
+    }
+  }
+
+  private static Count readCount(ByteReader reader) {
+    String table = Utf8.readString(reader);
+    String index = Utf8.readString(reader);
+    Where where = Where.decode(reader);
+    return switch (reader.readByte()) {
+      case 0 -> new Count(table, index, where, null);
+      case 1 -> new Count(table, index, where, FieldPath.decode(reader));
+      case 2 -> new Count(table, index, reader.readList(Grouping::decode), where);
+      default -> throw new MalformedDataException("groupings have an unknown tag");
+    };
   }
 
   private static void registerCatalogRequests() {

@@ -100,7 +100,7 @@ public sealed interface Response
       Map<String, Long> asOfMillis)
       implements Response {}
 
-  /** The number of matching records whose {@code group_by} field has {@code value}. */
+  /** The number of matching records with {@code value}, which is an array for two groupings. */
   record Group(Value value, long count) {}
 
   /**

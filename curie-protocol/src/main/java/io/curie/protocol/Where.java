@@ -8,16 +8,31 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The filter of an index query: equality on a prefix of the index's fields, the last of which may
- * instead have a range or a list. The {@code and} methods take dotted names and values for {@link
- * Value#from}, and return a new filter.
+ * The records that an index query selects. The {@code and} methods take dotted names and values for
+ * {@link Value#from}, and return a new instance.
+ *
+ * @param conditions equality or a list on a prefix of the index's fields, the last of which may
+ *     instead have a range
+ * @param filter conditions on any fields, which are tested on each record that the index yields
+ * @param includesConflicts whether a field in conflict matches by any of its values, and not only
+ *     by the displayed one
  */
-public record Where(Map<FieldPath, Condition> conditions) {
+public record Where(
+    Map<FieldPath, Condition> conditions, Map<FieldPath, Condition> filter, boolean includesConflicts) {
   /** Matches every record in the index. */
   public static final Where ALL = new Where(Map.of());
 
+  // The first byte has the number of conditions below these flags.
+  private static final int FILTER_FLAG = 16;
+  private static final int CONFLICTS_FLAG = 32;
+
   public Where {
-    conditions = Collections.unmodifiableMap(new TreeMap<>(conditions));
+    conditions = copyConditions("where", conditions);
+    filter = copyConditions("filter", filter);
+  }
+
+  public Where(Map<FieldPath, Condition> conditions) {
+    this(conditions, Map.of(), false);
   }
 
   public static Where equal(String path, @Nullable Object value) {
@@ -44,51 +59,77 @@ public record Where(Map<FieldPath, Condition> conditions) {
   }
 
   public Where and(FieldPath path, Condition condition) {
-    if (conditions.size() >= Limits.MAX_INDEX_FIELD_COUNT) {
-      throw CurieException.invalidRequest(
-          "where has more than " + Limits.MAX_INDEX_FIELD_COUNT + " fields");
-    }
-    Map<FieldPath, Condition> extended = new TreeMap<>(conditions);
-    if (extended.put(path, condition) != null) {
-      throw CurieException.invalidRequest("where names the same field twice");
-    }
-    return new Where(extended);
+    return new Where(merge(conditions, Map.of(path, condition)), filter, includesConflicts);
+  }
+
+  /** Adds all conditions of {@code other} to the {@link #filter}. */
+  public Where andFilter(Where other) {
+    return new Where(conditions, merge(merge(filter, other.conditions), other.filter), includesConflicts);
+  }
+
+  /** Also selects the records that match by a conflicting value that is not displayed. */
+  public Where includeConflicts() {
+    return new Where(conditions, filter, true);
   }
 
   /**
-   * Returns the conditions in the order of {@code indexFields}. All but the last are {@link
-   * Condition.Equal}.
+   * Returns the conditions in the order of {@code indexFields}. Only the last can be a {@link
+   * Condition.Range}.
    *
-   * @throws CurieException if the index cannot serve this filter
+   * @throws CurieException if the index cannot serve them, or they have too many combinations
    */
   public List<Condition> resolve(List<FieldPath> indexFields) {
     List<Condition> resolved = new ArrayList<>(conditions.size());
+    long combinationCount = 1;
     for (int index = 0; index < conditions.size(); index++) {
       Condition condition =
           index < indexFields.size() ? conditions.get(indexFields.get(index)) : null;
       if (condition == null) {
         throw CurieException.invalidRequest(
-            "where must name a prefix of the index's fields " + indexFields);
+            "where must name a prefix of the index's fields " + indexFields + "; filter takes any field");
       }
-      if (index < conditions.size() - 1 && !(condition instanceof Condition.Equal)) {
-        throw CurieException.invalidRequest("only the last field of where may have a range or in");
+      if (index < conditions.size() - 1 && condition instanceof Condition.Range) {
+        throw CurieException.invalidRequest(
+            "only the last field of where may have a range; move the later fields to filter");
+      }
+      if (condition instanceof Condition.In in) {
+        combinationCount *= in.values().size();
+        Limits.checkItemCount("product of the value counts of in", combinationCount);
       }
       resolved.add(condition);
     }
     return resolved;
   }
 
-  /** Returns the number of leading fields that this filter restricts to one value. */
-  public int countFixedFields() {
+  /** Returns the number of leading {@code indexFields} that are restricted to one value. */
+  public int countFixedFields(List<FieldPath> indexFields) {
     int fieldCount = 0;
-    for (Condition condition : conditions.values()) {
-      fieldCount += condition instanceof Condition.Equal ? 1 : 0;
+    while (fieldCount < indexFields.size()
+        && conditions.get(indexFields.get(fieldCount)) instanceof Condition.Equal) {
+      fieldCount++;
     }
     return fieldCount;
   }
 
   public void encode(ByteWriter writer) {
-    writer.writeVarInt(conditions.size());
+    writer.writeByte(
+        conditions.size() | (filter.isEmpty() ? 0 : FILTER_FLAG) | (includesConflicts ? CONFLICTS_FLAG : 0));
+    writeConditions(conditions, writer);
+    if (!filter.isEmpty()) {
+      writeConditions(filter, writer.writeByte(filter.size()));
+    }
+  }
+
+  public static Where decode(ByteReader reader) {
+    int header = reader.readByte();
+    Where where = readConditions(header & ~(FILTER_FLAG | CONFLICTS_FLAG), reader);
+    if ((header & FILTER_FLAG) != 0) {
+      where = where.andFilter(readConditions(reader.readByte(), reader));
+    }
+    return (header & CONFLICTS_FLAG) != 0 ? where.includeConflicts() : where;
+  }
+
+  private static void writeConditions(Map<FieldPath, Condition> conditions, ByteWriter writer) {
     conditions.forEach(
         (path, condition) -> {
           path.encode(writer);
@@ -96,11 +137,28 @@ public record Where(Map<FieldPath, Condition> conditions) {
         });
   }
 
-  public static Where decode(ByteReader reader) {
+  private static Where readConditions(int conditionCount, ByteReader reader) {
     Where where = ALL;
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+    for (int index = 0; index < conditionCount; index++) {
       where = where.and(FieldPath.decode(reader), Condition.decode(reader));
     }
     return where;
+  }
+
+  private static Map<FieldPath, Condition> copyConditions(String parameter, Map<FieldPath, Condition> conditions) {
+    if (conditions.size() > Limits.MAX_INDEX_FIELD_COUNT) {
+      throw CurieException.invalidRequest(
+          parameter + " has more than " + Limits.MAX_INDEX_FIELD_COUNT + " fields");
+    }
+    return conditions.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(conditions));
+  }
+
+  private static Map<FieldPath, Condition> merge(Map<FieldPath, Condition> first, Map<FieldPath, Condition> second) {
+    Map<FieldPath, Condition> merged = new TreeMap<>(first);
+    merged.putAll(second);
+    if (merged.size() < first.size() + second.size()) {
+      throw CurieException.invalidRequest("where names the same field twice");
+    }
+    return merged;
   }
 }

@@ -57,6 +57,12 @@ final class Samples {
             FIELDS),
         new Request.Count(
             "cases", "by_status", Where.ALL.andIn("status", List.of("open", 2)), FIELDS.get(1)),
+        new Request.Count(
+            "cases",
+            "by_status",
+            List.of(Grouping.of("onset", DateBucket.WEEK), Grouping.of("status")),
+            Where.equal("status", "open").andFilter(Where.equal("age", 7)).includeConflicts()),
+        new Request.ListConflicts("cases", 10, OPAQUE, FIELDS.get(1)),
         new Request.PutTable("cases", null),
         new Request.PutTable("cases", true),
         new Request.GetTable("cases"),

@@ -175,6 +175,17 @@ final class ValidationTest {
   }
 
   @Test
+  void limitsTheProductOfLists() {
+    List<FieldPath> fields = FieldPath.parseAll(List.of("a", "b", "c"));
+    List<Integer> values = IntStream.range(0, 100).boxed().toList();
+    Where largest = Where.ALL.andIn("a", values).andIn("b", values);
+
+    assertThat(largest.andEqual("c", 1).resolve(fields)).hasSize(3);
+    assertThatThrownBy(() -> largest.andIn("c", List.of(1, 2)).resolve(fields))
+        .hasMessageContaining("product of the value counts of in is 20000");
+  }
+
+  @Test
   void spreadsSequentialKeysOverPartitions() {
     int[] keyCounts = new int[64];
     IntStream.range(0, 64_000)

@@ -5,7 +5,7 @@ import io.curie.storage.Store;
 
 /** The indexes and lists that a shard derives from its records. */
 record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFloors) {
-  private static final int CONFLICT_LIST_ID = 0;
+  static final int CONFLICT_LIST_ID = 0;
   private static final int ORPHAN_FLOOR_LIST_ID = 1;
 
   DerivedData(Store store, IndexStore indexes) {

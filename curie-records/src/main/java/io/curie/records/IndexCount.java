@@ -2,6 +2,10 @@ package io.curie.records;
 
 import static java.util.Objects.requireNonNull;
 
+import io.curie.crdt.TermGroups;
+import io.curie.crdt.TermQuery;
+import java.util.List;
+import java.util.Collections;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermRange;
@@ -13,21 +17,39 @@ import java.util.SortedMap;
 /**
  * An exact count of the records that match a filter, each once in the total and once in each of its
  * groups. It decodes the leaves at the ends of each group, and sums the summaries of those between.
- * Only postings that could repeat a record are examined one by one.
+ * Only postings that could repeat a record are examined one by one, unless the query has a {@code filter}, which needs every record.
  */
 public final class IndexCount implements IndexTask {
 
   private final IndexReader reader;
-  private final int groupFieldIndex;
+  private final TermQuery query;
+  private final TermGroups termGroups;
+  private final boolean isGrouped;
   private final int examinedFlags;
   private final RangeQueue remainingRanges;
   private final GroupCounts groups = new GroupCounts();
+
+  /** The flags that say that a record has an earlier value in a grouped field. */
+  private int groupedFieldFlags;
+
+  /** Mark the postings whose groups only the record shows: several values can share a bucket. */
+  private int recordFlags = Posting.OVERFLOW;
+
   private long total;
 
-  IndexCount(IndexReader reader, int groupFieldIndex) {
+  IndexCount(IndexReader reader, TermGroups termGroups) {
     this.reader = reader;
-    this.groupFieldIndex = groupFieldIndex;
-    examinedFlags = reader.getRepetitionFlags(false) | Posting.OVERFLOW;
+    this.termGroups = termGroups;
+    query = reader.getQuery();
+    isGrouped = !termGroups.getDimensions().isEmpty();
+    for (TermGroups.Dimension dimension : termGroups.getDimensions()) {
+      int flag = Posting.getEarlierValueFlag(dimension.fieldIndex(), false);
+      groupedFieldFlags |= flag;
+      if (dimension.bucket() != null) {
+        recordFlags |= flag | Posting.getEarlierValueFlag(dimension.fieldIndex(), true);
+      }
+    }
+    examinedFlags = reader.getRepetitionFlags(false) | recordFlags;
     remainingRanges = reader.listRanges(false);
   }
 
@@ -42,7 +64,7 @@ public final class IndexCount implements IndexTask {
     while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
       countRange(remainingRanges.removeFirst(budget), budget);
     }
-    return remainingRanges.isEmpty();
+    return remainingRanges.isEmpty() && reader.scanConflicts(budget, (_, _, record) -> countConflictingValues(record, budget));
   }
 
   public long getTotal() {
@@ -69,7 +91,7 @@ public final class IndexCount implements IndexTask {
     var cursor = new AscendingCursor(reader.getView(), range, budget);
     for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
       boolean isSelected = reader.getPartitions().get(posting.getPartition());
-      if ((posting.flags() & examinedFlags) == 0) {
+      if ((posting.flags() & examinedFlags) == 0 && !query.hasFilter()) {
         byte[] groupEnd = StoreKeys.getMinimum(getGroupEnd(posting), range.toExclusive());
         long recordCount =
             (isSelected ? 1 : 0)
@@ -91,38 +113,55 @@ public final class IndexCount implements IndexTask {
 
   /** Returns a key up to which the postings that follow {@code posting} are in its group. */
   private byte[] getGroupEnd(Posting posting) {
-    if (groupFieldIndex < 0) {
+    if (!isGrouped) {
       return IndexTerms.OVERFLOW_TERM;
     }
-    int length = IndexTerms.getPrefixLength(posting.key(), groupFieldIndex + 1);
+    int length = termGroups.getPrefixLength(posting.key());
     return requireNonNull(StoreKeys.getPrefixEnd(Arrays.copyOf(posting.key(), length)));
   }
 
   private void examinePosting(Posting posting, StepBudget budget) {
-    if ((posting.flags() & Posting.OVERFLOW) == 0) {
-      boolean isFirst = reader.isFirstMatch(posting, false, -1, budget);
-      total += isFirst ? 1 : 0;
-      if (groupFieldIndex >= 0
-          && (isFirst || reader.isFirstMatch(posting, false, groupFieldIndex, budget))) {
-        addToGroup(posting, 1);
+    boolean isFirst = reader.isFirstMatch(posting, false, 0, budget);
+    if ((posting.flags() & recordFlags) != 0 || query.hasFilter()) {
+      if (isFirst) {
+        countDisplayedValues(reader.readRecord(posting, budget), budget);
       }
       return;
     }
-    CrdtRecord record = reader.readRecord(posting, budget);
-    if (reader.getQuery().matches(record)) {
-      total++;
-      if (groupFieldIndex >= 0) {
-        reader
-            .getQuery()
-            .listGroups(record, groupFieldIndex)
-            .forEach(group -> groups.add(group, 1));
+    total += isFirst ? 1 : 0;
+    if (isGrouped && (isFirst || reader.isFirstMatch(posting, false, groupedFieldFlags, budget))) {
+      addToGroup(posting, 1);
+    }
+  }
+
+  private void countDisplayedValues(CrdtRecord record, StepBudget budget) {
+    if (query.matchesFilter(record)) {
+      countValues(query.listValues(record, false), List.of(), budget);
+    }
+  }
+
+  private void countConflictingValues(CrdtRecord record, StepBudget budget) {
+    List<List<byte[]>> values = query.listValues(record, true);
+    if (!values.isEmpty() && query.matchesFilter(record)) {
+      countValues(values, query.listValues(record, false), budget);
+    }
+  }
+
+  /** Counts a record with the matching {@code values}, except where its {@code counted} ones did. */
+  private void countValues(List<List<byte[]>> values, List<List<byte[]>> counted, StepBudget budget) {
+    total += !values.isEmpty() && counted.isEmpty() ? 1 : 0;
+    List<byte[]> countedGroups = termGroups.listGroups(counted);
+    for (byte[] group : termGroups.listGroups(values)) {
+      budget.chargeSeek(group.length);
+      if (Collections.binarySearch(countedGroups, group, Arrays::compareUnsigned) < 0) {
+        groups.add(group, 1);
       }
     }
   }
 
   private void addToGroup(Posting posting, long recordCount) {
-    if (groupFieldIndex >= 0 && recordCount > 0) {
-      groups.add(IndexTerms.getGroup(posting.key(), groupFieldIndex), recordCount);
+    if (isGrouped && recordCount > 0) {
+      groups.add(termGroups.getGroup(posting.key()), recordCount);
     }
   }
 }

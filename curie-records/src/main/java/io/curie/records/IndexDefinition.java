@@ -26,6 +26,10 @@ public record IndexDefinition(String table, String name, List<FieldPath> fields)
     return 31 * table.hashCode() + name.hashCode();
   }
 
+  boolean hasNestedField() {
+    return fields.stream().anyMatch(field -> field.segments().size() > 1);
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeString(table).writeString(name).writeList(fields, FieldPath::encode);
   }

@@ -3,6 +3,8 @@ package io.curie.records;
 import static io.curie.storage.StoreKeys.concatenate;
 import static java.util.Objects.requireNonNull;
 
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
 import io.curie.crdt.TermRange;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The first hits of a filter that follow a position. A record that matches under several terms
- * appears only under the first of them.
+ * appears only under the first of them. The caller tests the query's {@code filter} on the hits.
  *
  * <p>Postings are stored by term, partition and key. For an order by term and key, the page keeps
  * the best hits so far, and leaves each partition of a term at its first key that is worse.
@@ -53,8 +55,9 @@ public final class IndexPage implements IndexTask {
     while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
       readRange(remainingRanges.removeFirst(budget), budget);
     }
+    boolean isComplete = remainingRanges.isEmpty() && reader.scanConflicts(budget, this::testConflictingRecord);
     selectBestHits();
-    return remainingRanges.isEmpty();
+    return isComplete;
   }
 
   /** Returns the hits of the complete page, in order. Large ones may not reach the limit. */
@@ -128,7 +131,7 @@ public final class IndexPage implements IndexTask {
       cursor.skipTo(getEnd(after, hit.partition()));
     } else if (cutoff != null && order.compare(hit, cutoff) > 0) {
       skipPartition(cursor, posting);
-    } else if (reader.isFirstMatch(posting, reverse, -1, budget)) {
+    } else if (reader.isFirstMatch(posting, reverse, 0, budget)) {
       addHit(hit);
     }
     return order != HitOrder.UNORDERED || hits.size() < limit;
@@ -137,11 +140,21 @@ public final class IndexPage implements IndexTask {
   private void testOverflowRecord(Posting posting, StepBudget budget) {
     byte[] firstTerm = reader.getQuery().findFirstTerm(reader.readRecord(posting, budget), reverse);
     if (firstTerm != null) {
-      IndexHit hit = createHit(firstTerm, posting);
-      if (after == null || order.compare(hit, after) > 0) {
-        isSorted = false;
-        addHit(hit);
-      }
+      addUnsortedHit(createHit(firstTerm, posting));
+    }
+  }
+
+  private void testConflictingRecord(int partition, RecordKey key, CrdtRecord record) {
+    byte[] firstTerm = reader.getQuery().findFirstConflictingTerm(record, reverse);
+    if (firstTerm != null) {
+      addUnsortedHit(new IndexHit(firstTerm, partition, key));
+    }
+  }
+
+  private void addUnsortedHit(IndexHit hit) {
+    if (after == null || order.compare(hit, after) > 0) {
+      isSorted = false;
+      addHit(hit);
     }
   }
 

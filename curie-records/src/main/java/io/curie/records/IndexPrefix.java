@@ -13,7 +13,7 @@ import io.curie.protocol.Where;
 public record IndexPrefix(IndexDefinition index, int fieldCount) {
   /** Returns the fields, possibly none, that {@code where} restricts to one value. */
   public static IndexPrefix of(IndexDefinition index, Where where) {
-    return new IndexPrefix(index, where.countFixedFields());
+    return new IndexPrefix(index, where.countFixedFields(index.fields()));
   }
 
   /** Returns the hash of the values that {@code where} requires in these fields. */

@@ -1,5 +1,8 @@
 package io.curie.records;
 
+import io.curie.crdt.TermGroups;
+import io.curie.protocol.Grouping;
+import java.util.List;
 import io.curie.crdt.TermQuery;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Where;
@@ -34,10 +37,11 @@ public final class IndexQuery {
   /**
    * Starts to count the matching records.
    *
-   * @param groupFieldIndex the index of the field to group by, or -1 for no groups
+   * @throws CurieException if the index lacks a field of {@code groupings}
    */
-  public IndexCount startCount(int groupFieldIndex) {
-    return start(new IndexCount(reader, groupFieldIndex));
+  public IndexCount startCount(List<Grouping> groupings) {
+    var termGroups = new TermGroups(reader.getLayout().getDefinition().fields(), groupings);
+    return start(new IndexCount(reader, termGroups));
   }
 
   private <T extends IndexTask> T start(T task) {

@@ -31,6 +31,7 @@ final class IndexReader implements AutoCloseable {
   private final PostingTree tree;
   private final BitSet partitions;
   private final TermQuery query;
+  private final @Nullable ConflictScan conflicts;
 
   /** The number of fields that the filter restricts. */
   private final int whereFieldCount;
@@ -50,7 +51,8 @@ final class IndexReader implements AutoCloseable {
     this.partitions = (BitSet) partitions.clone();
     query = layout.getTerms().createQuery(where);
     whereFieldCount = where.conditions().size();
-    fixedFieldCount = where.countFixedFields();
+    fixedFieldCount = where.countFixedFields(layout.getDefinition().fields());
+    conflicts = where.includesConflicts() ? new ConflictScan(layout.getDefinition().table(), this.partitions) : null;
     view = tree.getView();
   }
 
@@ -85,6 +87,11 @@ final class IndexReader implements AutoCloseable {
             : ranges);
   }
 
+  /** Visits the next records with conflicts, if the query includes them; returns true at the end. */
+  boolean scanConflicts(StepBudget budget, ConflictScan.Visitor visitor) {
+    return conflicts == null || conflicts.step(view, budget, visitor);
+  }
+
   /** Lets later tasks read the state of this moment. */
   void switchToSnapshot() {
     view = tree.openSnapshot();
@@ -99,13 +106,10 @@ final class IndexReader implements AutoCloseable {
    * Returns whether the matching {@code posting} is the first match of its record in the direction.
    * It reads the record only if that has an earlier value in a field with a range or an {@code in}.
    *
-   * @param ignoredFieldIndex a field in which only matches with the same value count, or -1
+   * @param ignoredFlags the flags of the fields in which only matches with the same value count
    */
-  boolean isFirstMatch(Posting posting, boolean reverse, int ignoredFieldIndex, StepBudget budget) {
-    int flags = posting.flags();
-    if (ignoredFieldIndex >= 0) {
-      flags &= ~Posting.getEarlierValueFlag(ignoredFieldIndex, reverse);
-    }
+  boolean isFirstMatch(Posting posting, boolean reverse, int ignoredFlags, StepBudget budget) {
+    int flags = posting.flags() & ~ignoredFlags;
     if (flags == 0 || (flags & getRepetitionFlags(reverse)) == 0) {
       return true;
     }
@@ -113,10 +117,16 @@ final class IndexReader implements AutoCloseable {
       return false;
     }
     byte[] firstTerm = findFirstTerm(posting, reverse, budget);
-    int length = IndexTerms.getPrefixLength(posting.key(), whereFieldCount);
-    return firstTerm != null
-        && firstTerm.length >= length
-        && Arrays.equals(firstTerm, 0, length, posting.key(), 0, length);
+    if (firstTerm == null) {
+      return false;
+    }
+    for (int fieldIndex = fixedFieldCount; fieldIndex < whereFieldCount; fieldIndex++) {
+      if ((flags & Posting.getEarlierValueFlag(fieldIndex, reverse)) != 0
+          && !Arrays.equals(IndexTerms.getGroup(firstTerm, fieldIndex), IndexTerms.getGroup(posting.key(), fieldIndex))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   long getHeldBytes() {

@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class IndexStore {
-  /** Holds the next index id, then each index's definition, id and build position. */
+  /** Holds the next index id, then each index's definition, id and build position, then {@link #TERMS_VERSION}. */
   private static final byte[] STATE_KEY = {'i'};
+
+  /** Version 1, which the state does not name, had no terms for the objects in an array. */
+  private static final int TERMS_VERSION = 2;
 
   /** Lower ids are reserved for each {@link RecordList}. */
   private static final int FIRST_INDEX_ID = 16;
@@ -56,6 +59,9 @@ public final class IndexStore {
       var reader = new ByteReader(state);
       nextIndexId = reader.readVarInt();
       writers.addAll(reader.readList(this::readWriter));
+      if (!reader.hasRemaining()) {
+        getDefinitions().stream().filter(IndexDefinition::hasNestedField).forEach(this::reset);
+      }
     }
     divideBuffer();
     store.setCheckpointListener(() -> writers.forEach(writer -> writer.getTree().flushLog()));
@@ -255,7 +261,7 @@ public final class IndexStore {
       state.writeVarInt(writer.getLayout().getId());
       state.writeNullable(writer.getBuildPosition(), (position, out) -> out.writeBytes(position));
     }
-    store.put(StoreTable.METADATA, STATE_KEY, state.toByteArray());
+    store.put(StoreTable.METADATA, STATE_KEY, state.writeVarInt(TERMS_VERSION).toByteArray());
   }
 
   private IndexWriter readWriter(ByteReader reader) {

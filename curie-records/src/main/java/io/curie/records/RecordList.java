@@ -1,5 +1,9 @@
 package io.curie.records;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.EnumSet;
+import io.curie.storage.StoreReader;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.storage.KeyRange;
@@ -19,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class RecordList {
   private static final int MAX_LIST_COUNT = 4;
 
+  private record Sublist(int partition, Visibility visibility) {}
+
+  private final Multiset<Sublist> entryCounts = HashMultiset.create();
   private final Store store;
   private final int listId;
   private final Predicate<CrdtRecord> predicate;
@@ -27,6 +34,14 @@ final class RecordList {
     this.store = store;
     this.listId = listId;
     this.predicate = predicate;
+    for (Visibility visibility : EnumSet.complementOf(EnumSet.of(Visibility.NEITHER))) {
+      byte[] namespace = getNamespace(listId, visibility);
+      try (StoreCursor cursor = store.openPrefixCursor(StoreTable.POSTINGS, namespace)) {
+        while (cursor.next()) {
+          entryCounts.add(new Sublist(StoreKeys.readPartition(cursor.getKey(), namespace.length), visibility));
+        }
+      }
+    }
   }
 
   /** Returns the new visibility of the record's entry. */
@@ -42,11 +57,13 @@ final class RecordList {
 
   void moveEntry(byte[] storeKey, Visibility from, Visibility to) {
     if (from != to && from != Visibility.NEITHER) {
-      store.delete(StoreTable.POSTINGS, StoreKeys.concatenate(getNamespace(from), storeKey));
+      store.delete(StoreTable.POSTINGS, StoreKeys.concatenate(getNamespace(listId, from), storeKey));
+ entryCounts.remove(new Sublist(StoreKeys.readPartition(storeKey, 0), from));
     }
     if (from != to && to != Visibility.NEITHER) {
-      byte[] rowKey = StoreKeys.concatenate(getNamespace(to), storeKey);
+      byte[] rowKey = StoreKeys.concatenate(getNamespace(listId, to), storeKey);
       store.insert(StoreTable.POSTINGS, rowKey, new byte[0]);
+ entryCounts.add(new Sublist(StoreKeys.readPartition(storeKey, 0), to));
     }
   }
 
@@ -61,10 +78,28 @@ final class RecordList {
     List<Visibility> visible =
         generation.phase() == Generation.Phase.COMPLETE
             ? List.of(Visibility.BOTH)
-            : List.of(Visibility.BOTH, Visibility.of(!isPublished, isPublished));
+            : listVisibilities(isPublished);
+    return readKeys(store, listId, visible, partition, table, after, limit);
+  }
+
+  /** Returns the number of keys of all tables that are visible in {@code generation}. */
+  int countKeys(int partition, Generation generation) {
+    return listVisibilities(generation.phase() == Generation.Phase.PUBLISHED).stream()
+        .mapToInt(visibility -> entryCounts.count(new Sublist(partition, visibility)))
+        .sum();
+  }
+
+  /** Returns the visibilities of the entries that readers see. */
+  static List<Visibility> listVisibilities(boolean isPublished) {
+    return List.of(Visibility.BOTH, Visibility.of(!isPublished, isPublished));
+  }
+
+  /** Like {@link #listKeys}, for the entries with one of {@code visible} in a store or snapshot. */
+  static List<RecordKey> readKeys(
+      StoreReader store, int listId, List<Visibility> visible, int partition, @Nullable String table, @Nullable RecordKey after, int limit) {
     List<RecordKey> keys = new ArrayList<>();
     for (Visibility visibility : visible) {
-      byte[] namespace = getNamespace(visibility);
+      byte[] namespace = getNamespace(listId, visibility);
       KeyRange range = RecordKeys.getRange(namespace, partition, table, after);
       try (StoreCursor cursor = range.openCursor(store, StoreTable.POSTINGS, false)) {
         for (int keyCount = 0; keyCount < limit && cursor.next(); keyCount++) {
@@ -77,7 +112,7 @@ final class RecordList {
   }
 
   @SuppressWarnings("EnumOrdinal") // Visibility documents that its ordinals are stored.
-  private byte[] getNamespace(Visibility visibility) {
+  private static byte[] getNamespace(int listId, Visibility visibility) {
     return new byte[] {(byte) (listId + MAX_LIST_COUNT * visibility.ordinal())};
   }
 }

@@ -162,6 +162,11 @@ public final class RecordStore {
     return derived.conflicts().listKeys(partition, generations.get(partition), table, after, limit);
   }
 
+  /** Returns the number of records with conflicts in {@code partition}, in constant time. */
+  public int countConflicts(int partition) {
+    return derived.conflicts().countKeys(partition, generations.get(partition));
+  }
+
   /** Returns, in order, up to {@code limit} keys after {@code after} that have orphan floors. */
   public List<RecordKey> listOrphanFloorKeys(int partition, @Nullable RecordKey after, int limit) {
     return derived

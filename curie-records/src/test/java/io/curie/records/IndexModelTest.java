@@ -5,6 +5,8 @@ import static io.curie.records.RecordWriter.defineIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import io.curie.protocol.Grouping;
+import io.curie.crdt.TermGroups;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.IndexTerms;
@@ -236,7 +238,10 @@ final class IndexModelTest {
     Where where = createWhere(definition.fields());
     BitSet partitions = pickPartitions();
     HitOrder order = HitOrder.values()[random.nextInt(HitOrder.values().length)];
-    int groupFieldIndex = random.nextInt(definition.fields().size() + 1) - 1;
+    List<Grouping> groupings =
+        random.ints(random.nextInt(3), 0, definition.fields().size()).distinct()
+            .mapToObj(index -> new Grouping(definition.fields().get(index), null)).toList();
+    var termGroups = new TermGroups(definition.fields(), groupings);
     TermQuery filter = new IndexTerms(definition.fields()).createQuery(where);
 
     List<IndexHit> expectedHits = new ArrayList<>();
@@ -245,24 +250,24 @@ final class IndexModelTest {
         (key, record) -> {
           int partition = writer.getPartition(key);
           byte[] term = filter.findFirstTerm(record, order == HitOrder.DESCENDING);
+          if (term == null && where.includesConflicts()) {
+            term = filter.findFirstConflictingTerm(record, order == HitOrder.DESCENDING);
+          }
           if (term != null && key.getTable().equals(TABLE) && partitions.get(partition)) {
             expectedHits.add(new IndexHit(term, partition, key));
-            if (groupFieldIndex >= 0) {
-              filter
-                  .listGroups(record, groupFieldIndex)
+            termGroups.listGroups(filter.listValues(record, where.includesConflicts()))
                   .forEach(group -> expectedGroups.merge(group, 1L, Long::sum));
-            }
           }
         });
     expectedHits.sort(order);
 
     Supplier<IndexQuery> query =
         () -> records.getIndexes().createQuery(definition, where, partitions);
-    String description = definition + " " + where + " " + order + " group=" + groupFieldIndex;
+    String description = definition + " " + where + " " + order + " " + groupings;
     assertThat(readAllKeys(query, order))
         .as(description)
         .isEqualTo(expectedHits.stream().map(IndexHit::key).toList());
-    IndexCount count = RecordWriter.runCount(query.get(), groupFieldIndex);
+    IndexCount count = RecordWriter.runCount(query.get(), groupings);
     assertThat(count.getTotal()).as(description).isEqualTo(expectedHits.size());
     assertThat(count.getGroups()).as(description).isEqualTo(expectedGroups);
     verifiedHitCount += expectedHits.size();
@@ -298,6 +303,8 @@ final class IndexModelTest {
       }
       assertThat(actual).isEqualTo(expected);
     }
+    assertThat(IntStream.range(0, PARTITION_COUNT).map(records::countConflicts).sum())
+        .isEqualTo(model.values().stream().filter(CrdtRecord::hasConflicts).count());
   }
 
   private Where createWhere(List<FieldPath> fields) {
@@ -306,13 +313,13 @@ final class IndexModelTest {
     for (int index = 0; index < conditionCount; index++) {
       String field = fields.get(index).toString();
       where =
-          switch (index == conditionCount - 1 ? random.nextInt(4) : -1) {
+          switch (index == conditionCount - 1 ? random.nextInt(4) : -random.nextInt(2)) {
             case 0 -> where.andIn(field, List.of(pickValue(), pickValue()));
             case 1 -> where.andRange(field, pickValue(), random.nextBoolean() ? 3 : null);
             default -> where.andEqual(field, pickValue());
           };
     }
-    return where;
+    return random.nextInt(3) == 0 ? where.includeConflicts() : where;
   }
 
   /** Skewed, so that some terms span several leaves and others share one. */

@@ -4,6 +4,8 @@ import static io.curie.records.RecordWriter.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
+import io.curie.protocol.Grouping;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
@@ -41,10 +43,27 @@ final class RecordStoreTest {
   }
 
   @Test
+  void storeWithoutATermsVersionRebuildsOnlyIndexesOfNestedFields() {
+    IndexDefinition nested = RecordWriter.defineIndex("status", "identifier.value");
+    RecordWriter.buildIndexes(records, INDEX, nested);
+    assertThat(new RecordStore(store, 1 << 20).getIndexes().isReady(nested)).isTrue();
+    byte[] stateKey = {'i'};
+    byte[] state = store.get(StoreTable.METADATA, stateKey);
+    store.put(StoreTable.METADATA, stateKey, Arrays.copyOf(state, state.length - 1));
+
+    var upgraded = new RecordStore(store, 1 << 20);
+
+    assertThat(upgraded.getIndexes().isReady(INDEX)).isTrue();
+    assertThat(upgraded.getIndexes().isReady(nested)).isFalse();
+    RecordWriter.buildIndexes(upgraded, INDEX, nested);
+    assertThat(RecordWriter.runCheck(upgraded, nested, writer.getAllPartitions()).isConsistent()).isTrue();
+  }
+
+  @Test
   void longCountIgnoresWritesAfterItsStart() {
     IndexQuery query =
         records.getIndexes().createQuery(INDEX, Where.ALL, writer.getAllPartitions());
-    try (IndexCount count = query.startCount(1)) {
+    try (IndexCount count = query.startCount(List.of(Grouping.of("number")))) {
       assertThat(count.getTotal()).as("after the first step").isLessThan(RECORD_COUNT);
       for (int number = 0; number < RECORD_COUNT; number += 2) {
         writer.write(records, RecordKey.of(TABLE, "case-" + number), Mutation.DELETE);

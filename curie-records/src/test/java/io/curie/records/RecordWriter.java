@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.protocol.Grouping;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
@@ -48,8 +49,8 @@ public final class RecordWriter {
     return runTask(query.startPage(order, after, limit)).getHits();
   }
 
-  public static IndexCount runCount(IndexQuery query, int groupFieldIndex) {
-    return runTask(query.startCount(groupFieldIndex));
+  public static IndexCount runCount(IndexQuery query, List<Grouping> groupings) {
+    return runTask(query.startCount(groupings));
   }
 
   public static IndexCheck runCheck(

@@ -103,7 +103,7 @@ final class RocksStorageTest {
       writer.write(records, createKey(number), creation);
       checkpointIfBufferIsFull();
     }
-    assertThat(RecordWriter.runCount(queryOpenCases(records), -1).getTotal()).isEqualTo(keyCount);
+    assertThat(RecordWriter.runCount(queryOpenCases(records), List.of()).getTotal()).isEqualTo(keyCount);
     for (int number = 0; number < keyCount; number++) {
       if (number != 500_000 && number != 999_999) {
         writer.write(records, createKey(number), Mutation.DELETE);
@@ -116,7 +116,7 @@ final class RocksStorageTest {
           .extracting(IndexHit::key)
           .containsExactlyInAnyOrder(createKey(500_000), createKey(999_999));
     }
-    assertThat(RecordWriter.runCount(queryOpenCases(records), -1).getTotal()).isEqualTo(2);
+    assertThat(RecordWriter.runCount(queryOpenCases(records), List.of()).getTotal()).isEqualTo(2);
   }
 
   @Test

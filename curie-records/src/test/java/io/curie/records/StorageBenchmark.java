@@ -4,6 +4,8 @@ import static io.curie.records.RecordWriter.TABLE;
 import static io.curie.records.RecordWriter.defineIndex;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.util.List;
+import io.curie.protocol.Grouping;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
@@ -169,7 +171,7 @@ final class StorageBenchmark {
   }
 
   private void count(IndexDefinition index, Where where, int groupFieldIndex) {
-    RecordWriter.runCount(createQuery(index, where), groupFieldIndex);
+    RecordWriter.runCount(createQuery(index, where), groupFieldIndex < 0 ? List.of() : List.of(new Grouping(index.fields().get(groupFieldIndex), null)));
   }
 
   private void measure(String name, int operationCount, IntConsumer operation) {

@@ -108,7 +108,8 @@ final class HttpApiTest {
           """
       GET    | T/records/k?fields=a%2Cb.c    |                                  | Get[table=cases, key=k, fields=[a, b.c]]
       GET    | T/records?limit=&cursor=      |                                  | Scan[table=cases, limit=100, cursor=null, fields=null, segment=ScanSegment[index=0, count=1]]
-      GET    | T/conflicts?limit=10000       |                                  | ListConflicts[table=cases, limit=10000, cursor=null]
+      GET    | T/conflicts?limit=10000       |                                  | ListConflicts[table=cases, limit=10000, cursor=null, field=null]
+      GET    | T/conflicts?field=a.b         |                                  | field=a.b]
       GET    | T/changes?wait_s=0.5          |                                  | ReadChanges[table=cases, limit=100, cursor=null, waitMillis=500]
       DELETE | T/records/erase               |                                  | DeleteRecord[table=cases, key=erase, context=null, require=NONE, overwrite=false, idempotencyKey=null]
       POST   | T/records/k/erase             | {}                               | EraseRecord[table=cases, key=k, idempotencyKey=null]
@@ -118,7 +119,9 @@ final class HttpApiTest {
       DELETE | T/indexes/i                   |                                  | DropIndex[table=cases, index=i]
       POST   | T/indexes/i/query             | {"order":"desc","cursor":null}   | order=DESCENDING, limit=100, cursor=null, fields=null]
       POST   | T/indexes/i/query             | {"where":{"a":{"gt":1,"lte":2}}} | text=1], inclusive=false], upper=Bound[value=NumberValue[text=2], inclusive=true]
-      POST   | T/indexes/i/count             | {"where":{"a":{"in":[]}}}        | {a=In[values=[]]}], groupBy=null]
+      POST   | T/indexes/i/count             | {"where":{"a":{"in":[]}}}        | groupings=[], where=Where[conditions={a=In[values=[]]}, filter={}, includesConflicts=false]
+      POST   | T/indexes/i/query             | {"filter":{"a":{"in":[]}},"include_conflicts":true} | filter={a=In[values=[]]}, includesConflicts=true
+      POST   | T/indexes/i/count             | {"group_by":["a",{"field":"b","bucket":"week"}]} | [Grouping[field=a, bucket=null], Grouping[field=b, bucket=WEEK]]
       GET    | /v1/status                    |                                  | Admin[operation=status,
       """)
   void mapsRequests(String method, String path, String body, String expected) throws Exception {
@@ -155,6 +158,10 @@ final class HttpApiTest {
       DELETE | T/records/k              | {"context":"AQI"}                    | 400 | unknown member
       POST   | T/indexes/i/query        | {"where":{"a":{"gt":1,"gte":1}}}     | 400 | both gt and gte
       POST   | T/indexes/i/query        | {"where":{"a":{"in":[],"lt":1}}}     | 400 | in cannot be combined
+      POST   | T/indexes/i/count        | {"group_by":["a","b","c"]}           | 400 | at most 2 fields
+      POST   | T/indexes/i/count        | {"group_by":["a","a"]}               | 400 | each once
+      POST   | T/indexes/i/count        | {"group_by":1}                       | 400 | group_by must be a string
+      POST   | T/indexes/i/count        | {"group_by":{"field":"a","bucket":"hour"}} | 400 | day, week or month
       POST   | T/multi-get              | {"keys":[1]}                         | 400 | keys must be an array of strings
       GET    | /v1/tables/_system/records|                                     | 400 | is reserved
       PUT    | T/records/k              | {}                                   | 405 | GET, PATCH, DELETE

@@ -186,6 +186,10 @@ final class ServerTest {
     Map<String, Integer> expectedStatuses =
         Map.of(
             "{'group_by': 'ward'}", 200,
+            "{'group_by': ['ward', 'patient']}", 403,
+            "{'group_by': 'patient', 'include_conflicts': true}", 403,
+            "{'filter': {'patient': 'patient-3'}}", 403,
+            "{'where': {'ward': {'in': ['north']}, 'patient': {'lt': 'patient-3'}}}", 403,
             "{'where': {'ward': {'gte': '2026-01-01'}}}", 200,
             "{'where': {'ward': 'north'}, 'group_by': 'patient'}", 403,
             "{'where': {'ward': 'north', 'patient': {'lt': 'patient-3'}}}", 403);

@@ -45,6 +45,7 @@ public final class Shard {
   private final WorkScheduler work;
   private final MessageFilter filter;
   private final ControlPlane control;
+  private final RecordStore records;
   private final PartitionReplicas replicas;
   private final RequestRouter router;
   private final GroupHost groups;
@@ -53,7 +54,7 @@ public final class Shard {
 
   /** Creates a shard on its log and store; {@code recordCacheBytes} bounds its cached records. */
   public Shard(Environment environment, WriteAheadLog log, Store store, long recordCacheBytes) {
-    var records = new RecordStore(store, recordCacheBytes);
+    records = new RecordStore(store, recordCacheBytes);
     address = environment.address();
     filter = new MessageFilter(environment.cluster(), address);
     control = new ControlPlane(environment, store);
@@ -165,7 +166,11 @@ public final class Shard {
         Maps.toMap(List.of(WorkClass.values()), work::getWorkNanos),
         work.getShare(),
         groups.countApplicableEntries(),
-        groups.getLostLeadershipCount());
+        groups.getLostLeadershipCount(),
+        groups.getGroups().stream()
+            .filter(group -> group.isLeader() && group.getId() != GroupHost.CONTROL_GROUP)
+            .mapToLong(group -> records.countConflicts(group.getId()))
+            .sum());
   }
 
   private boolean isStoreBehind() {

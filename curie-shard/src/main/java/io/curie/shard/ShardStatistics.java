@@ -7,9 +7,10 @@ import java.util.Map;
  * A sample of a shard's load. Totals count from the start of the process.
  *
  * @param backgroundShare the fraction of the time that background work may take
+ * @param conflictCount the records with conflicts in the partitions that the shard leads
  */
 public record ShardStatistics(
     Map<WorkClass, Long> workNanos,
     double backgroundShare,
     long applyBacklogEntryCount,
-    long lostLeadershipCount) {}
+    long lostLeadershipCount, long conflictCount) {}

@@ -237,6 +237,29 @@ final class QueryTest {
   }
 
   @Test
+  void pageOfASelectiveFilterEndsEarlyWithACursor() {
+    var site = new FakeSite(3, 1, 4, 1);
+    site.putIndex("by_status", "status", "day");
+    List<Request.RecordWrite> writes = new ArrayList<>();
+    for (int id = 0; id < 10_000; id++) {
+      Update update = Update.builder().set("status", "open").set("day", id).set("age", id).build();
+      writes.add(new Request.UpdateRecord(TABLE, getKey(id), update, null));
+    }
+    site.execute(new Request.Bulk(TABLE, writes, null), Response.BulkResults.class);
+    Where where = OPEN.andFilter(Where.equal("age", 9999));
+
+    List<List<String>> pages = new ArrayList<>();
+    byte[] cursor = null;
+    do {
+      var page = site.execute(createQuery(where, Order.ANY, 5, cursor), Response.QueryPage.class);
+      pages.add(page.keys());
+      cursor = page.cursor();
+    } while (cursor != null);
+
+    assertThat(pages).containsExactly(List.of(), List.of(), List.of(getKey(9999)));
+  }
+
+  @Test
   void conflictListNamesRecordsWithConcurrentValues() {
     FakeSite site = createSite(5, 1, 8);
     for (int id : new int[] {1, 2, 3}) {

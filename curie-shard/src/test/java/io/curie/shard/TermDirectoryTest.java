@@ -58,6 +58,21 @@ final class TermDirectoryTest {
   }
 
   @Test
+  void lookupThatIncludesConflictsBypassesTheDirectory() {
+    byte[] context = site.get("case7").record().context();
+    site.update("case7", Update.builder().set(FIELD, "first").context(context));
+    site.update("case7", Update.builder().set(FIELD, "second").context(context));
+    warmDirectories();
+
+    assertThat(findKeys("first")).isEmpty();
+    Where where = Where.equal(FIELD, "first").includeConflicts();
+    var query = new Request.Query(TABLE, INDEX, where, Order.ANY, 9, null, null);
+    site.callCount = 0;
+    assertThat(site.execute(query, Response.QueryPage.class).keys()).containsExactly("case7");
+    assertThat(site.callCount).as("calls without routing").isGreaterThan(2);
+  }
+
+  @Test
   void lookupFindsEveryKindOfTermAfterASecondAndNoRemovedOne() {
     site.update("decimal", Update.builder().set(FIELD, new BigDecimal("7.0")));
     site.update("set", Update.builder().add(FIELD, 7, "7"));

@@ -123,26 +123,30 @@ public final class ApiClient {
   }
 
   /**
-   * Follows the cursors of a paged request until {@code maxItemCount} items were requested. It
+   * Follows the cursors of a paged request until {@code maxItemCount} items were received. It
    * fetches the next page while {@code action} runs.
    */
   public void forEachPage(ApiRequest request, long maxItemCount, Consumer<JsonNode> action)
       throws IOException {
     long limit = Math.min(maxItemCount, RECORD_PAGE_SIZE);
     JsonNode page = send(request.withParameter("limit", limit));
-    long remainingCount = maxItemCount - limit;
+    long remainingCount = maxItemCount - countItems(page);
     while (remainingCount > 0 && page.path("cursor").isTextual()) {
       JsonNode current = page;
       int pageSize = current.has("records") ? RECORD_PAGE_SIZE : Limits.MAX_ITEM_COUNT;
       limit = Math.min(remainingCount, pageSize);
-      remainingCount -= limit;
       ApiRequest next =
           request
               .withParameter("limit", limit)
               .withParameter("cursor", page.path("cursor").asText());
       page = Parallel.callWhileRunning(() -> send(next), () -> action.accept(current));
+      remainingCount -= countItems(page);
     }
     action.accept(page);
+  }
+
+  private static int countItems(JsonNode page) {
+    return Math.max(page.path("keys").size(), page.path("records").size());
   }
 
   /** Returns whether this site has finished building an index. */

@@ -1,5 +1,6 @@
 package io.curie.server.api;
 
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a token that may only count from listing the values of a field that it was not given, such
- * as patient ids. A grouping lists values directly, and ranges find them by bisection.
+ * as patient ids. A grouping lists values directly, ranges find them by bisection, and a filter reaches the fields that no index exposes.
  */
 final class CountPolicy {
   /** The usual threshold below which health statistics do not publish a cell. */
@@ -32,16 +33,21 @@ final class CountPolicy {
         return createRefusal("a range whose bounds are not dates", entry.getKey());
       }
     }
+    for (FieldPath field : count.where().filter().keySet()) {
+      if (!credential.mayListValues(field)) {
+        return createRefusal("a filter", field);
+      }
+    }
     return null;
   }
 
   static Response restrictResponse(
       Credential credential, Request.Count count, Response.Counts counts) {
-    FieldPath field = count.groupBy();
-    if (field != null
-        && !credential.mayListValues(field)
-        && counts.groups().stream().anyMatch(group -> group.count() < MIN_GROUP_RECORD_COUNT)) {
-      return createRefusal("a group of fewer than " + MIN_GROUP_RECORD_COUNT + " records", field);
+    for (Grouping grouping : count.groupings()) {
+      if (!credential.mayListValues(grouping.field())
+          && counts.groups().stream().anyMatch(group -> group.count() < MIN_GROUP_RECORD_COUNT)) {
+        return createRefusal("a group of fewer than " + MIN_GROUP_RECORD_COUNT + " records", grouping.field());
+      }
     }
     return counts;
   }

@@ -140,6 +140,11 @@ final class Arguments {
     return text == null ? null : JsonValues.parseOpaque("cursor", text);
   }
 
+  @Nullable FieldPath findField() {
+    String text = findNonEmpty("field");
+    return text == null ? null : FieldPath.parse(text);
+  }
+
   @Nullable List<FieldPath> findFields() {
     String text = findNonEmpty("fields");
     return text == null ? null : FieldPath.parseAll(List.of(text.split(",", -1)));

@@ -69,9 +69,9 @@ final class Routes {
           new Route(
               GET,
               TABLE + "/conflicts",
-              in -> new Request.ListConflicts(in.getTable(), in.getLimit(), in.findCursor()),
+              in -> new Request.ListConflicts(in.getTable(), in.getLimit(), in.findCursor(), in.findField()),
               "limit",
-              "cursor"),
+              "cursor", "field"),
           new Route(
               GET,
               TABLE + "/changes",

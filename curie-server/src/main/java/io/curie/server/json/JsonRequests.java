@@ -1,5 +1,7 @@
 package io.curie.server.json;
 
+import io.curie.protocol.Grouping;
+import io.curie.protocol.DateBucket;
 import io.curie.protocol.Condition;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** Converts request bodies. Each method throws {@link CurieException} naming the faulty member. */
 public final class JsonRequests {
   private static final List<String> QUERY_MEMBERS =
-      List.of("where", "limit", "cursor", "fields", "order");
+      List.of("where", "filter", "include_conflicts", "limit", "cursor", "fields", "order");
+  private static final List<String> COUNT_MEMBERS = List.of("where", "filter", "include_conflicts", "group_by");
   private static final List<String> CONDITION_MEMBERS = List.of("gt", "gte", "lt", "lte", "in");
 
   private JsonRequests() {}
@@ -48,7 +51,7 @@ public final class JsonRequests {
     return new Request.Query(
         table,
         index,
-        parseWhere(object.getMap("where")),
+        parseSelection(object),
         order == null ? Order.ANY : Order.parse(order),
         parseLimit(object.find("limit")),
         object.findOpaque("cursor"),
@@ -56,13 +59,34 @@ public final class JsonRequests {
   }
 
   public static Request.Count parseCount(String table, String index, Value body) {
-    var object = new JsonObject("body", body, List.of("where", "group_by"));
-    String groupBy = object.findString("group_by");
+    var object = new JsonObject("body", body, COUNT_MEMBERS);
+    List<Value> groupings =
+        switch (object.find("group_by")) {
+          case null -> List.of();
+          case Value.ArrayValue array -> array.elements();
+          case Value single -> List.of(single);
+        };
     return new Request.Count(
-        table,
-        index,
-        parseWhere(object.getMap("where")),
-        groupBy == null ? null : FieldPath.parse(groupBy));
+        table, index, groupings.stream().map(JsonRequests::parseGrouping).toList(), parseSelection(object));
+  }
+
+  private static Grouping parseGrouping(Value value) {
+    if (value instanceof Value.StringValue(String field)) {
+      return Grouping.of(field);
+    }
+    if (value instanceof Value.ObjectValue) {
+      var object = new JsonObject("group_by", value, List.of("field", "bucket"));
+      String field = JsonObject.toString("field", object.get("field"));
+      String bucket = object.findString("bucket");
+      return bucket == null ? Grouping.of(field) : Grouping.of(field, DateBucket.parse(bucket));
+    }
+    throw CurieException.invalidRequest(
+        "group_by must be a string, an object with field and bucket, or an array of those");
+  }
+
+  private static Where parseSelection(JsonObject body) {
+    Where where = parseWhere(body.getMap("where")).andFilter(parseWhere(body.getMap("filter")));
+    return body.getFlag("include_conflicts") ? where.includeConflicts() : where;
   }
 
   /** Returns the page size that {@code value} asks for, or the default if it is null. */

@@ -17,7 +17,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
-/** Exports how the shards of a node spend their time. Thread-safe. */
+/** Exports how the shards of a node spend their time, and their conflict counts. Thread-safe. */
 public final class ShardMetrics {
   private static final double[] BUCKET_SECONDS = {
     0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 0.4
@@ -49,6 +49,10 @@ public final class ShardMetrics {
         "curie_shard_apply_backlog_entries",
         "Log entries that are committed but not applied",
         ShardStatistics::applyBacklogEntryCount);
+    addGauge(
+        "curie_unresolved_conflicts",
+        "Records with conflicts in the partitions that the shard leads",
+        ShardStatistics::conflictCount);
     CounterWithCallback.builder()
         .name("curie_shard_work_seconds_total")
         .help("Time spent on each class of work")

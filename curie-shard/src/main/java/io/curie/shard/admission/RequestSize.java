@@ -1,6 +1,7 @@
 package io.curie.shard.admission;
 
 import com.google.common.base.Utf8;
+import java.util.Collection;
 import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
@@ -91,6 +92,7 @@ public final class RequestSize {
         addFields(query.fields());
       }
       case Request.Count count -> addWhere(count.where());
+      case Request.ListConflicts(_, _, _, FieldPath field) when field != null -> addPath(field);
       case Request.PutIndex index -> addFields(index.fields());
       default -> {}
     }
@@ -161,7 +163,13 @@ public final class RequestSize {
   }
 
   private void addWhere(Where where) {
-    for (Condition condition : where.conditions().values()) {
+    addConditions(where.conditions().values());
+    addConditions(where.filter().values());
+    where.filter().keySet().forEach(this::addPath);
+  }
+
+  private void addConditions(Collection<Condition> conditions) {
+    for (Condition condition : conditions) {
       switch (condition) {
         case Condition.Equal equal -> addValue(equal.value());
         case Condition.In in -> in.values().forEach(this::addValue);

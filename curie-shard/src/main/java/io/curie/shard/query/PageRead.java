@@ -44,7 +44,7 @@ final class PageRead {
   }
 
   /**
-   * A page, which is short only at the end or at the size limit of a response.
+   * A page, which is short only at the end, at the size limit of a response, or after {@link #MAX_FILTER_ROUND_COUNT} rounds.
    *
    * @param cursor null if no row follows
    */
@@ -52,6 +52,9 @@ final class PageRead {
 
   /** So few partitions, as after a directory lookup, are not worth a second round. */
   private static final int MAX_SINGLE_GROUP_PARTITION_COUNT = 4;
+
+  /** Bounds the records that each shard tests for one page of a source with a filter. */
+  private static final int MAX_FILTER_ROUND_COUNT = 16;
 
   private static final int SPARE_DEVIATION_COUNT = 3;
 
@@ -67,6 +70,7 @@ final class PageRead {
   private @Nullable IndexHit position;
   private long sizeBytes;
   private int visitedShardCount;
+  private int roundCount;
 
   /** {@code heldBytes} is the size of what the response holds besides this page. */
   PageRead(
@@ -195,7 +199,9 @@ final class PageRead {
     }
     position = end;
     reservation.shrinkTo(sizeBytes);
-    if (end != null) {
+    if (end != null && parameters.source().hasFilter() && ++roundCount == MAX_FILTER_ROUND_COUNT) {
+      onSuccess.accept(new Result(rows, new PageCursor(unvisited, current, position)));
+    } else if (end != null) {
       siteClient.schedule(Duration.ZERO, this::startRound); // Other events run between the slices.
     } else if (unvisited.isEmpty()) {
       onSuccess.accept(new Result(rows, null));

@@ -1,10 +1,10 @@
 package io.curie.shard.query;
 
+import io.curie.crdt.TermGroups;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.IndexTerms;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
-import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -106,8 +106,8 @@ public final class QueryService {
         openCursor(source, request.cursor(), partitions),
         callback,
         (page, cursor) -> {
-          if (cursor != null && page.rows().size() < request.limit()) {
-            // A query's page may be short only at the end.
+          if (cursor != null && page.rows().size() < request.limit() && !source.hasFilter()) {
+            // Without a filter, a query's page may be short only at the end.
             return siteClient.replies().getLimits().createTooLargeFailure();
           }
           if (request.cursor() == null && isLargeSite()) {
@@ -137,7 +137,7 @@ public final class QueryService {
   }
 
   public void listConflicts(Request.ListConflicts request, Consumer<Response> callback) {
-    var source = new PageSource.Conflicts(request.table());
+    var source = new PageSource.Conflicts(request.table(), request.field());
     readPage(
         new PageRead.Parameters(source, request.limit(), false, null),
         openCursor(source, request.cursor(), siteClient.getAllPartitions()),
@@ -151,13 +151,8 @@ public final class QueryService {
       boolean allowsStaleness,
       Consumer<Response> callback) {
     request.where().resolve(index.fields());
-    FieldPath groupBy = request.groupBy();
-    int groupFieldIndex = groupBy == null ? -1 : index.fields().indexOf(groupBy);
-    if (groupBy != null && groupFieldIndex < 0) {
-      throw CurieException.invalidRequest(
-          "group_by must be one of the index's fields " + index.fields());
-    }
-    var query = new CountQuery(index, request.where(), groupFieldIndex);
+    var _ = new TermGroups(index.fields(), request.groupings()); // Validates the fields.
+    var query = new CountQuery(index, request.where(), request.groupings());
     Consumer<ReplicaReply> onReply = reply -> callback.accept(createResponse(query, reply));
     Bound bound = epochs.selectBound(allowsStaleness);
     if (!allowsStaleness || !isLargeSite()) {

@@ -1,5 +1,6 @@
 package io.curie.shard.replica;
 
+import io.curie.crdt.ConflictFilter;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
 import io.curie.crdt.RecordKey;
@@ -94,9 +95,9 @@ public final class QueryExecutor {
       case PageSource.AllRecords(String table) ->
           readBatcher.await(
               partitions, callback, replicas -> readAllRecords(request, table, replicas, callback));
-      case PageSource.Conflicts(String table) ->
+      case PageSource.Conflicts source ->
           readBatcher.await(
-              partitions, callback, replicas -> readConflicts(request, table, replicas, callback));
+              partitions, callback, replicas -> readConflicts(request, source, replicas, callback));
     }
   }
 
@@ -112,7 +113,7 @@ public final class QueryExecutor {
           IndexCount count =
               indexes
                   .createQuery(query.index(), query.where(), request.partitions())
-                  .startCount(query.groupFieldIndex());
+                  .startCount(query.groupings());
           runSteps(
               count,
               callback,
@@ -203,13 +204,14 @@ public final class QueryExecutor {
   }
 
   private void readConflicts(
-      ReadPage request, String table, Replicas replicas, Consumer<ReplicaReply> callback) {
+      ReadPage request, PageSource.Conflicts source, Replicas replicas, Consumer<ReplicaReply> callback) {
     KeyLister lister =
         (id, after, limit) -> {
-          List<RecordKey> keys = records.listConflictKeys(id, table, after, limit);
+          List<RecordKey> keys = records.listConflictKeys(id, source.table(), after, limit);
           return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getRecord);
         };
-    new ScanSlice(request, replicas, lister, CrdtRecord::hasConflicts, callback).readStep();
+    Predicate<CrdtRecord> filter = source.field() == null ? CrdtRecord::hasConflicts : new ConflictFilter(source.field());
+    new ScanSlice(request, replicas, lister, filter, callback).readStep();
   }
 
   /** The rows of one reply. */
@@ -232,6 +234,11 @@ public final class QueryExecutor {
               : null;
       rows.add(new Row(hit, data));
       remainingBytes -= Math.max(record.getSizeBytes(), ReplicaReply.estimateRowBytes(data));
+    }
+
+    /** A record that yields no row still counts toward the work of this slice. */
+    void skip(CrdtRecord record) {
+      remainingBytes -= record.getSizeBytes();
     }
 
     boolean isFull() {
@@ -285,6 +292,8 @@ public final class QueryExecutor {
           var hit = new IndexHit(NO_TERM, partition, after);
           if (filter.test(keyed.record())) {
             add(hit, keyed.record(), replicas);
+          } else {
+            skip(keyed.record());
           }
           if (isFull() || ++examinedCount == MAX_SLICE_KEY_COUNT) {
             callback.accept(finish(hit));
@@ -307,6 +316,7 @@ public final class QueryExecutor {
   /** The rows of an index page. */
   private final class MatchSlice extends Slice {
     final PageSource.Matches source;
+    final boolean readsRecords;
     final Replicas replicas;
     final Consumer<ReplicaReply> callback;
 
@@ -317,22 +327,23 @@ public final class QueryExecutor {
         Consumer<ReplicaReply> callback) {
       super(request);
       this.source = source;
+      readsRecords = request.includesRecords() || source.hasFilter();
       this.replicas = replicas;
       this.callback = callback;
     }
 
     void start() {
-      int maxLimit = request.includesRecords() ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT;
+      int maxLimit = readsRecords ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT;
+ int limit = source.hasFilter() ? maxLimit : Math.min(request.limit(), maxLimit);
       IndexQuery query = indexes.createQuery(source.index(), source.where(), request.partitions());
       IndexPage page =
-          query.startPage(source.order(), request.after(), Math.min(request.limit(), maxLimit));
+          query.startPage(source.order(), request.after(), limit);
       runSteps(page, callback, isDelayed -> verifyHits(query, page, isDelayed));
     }
 
     /** A hit with a pending change is checked against its record, which is read as by a get. */
     private void verifyHits(IndexQuery query, IndexPage page, boolean isDelayed) {
-      boolean includesRecords = request.includesRecords();
-      if (isDelayed && !includesRecords && !replicas.areCurrent(request.partitions())) {
+      if (isDelayed && !readsRecords && !replicas.areCurrent(request.partitions())) {
         // A change that was pending when its key was listed may have been merged since.
         readBatcher.await(
             request.partitions(),
@@ -344,7 +355,7 @@ public final class QueryExecutor {
           page.getHits().stream()
               .filter(hit -> replicas.mayBeStale(hit.partition(), hit.key()))
               .toList();
-      if (includesRecords && (isDelayed || !uncertainHits.isEmpty())) {
+      if (readsRecords && (isDelayed || !uncertainHits.isEmpty())) {
         // After a delay the records may have changed, and the replicas may be gone.
         uncertainHits = page.getHits();
       }
@@ -363,11 +374,11 @@ public final class QueryExecutor {
     /** Adds the hits that still match, until this slice is full. */
     private ReplicaReply collectRows(
         IndexQuery query, IndexPage page, Set<PartitionKey> uncertainKeys, Replicas current) {
-      if (request.includesRecords()) {
+      if (readsRecords) {
         page.getHits().forEach(hit -> records.prefetch(hit.partition(), hit.key()));
       }
       for (IndexHit hit : page.getHits()) {
-        if (!request.includesRecords()
+        if (!readsRecords
             && !uncertainKeys.contains(new PartitionKey(hit.partition(), hit.key()))) {
           rows.add(new Row(hit, null));
           continue;
@@ -375,6 +386,8 @@ public final class QueryExecutor {
         CrdtRecord record = current.get(hit.partition()).getRecord(hit.key());
         if (query.getTermQuery().matches(record)) {
           add(hit, record, current);
+        } else {
+          skip(record);
         }
         if (isFull()) {
           return finish(hit);

@@ -31,16 +31,16 @@ public final class TermRouter {
     this.siteClient = siteClient;
   }
 
-  /** Returns whether most recent filters with the same fixed fields had few matches. */
+  /** Returns whether most recent filters with the same fixed fields had few matches. The directory lacks the conflicting values that are not displayed, so it cannot route their queries. */
   public boolean isSelective(IndexDefinition index, Where where) {
-    return scores.getOrDefault(IndexPrefix.of(index, where), 0) > 0;
+    return !where.includesConflicts() && scores.getOrDefault(IndexPrefix.of(index, where), 0) > 0;
   }
 
   /** Records that {@code where} has {@code matchCount} matches. */
   public void recordResult(IndexDefinition index, Where where, long matchCount) {
     IndexPrefix prefix = IndexPrefix.of(index, where);
-    // A range or a list may match little although the fixed fields before it match much.
-    if (prefix.fieldCount() == 0 || prefix.fieldCount() < where.conditions().size()) {
+    // A range, list or filter may match little although the fixed fields match much.
+    if (prefix.fieldCount() == 0 || prefix.fieldCount() < where.conditions().size() || !where.filter().isEmpty()) {
       return;
     }
     int limit = Math.max(MIN_SELECTIVE_MATCH_COUNT, siteClient.selector().getCoverSize() / 3);

@@ -1,5 +1,7 @@
 package io.curie.shard.rpc;
 
+import io.curie.protocol.FieldPath;
+import org.jspecify.annotations.Nullable;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
@@ -14,15 +16,21 @@ public sealed interface PageSource {
     return HitOrder.UNORDERED;
   }
 
+  /** Returns whether any number of records may be read for each row. */
+  default boolean hasFilter() {
+    return false;
+  }
+
   void encode(ByteWriter writer);
 
   static PageSource decode(ByteReader reader) {
     return switch (reader.readByte()) {
       case 0 -> new AllRecords(reader.readString());
-      case 1 -> new Conflicts(reader.readString());
+      case 1 -> new Conflicts(reader.readString(), null);
       case 2 ->
           new Matches(
               IndexDefinition.decode(reader), Where.decode(reader), CallCodecs.readOrder(reader));
+      case 3 -> new Conflicts(reader.readString(), FieldPath.decode(reader));
       default -> throw new MalformedDataException("page source has an unknown tag");
     };
   }
@@ -35,16 +43,30 @@ public sealed interface PageSource {
     }
   }
 
-  /** The records of {@code table} that have unresolved conflicts. */
-  record Conflicts(String table) implements PageSource {
+  /** The records of {@code table} that have unresolved conflicts, in {@code field} if given. */
+  record Conflicts(String table, @Nullable FieldPath field) implements PageSource {
+    @Override
+    public boolean hasFilter() {
+      return field != null;
+    }
+
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(1).writeString(table);
+      if (field == null) {
+        writer.writeByte(1).writeString(table);
+      } else {
+        field.encode(writer.writeByte(3).writeString(table));
+      }
     }
   }
 
   /** The records that match an index query. */
   record Matches(IndexDefinition index, Where where, HitOrder order) implements PageSource {
+    @Override
+    public boolean hasFilter() {
+      return !where.filter().isEmpty();
+    }
+
     @Override
     public void encode(ByteWriter writer) {
       index.encode(writer.writeByte(2));

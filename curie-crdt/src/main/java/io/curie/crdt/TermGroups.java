@@ -1,0 +1,109 @@
+package io.curie.crdt;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.DateBucket;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Grouping;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps the terms of one index to the groups of a count. A group is one encoded scalar per {@link
+ * Grouping}; groups are equal and ordered by their bytes. Thread-safe.
+ */
+public final class TermGroups {
+  /** The tag of a string, and the characters that determine its bucket. */
+  private static final int DATE_PREFIX_BYTES = 1 + DateBucket.SIGNIFICANT_LENGTH;
+
+  /** A {@link Grouping} by the index's field at {@code fieldIndex}. */
+  public record Dimension(int fieldIndex, @Nullable DateBucket bucket) {
+    private byte[] applyBucket(byte[] value) {
+      if (bucket == null) {
+        return value;
+      }
+      String label = value[0] == TermCodec.STRING ? bucket.findLabel(TermCodec.decodeAsciiPrefix(value, DateBucket.SIGNIFICANT_LENGTH)) : null;
+      return TermCodec.encode(Value.from(label));
+    }
+  }
+
+  private final List<Dimension> dimensions = new ArrayList<>();
+
+  /**
+   * Resolves {@code groupings}, which may be empty.
+   *
+   * @throws CurieException if one of their fields is not in {@code indexFields}
+   */
+  public TermGroups(List<FieldPath> indexFields, List<Grouping> groupings) {
+    for (Grouping grouping : groupings) {
+      int fieldIndex = indexFields.indexOf(grouping.field());
+      if (fieldIndex < 0) {
+        throw CurieException.invalidRequest("group_by must be one of the index's fields " + indexFields);
+      }
+      dimensions.add(new Dimension(fieldIndex, grouping.bucket()));
+    }
+  }
+
+  public List<Dimension> getDimensions() {
+    return dimensions;
+  }
+
+  public byte[] getGroup(byte[] term) {
+    byte[] group = {};
+    for (Dimension dimension : dimensions) {
+      group = EntryKey.concatenate(group, dimension.applyBucket(IndexTerms.getGroup(term, dimension.fieldIndex)));
+    }
+    return group;
+  }
+
+  /** Returns the length of a prefix of {@code term} that determines its group. */
+  public int getPrefixLength(byte[] term) {
+    int length = 0;
+    for (Dimension dimension : dimensions) {
+      int end = IndexTerms.getPrefixLength(term, dimension.fieldIndex + 1);
+      if (dimension.bucket != null) {
+        end = Math.min(end, IndexTerms.getPrefixLength(term, dimension.fieldIndex) + DATE_PREFIX_BYTES);
+      }
+      length = Math.max(length, end);
+    }
+    return length;
+  }
+
+  /**
+   * Returns the distinct groups of one record in ascending order.
+   *
+   * @param valuesByField the result of {@link TermQuery#listValues}
+   * @throws CurieException if the groups are too many or too large
+   */
+  public List<byte[]> listGroups(List<List<byte[]>> valuesByField) {
+    if (dimensions.isEmpty() || valuesByField.isEmpty()) {
+      return List.of();
+    }
+    List<List<byte[]>> factors = new ArrayList<>();
+    long groupCount = 1;
+    long groupBytes = 0;
+    for (Dimension dimension : dimensions) {
+      SortedSet<byte[]> labels = new TreeSet<>(Arrays::compareUnsigned);
+      for (byte[] value : valuesByField.get(dimension.fieldIndex)) {
+        labels.add(dimension.applyBucket(IndexTerms.getGroup(value, 0)));
+      }
+      long labelBytes = labels.stream().mapToLong(label -> label.length).sum();
+      groupBytes = groupBytes * labels.size() + groupCount * labelBytes;
+      groupCount *= labels.size();
+      factors.add(List.copyOf(labels));
+    }
+    if (groupCount > Limits.MAX_GROUP_COUNT || groupBytes > Limits.MAX_RECORD_GROUP_BYTES) {
+      throw CurieException.tooLarge(
+          "group_by yields more than %d groups or %d bytes for one record"
+              .formatted(Limits.MAX_GROUP_COUNT, Limits.MAX_RECORD_GROUP_BYTES));
+    }
+    return Lists.transform(Lists.cartesianProduct(factors), labels -> Bytes.concat(labels.toArray(byte[][]::new)));
+  }
+}

@@ -1,0 +1,179 @@
+package io.curie.shard;
+
+import static io.curie.shard.FakeSite.TABLE;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.curie.protocol.DateBucket;
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Grouping;
+import io.curie.protocol.Order;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Response;
+import io.curie.protocol.TypedValue;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.protocol.Where;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Compares random queries, counts and conflict lists with a {@link QueryModel}. The records have
+ * arrays of objects, overflowing terms, and conflicts between all types.
+ */
+final class QueryModelTest {
+  private static final List<String> FIELDS = List.of("a", "b", "c.d", "c.e.f");
+  private static final List<List<String>> INDEXES =
+      List.of(List.of("a", "b", "c.d"), List.of("c.d", "a"), List.of("c.e.f", "c.d", "b"));
+  private static final List<Object> SCALARS =
+      List.of("2026-12-31", "2027-01-03T10:00:00Z", 1, "2027-01-03T11:00:00Z", "2027-01-03", "2027-01-031", 2);
+
+  private final Map<String, RecordBody> records = new TreeMap<>();
+  private Random random;
+  private FakeSite site;
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void resultsEqualTheModel(int seed) {
+    random = new Random(seed);
+    site = new FakeSite(seed % 2 == 0 ? 3 : 9, 1, 16, seed);
+    INDEXES.forEach(fields -> site.putIndex(fields.getFirst(), fields.toArray(String[]::new)));
+    for (int step = 0; step < 900; step++) {
+      writeRandomly("case-" + random.nextInt(150));
+    }
+    site.runFor(Duration.ofSeconds(1));
+
+    int matchCount = 0;
+    for (int step = 0; step < 250; step++) {
+      matchCount += verifyRandomQuery(pick(INDEXES));
+    }
+    assertThat(matchCount).isGreaterThan(1000);
+    FieldPath.parseAll(List.of("a", "c", "c.d", "c.e", "c.e.f", "z")).forEach(this::verifyConflictList);
+  }
+
+  private void writeRandomly(String key) {
+    String field = pick(List.of("a", "b", "c", "c.d", "c.e"));
+    Object value =
+        switch (field) {
+          case "c" -> random.nextBoolean() ? createObject() : List.of(createObject(), 1, createObject());
+          case "c.e" -> createNestedValue();
+          default -> createLeaf();
+        };
+    TypedValue typed =
+        switch (random.nextInt(16)) {
+          case 0 -> new TypedValue(TypedValue.Type.SET, Value.from(List.of(pickScalar(), pickScalar())));
+          case 1 -> new TypedValue(TypedValue.Type.COUNTER, Value.of(1));
+          default -> TypedValue.plain(Value.from(value));
+        };
+    var put = new FieldEdit.Put(FieldPath.parse(field), typed, random.nextBoolean());
+    var update = new Update(List.of(put), false, null, Requirement.NONE);
+    site.execute(new Request.UpdateRecord(TABLE, key, update, null), Response.Written.class);
+    records.put(key, RecordBody.fromBytes(site.get(key).record().body()));
+  }
+
+  private Object createObject() {
+    return Map.of("d", createLeaf(), "e", createNestedValue());
+  }
+
+  private Object createNestedValue() {
+    Object object = Map.of("f", createLeaf());
+    return random.nextBoolean() ? object : List.of(object, Map.of("f", pickScalar()), List.of(1));
+  }
+
+  private Object createLeaf() {
+    return switch (random.nextInt(20)) {
+      case 0 -> List.of(pickScalar(), "x".repeat(9000));
+      case 1 -> Arrays.asList(null, pickScalar());
+      case 2, 3, 4, 5, 6, 7 -> List.of(pickScalar(), pickScalar(), pickScalar());
+      default -> pickScalar();
+    };
+  }
+
+  /** Returns the number of matching records. */
+  private int verifyRandomQuery(List<String> fields) {
+    Where where = createWhere(fields.subList(0, random.nextInt(fields.size() + 1)));
+    if (random.nextInt(3) == 0) {
+      where = where.andFilter(createWhere(List.of(pick(FIELDS))));
+    }
+    if (random.nextBoolean()) {
+      where = where.includeConflicts();
+    }
+    List<Grouping> groupings =
+        random.ints(random.nextInt(3), 0, fields.size()).distinct().mapToObj(index -> createGrouping(fields.get(index))).toList();
+    var model = new QueryModel(FieldPath.parseAll(fields), where);
+    Map<String, RecordBody> expected = new TreeMap<>(Maps.filterValues(records, model::matches));
+    Map<Value, Long> expectedGroups = new HashMap<>();
+    for (RecordBody record : expected.values()) {
+      model.listGroups(record, groupings).forEach(group -> expectedGroups.merge(group, 1L, Long::sum));
+    }
+
+    var request = new Request.Count(TABLE, fields.getFirst(), groupings, where);
+    var counts = site.execute(request, Response.Counts.class);
+    assertThat(counts.count()).as("%s", request).isEqualTo(expected.size());
+    assertThat(counts.groups().stream().collect(toMap(Response.Group::value, Response.Group::count)))
+        .as("%s", request).isEqualTo(expectedGroups);
+    assertThat(readAllKeys(request.index(), where)).as("%s", request).containsExactlyInAnyOrderElementsOf(expected.keySet());
+    return expected.size();
+  }
+
+  private List<String> readAllKeys(String index, Where where) {
+    Order order = pick(List.of(Order.values()));
+    List<String> keys = new ArrayList<>();
+    byte[] cursor = null;
+    do {
+      var request = new Request.Query(TABLE, index, where, order, 1 + random.nextInt(40), cursor, null);
+      var page = site.execute(request, Response.QueryPage.class);
+      keys.addAll(page.keys());
+      cursor = page.cursor();
+    } while (cursor != null);
+    return keys;
+  }
+
+  private void verifyConflictList(FieldPath field) {
+    Map<String, RecordBody> expected =
+        Maps.filterValues(
+            records,
+            record -> record.conflicts().keySet().stream().anyMatch(path -> path.startsWith(field) || field.startsWith(path)));
+    var page = site.execute(new Request.ListConflicts(TABLE, 1000, null, field), Response.KeyPage.class);
+    assertThat(page.keys()).as("field=%s", field).containsExactlyInAnyOrderElementsOf(expected.keySet());
+  }
+
+  private Where createWhere(List<String> fields) {
+    Where where = Where.ALL;
+    for (String field : fields) {
+      where =
+          switch (random.nextInt(field.equals(fields.getLast()) ? 5 : 3)) {
+            case 0 -> where.andEqual(field, pickScalar());
+            case 1, 2 -> where.andIn(field, Arrays.asList(pickScalar(), pickScalar(), pickScalar(), null));
+            case 3 -> where.andRange(field, pickScalar(), null);
+            default -> where.andRange(field, null, pickScalar());
+          };
+    }
+    return where;
+  }
+
+  private Grouping createGrouping(String field) {
+    return random.nextBoolean() ? Grouping.of(field) : Grouping.of(field, pick(List.of(DateBucket.values())));
+  }
+
+  /** Skewed, so that conjunctions have matches. */
+  private Object pickScalar() {
+    return pick(SCALARS.subList(0, 1 + random.nextInt(SCALARS.size())));
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
