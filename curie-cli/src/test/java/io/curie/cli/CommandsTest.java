@@ -96,6 +96,10 @@ final class CommandsTest extends TlsClusterFixture {
         .hasToString("{\"age\":30}");
     assertThat(execute("count people by_town --group-by town").parseJson().path("groups"))
         .isEqualTo(Json.parse("[{\"value\": \"Leeds\", \"count\": 3}]"));
+    assertThat(execute(query + " --filter age:=9 --include-conflicts").getLines()).containsExactly("p9");
+    assertThat(execute("count people by_town --group-by town --group-by age:week").parseJson().path("groups"))
+        .isEqualTo(Json.parse("[{\"value\": [\"Leeds\", null], \"count\": 3}]"));
+    assertThat(execute("conflicts people --field age").assertSuccess().output()).isEmpty();
     assertThat(execute("scan people").getLines()).hasSize(3);
     assertThat(execute("changes people").assertSuccess().output()).contains("p70", "p30", "p9");
     assertThat(execute("table list").assertSuccess().output()).contains("people");

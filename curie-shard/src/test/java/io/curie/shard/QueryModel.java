@@ -21,8 +21,17 @@ record QueryModel(List<FieldPath> indexFields, Where where) {
         && matchesAll(record, where.filter());
   }
 
-  /** Returns the distinct groups of a record that matches. */
-  List<Value> listGroups(RecordBody record, List<Grouping> groupings) {
+  /** Returns the groups of a record that matches. Conflicting values only ever add groups. */
+  Set<Value> listGroups(RecordBody record, List<Grouping> groupings) {
+    Set<Value> groups = new HashSet<>(listCombinations(record, groupings));
+    var displayed = new QueryModel(indexFields, new Where(where.conditions()));
+    if (displayed.matches(record)) {
+      groups.addAll(displayed.listCombinations(record, groupings));
+    }
+    return groups;
+  }
+
+  private List<Value> listCombinations(RecordBody record, List<Grouping> groupings) {
     List<Set<Value>> factors = new ArrayList<>();
     for (Grouping grouping : groupings) {
       Set<Value> labels = new HashSet<>();

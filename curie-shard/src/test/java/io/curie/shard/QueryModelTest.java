@@ -5,6 +5,9 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimaps;
 import io.curie.protocol.DateBucket;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
@@ -41,6 +44,7 @@ final class QueryModelTest {
       List.of("2026-12-31", "2027-01-03T10:00:00Z", 1, "2027-01-03T11:00:00Z", "2027-01-03", "2027-01-031", 2);
 
   private final Map<String, RecordBody> records = new TreeMap<>();
+  private final ListMultimap<String, FieldEdit.Put> unreplacedWrites = ArrayListMultimap.create();
   private Random random;
   private FakeSite site;
 
@@ -64,7 +68,7 @@ final class QueryModelTest {
   }
 
   private void writeRandomly(String key) {
-    String field = pick(List.of("a", "b", "c", "c.d", "c.e"));
+    String field = pick(List.of("a", "a", "b", "b", "c", "c", "c", "c", "c.d", "c.e"));
     Object value =
         switch (field) {
           case "c" -> random.nextBoolean() ? createObject() : List.of(createObject(), 1, createObject());
@@ -77,10 +81,31 @@ final class QueryModelTest {
           case 1 -> new TypedValue(TypedValue.Type.COUNTER, Value.of(1));
           default -> TypedValue.plain(Value.from(value));
         };
-    var put = new FieldEdit.Put(FieldPath.parse(field), typed, random.nextBoolean());
+    // Only a concurrent write may name a member of a field that is not a map.
+    boolean isConcurrent = field.contains(".") || random.nextBoolean();
+    var put = new FieldEdit.Put(FieldPath.parse(field), typed, isConcurrent);
     var update = new Update(List.of(put), false, null, Requirement.NONE);
     site.execute(new Request.UpdateRecord(TABLE, key, update, null), Response.Written.class);
-    records.put(key, RecordBody.fromBytes(site.get(key).record().body()));
+    unreplacedWrites.get(key).removeIf(earlier -> !isConcurrent && earlier.path().startsWith(put.path()));
+    if (typed.type() == TypedValue.Type.PLAIN) {
+      unreplacedWrites.put(key, put);
+    }
+    records.put(key, readAllValues(key));
+  }
+
+  /** A get omits the conflicts inside an object that is not displayed, so the writes add them. */
+  private RecordBody readAllValues(String key) {
+    RecordBody body = readBody(key);
+    ListMultimap<FieldPath, RecordBody.Candidate> candidates = ArrayListMultimap.create();
+    body.conflicts().forEach(candidates::putAll);
+    for (FieldEdit.Put put : unreplacedWrites.get(key)) {
+      candidates.put(put.path(), new RecordBody.Candidate(put.value().value(), "", 0));
+    }
+    return new RecordBody(body.fields(), Multimaps.asMap(candidates), false);
+  }
+
+  private RecordBody readBody(String key) {
+    return RecordBody.fromBytes(site.get(key).record().body());
   }
 
   private Object createObject() {
@@ -143,9 +168,7 @@ final class QueryModelTest {
 
   private void verifyConflictList(FieldPath field) {
     Map<String, RecordBody> expected =
-        Maps.filterValues(
-            records,
-            record -> record.conflicts().keySet().stream().anyMatch(path -> path.startsWith(field) || field.startsWith(path)));
+        Maps.filterKeys(records, key -> readBody(key).conflicts().keySet().stream().anyMatch(path -> path.startsWith(field) || field.startsWith(path)));
     var page = site.execute(new Request.ListConflicts(TABLE, 1000, null, field), Response.KeyPage.class);
     assertThat(page.keys()).as("field=%s", field).containsExactlyInAnyOrderElementsOf(expected.keySet());
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.stream.Stream;
 import io.curie.cli.api.Json;
 import io.curie.protocol.FieldPath;
 import java.math.BigDecimal;
@@ -98,14 +99,18 @@ final class ExpectedIndex {
     }
   }
 
-  /** Returns the scalar at {@code path}, or the scalar elements of the array or set there. */
+  /** Returns the scalar at {@code path}, or the scalar elements of the array or set there. The path continues in each object of an array. */
   private static Set<JsonNode> extractValues(JsonNode recordFields, FieldPath path) {
-    JsonNode field = recordFields;
+    List<JsonNode> nodes = List.of(recordFields);
     for (String segment : path.segments()) {
-      field = field.path(segment);
+      nodes =
+          nodes.stream()
+              .map(node -> node.path(segment))
+              .flatMap(member -> member.isArray() ? member.valueStream() : Stream.of(member))
+              .toList();
     }
     Set<JsonNode> values = new HashSet<>();
-    for (JsonNode value : field.isArray() ? field : List.of(field)) {
+    for (JsonNode value : nodes) {
       BigDecimal number = Json.getNumber(value);
       if (number != null) {
         // Numbers match by value, so 1 and 1.0 must become the same node.
