@@ -45,6 +45,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [backups](backups.md) | A backup is a catch-up |
 | Indexes | [posting-layout](posting-layout.md) | The first layout of postings, since replaced |
 | | [posting-tree](posting-tree.md) | Blocks of postings behind a change buffer |
+| | [dashboard-queries](dashboard-queries.md) | Lists, filters, date buckets, arrays of objects and conflicting values |
 | | [index-term-overflow](index-term-overflow.md) | An overflow list for records with too many terms |
 | | [term-routing](term-routing.md) | Directories for selective lookups, and shared counts |
 | | [large-sites](large-sites.md) | Packets, pacing and the control members at 40 and 100 nodes |

@@ -21,3 +21,9 @@
 - Staging only announces its records when its entry is appended. It can still wait for the disk on the shard's thread, as can the
   rewrite of a posting block.
 - A purge waits until its partition's catch-up is written back.
+
+## Dashboard queries
+
+- Each page with `include_conflicts` [reads all conflicts](dashboard-queries.md#conflicting-values) of its table, whatever their field.
+- A count with a `filter` reads every record that its `where` matches. It runs in slices, but has no limit.
+- Two conditions cannot be tied to one object of an array, and date buckets take no time zone.

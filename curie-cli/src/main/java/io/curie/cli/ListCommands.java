@@ -34,7 +34,10 @@ final class ListCommands {
     @Option(names = "--limit", paramLabel = "N", description = "Stop after N keys.")
     private long limit = Long.MAX_VALUE;
 
-    @Option(names = "--field", paramLabel = "FIELD", description = "Only conflicts that involve this field.")
+    @Option(
+        names = "--field",
+        paramLabel = "FIELD",
+        description = "Only conflicts that involve this field.")
     private @Nullable String field;
 
     @Override

@@ -2,15 +2,15 @@ package io.curie.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import io.curie.cli.JsonArguments.Assignment;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -55,7 +55,8 @@ final class QueryCommands {
           .withAfter(after);
     }
 
-    private static ObjectNode parseConditions(String option, List<String> conditions) throws IOException {
+    private static ObjectNode parseConditions(String option, List<String> conditions)
+        throws IOException {
       ObjectNode where = Json.createObject();
       for (String condition : conditions) {
         if (condition.stripLeading().startsWith("{")) {
@@ -124,7 +125,9 @@ final class QueryCommands {
 
     private static Map<String, String> parseGrouping(String text) {
       Matcher matcher = BUCKETED_FIELD.matcher(text);
-      return matcher.matches() ? Map.of("field", matcher.group(1), "bucket", matcher.group(2)) : Map.of("field", text);
+      return matcher.matches()
+          ? Map.of("field", matcher.group(1), "bucket", matcher.group(2))
+          : Map.of("field", text);
     }
   }
 }

@@ -96,8 +96,12 @@ final class CommandsTest extends TlsClusterFixture {
         .hasToString("{\"age\":30}");
     assertThat(execute("count people by_town --group-by town").parseJson().path("groups"))
         .isEqualTo(Json.parse("[{\"value\": \"Leeds\", \"count\": 3}]"));
-    assertThat(execute(query + " --filter age:=9 --include-conflicts").getLines()).containsExactly("p9");
-    assertThat(execute("count people by_town --group-by town --group-by age:week").parseJson().path("groups"))
+    assertThat(execute(query + " --filter age:=9 --include-conflicts").getLines())
+        .containsExactly("p9");
+    assertThat(
+            execute("count people by_town --group-by town --group-by age:week")
+                .parseJson()
+                .path("groups"))
         .isEqualTo(Json.parse("[{\"value\": [\"Leeds\", null], \"count\": 3}]"));
     assertThat(execute("conflicts people --field age").assertSuccess().output()).isEmpty();
     assertThat(execute("scan people").getLines()).hasSize(3);

@@ -1,9 +1,9 @@
 package io.curie.client;
 
-import io.curie.protocol.Grouping;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
@@ -131,7 +131,9 @@ public final class Index {
   }
 
   public CompletableFuture<Response.Counts> countAsync(Where where, @Nullable String groupBy) {
-    return groupBy == null ? countGroupsAsync(where) : countGroupsAsync(where, Grouping.of(groupBy));
+    return groupBy == null
+        ? countGroupsAsync(where)
+        : countGroupsAsync(where, Grouping.of(groupBy));
   }
 
   /** Counts by up to two {@code groupings}. With two, each group's value is an array of two. */

@@ -14,7 +14,8 @@ import java.util.function.Predicate;
 
 /**
  * Extracts the encoded scalars by which one field is indexed: the displayed value of a register or
- * counter, or the scalar elements of a set or array. A map has none. A path that reaches an array continues in each of its objects.
+ * counter, or the scalar elements of a set or array. A map has none. A path that reaches an array
+ * continues in each of its objects.
  */
 final class FieldTerms {
   /** The terms of a field that has none of its own, unless it is the first of its index. */
@@ -39,7 +40,8 @@ final class FieldTerms {
     Entry first =
         reader.scan(path, entry -> entry.startsWith(path) && Field.isHidden(entry, hiddenDots));
     if (first == null || !first.startsWith(path)) {
-      return collectTerms(listDisplayedAncestorRegisters(reader, path, hiddenObjects), path, range, limit);
+      return collectTerms(
+          listDisplayedAncestorRegisters(reader, path, hiddenObjects), path, range, limit);
     }
     if (first.getKindAt(path.length) <= EntryKey.CHILD) {
       return terms;
@@ -54,7 +56,8 @@ final class FieldTerms {
       return terms;
     }
     List<Entry> entries = Field.removeHidden(reader.list(prefix), hiddenDots);
-    return collectTerms(List.of(new Field(entries, path.length).getDisplayedValue()), path, range, limit);
+    return collectTerms(
+        List.of(new Field(entries, path.length).getDisplayedValue()), path, range, limit);
   }
 
   /** Like {@link #list}, but for all concurrent values of the field and of its ancestors. */
@@ -74,14 +77,18 @@ final class FieldTerms {
 
   private static List<Entry> listAncestorRegisters(EntryReader reader, byte[] path) {
     List<Entry> registers = new ArrayList<>();
-    for (int length = EntryKey.skipName(path, 0); length < path.length; length = EntryKey.skipName(path, length)) {
-      registers.addAll(reader.list(EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.REGISTER)));
+    for (int length = EntryKey.skipName(path, 0);
+        length < path.length;
+        length = EntryKey.skipName(path, length)) {
+      registers.addAll(
+          reader.list(EntryKey.appendKind(Arrays.copyOf(path, length), EntryKey.REGISTER)));
     }
     return registers;
   }
 
   /** Returns at most one, since a field with descendants displays its map. */
-  private static List<Field> listDisplayedAncestorRegisters(EntryReader reader, byte[] path, HiddenObjects hiddenObjects) {
+  private static List<Field> listDisplayedAncestorRegisters(
+      EntryReader reader, byte[] path, HiddenObjects hiddenObjects) {
     int length = 0;
     for (Entry register : listAncestorRegisters(reader, path)) {
       if (register.pathLength() > length) {
@@ -96,7 +103,8 @@ final class FieldTerms {
   }
 
   /** Each of {@code values} is a single value of the field at {@code path}, or of an ancestor. */
-  private static List<byte[]> collectTerms(List<Field> values, byte[] path, TermRange range, int limit) {
+  private static List<byte[]> collectTerms(
+      List<Field> values, byte[] path, TermRange range, int limit) {
     SortedSet<byte[]> distinct = new TreeSet<>(Arrays::compareUnsigned);
     for (Field value : values) {
       visitTerms(
@@ -130,7 +138,8 @@ final class FieldTerms {
     List<String> names =
         value.pathLength() == path.length
             ? List.of()
-            : EntryKey.decodePath(path, value.pathLength(), path.length - value.pathLength()).segments();
+            : EntryKey.decodePath(path, value.pathLength(), path.length - value.pathLength())
+                .segments();
     ByteReader reader = value.entries().getFirst().readValue();
     int delimiterBytes = reader.array()[reader.position()] == ValueCodec.ARRAY ? 1 : 0;
     reader.skip(delimiterBytes);
@@ -142,11 +151,13 @@ final class FieldTerms {
   }
 
   /** Visits the scalars at the path {@code names} in {@code element}; returns whether to go on. */
-  private static boolean visitElement(Value element, List<String> names, Predicate<byte[]> visitor) {
+  private static boolean visitElement(
+      Value element, List<String> names, Predicate<byte[]> visitor) {
     if (names.isEmpty()) {
       return !element.isScalar() || visitor.test(TermCodec.encode(element));
     }
-    Value member = element instanceof Value.ObjectValue object ? object.members().get(names.getFirst()) : null;
+    Value member =
+        element instanceof Value.ObjectValue object ? object.members().get(names.getFirst()) : null;
     List<String> remainingNames = names.subList(1, names.size());
     return member instanceof Value.ArrayValue array
         ? array.elements().stream().allMatch(next -> visitElement(next, remainingNames, visitor))

@@ -109,7 +109,10 @@ public final class IndexTerms {
         : Arrays.copyOfRange(term, start, getPrefixLength(term, fieldIndex + 1));
   }
 
-  /** Returns the value of {@code group}, or an array of its two values. A number has its canonical text: 1.0 becomes 1. */
+  /**
+   * Returns the value of {@code group}, or an array of its two values. A number has its canonical
+   * text: 1.0 becomes 1.
+   */
   public static Value decodeGroup(byte[] group) {
     Value first = TermCodec.decode(getGroup(group, 0));
     return getPrefixLength(group, 1) == group.length

@@ -29,7 +29,10 @@ public final class TermGroups {
       if (bucket == null) {
         return value;
       }
-      String label = value[0] == TermCodec.STRING ? bucket.findLabel(TermCodec.decodeAsciiPrefix(value, DateBucket.SIGNIFICANT_LENGTH)) : null;
+      String label =
+          value[0] == TermCodec.STRING
+              ? bucket.findLabel(TermCodec.decodeAsciiPrefix(value, DateBucket.SIGNIFICANT_LENGTH))
+              : null;
       return TermCodec.encode(Value.from(label));
     }
   }
@@ -45,7 +48,8 @@ public final class TermGroups {
     for (Grouping grouping : groupings) {
       int fieldIndex = indexFields.indexOf(grouping.field());
       if (fieldIndex < 0) {
-        throw CurieException.invalidRequest("group_by must be one of the index's fields " + indexFields);
+        throw CurieException.invalidRequest(
+            "group_by must be one of the index's fields " + indexFields);
       }
       dimensions.add(new Dimension(fieldIndex, grouping.bucket()));
     }
@@ -58,7 +62,9 @@ public final class TermGroups {
   public byte[] getGroup(byte[] term) {
     byte[] group = {};
     for (Dimension dimension : dimensions) {
-      group = EntryKey.concatenate(group, dimension.applyBucket(IndexTerms.getGroup(term, dimension.fieldIndex)));
+      group =
+          EntryKey.concatenate(
+              group, dimension.applyBucket(IndexTerms.getGroup(term, dimension.fieldIndex)));
     }
     return group;
   }
@@ -69,7 +75,9 @@ public final class TermGroups {
     for (Dimension dimension : dimensions) {
       int end = IndexTerms.getPrefixLength(term, dimension.fieldIndex + 1);
       if (dimension.bucket != null) {
-        end = Math.min(end, IndexTerms.getPrefixLength(term, dimension.fieldIndex) + DATE_PREFIX_BYTES);
+        end =
+            Math.min(
+                end, IndexTerms.getPrefixLength(term, dimension.fieldIndex) + DATE_PREFIX_BYTES);
       }
       length = Math.max(length, end);
     }
@@ -104,6 +112,7 @@ public final class TermGroups {
           "group_by yields more than %d groups or %d bytes for one record"
               .formatted(Limits.MAX_GROUP_COUNT, Limits.MAX_RECORD_GROUP_BYTES));
     }
-    return Lists.transform(Lists.cartesianProduct(factors), labels -> Bytes.concat(labels.toArray(byte[][]::new)));
+    return Lists.transform(
+        Lists.cartesianProduct(factors), labels -> Bytes.concat(labels.toArray(byte[][]::new)));
   }
 }

@@ -28,7 +28,11 @@ public final class TermQuery {
     for (Condition condition : conditions) {
       matchers.add(FieldMatcher.of(paths.get(matchers.size()), condition));
     }
-    where.filter().forEach((field, condition) -> filter.add(FieldMatcher.of(EntryKey.encodePath(field), condition)));
+    where
+        .filter()
+        .forEach(
+            (field, condition) ->
+                filter.add(FieldMatcher.of(EntryKey.encodePath(field), condition)));
     includesConflicts = where.includesConflicts();
   }
 
@@ -53,7 +57,8 @@ public final class TermQuery {
 
   /** Returns the start of all matching terms. The first {@code fieldCount} fields need equality. */
   public byte[] getPrefix(int fieldCount) {
-    return concatenateValues(Lists.transform(matchers.subList(0, fieldCount), matcher -> matcher.ranges().getFirst()));
+    return concatenateValues(
+        Lists.transform(matchers.subList(0, fieldCount), matcher -> matcher.ranges().getFirst()));
   }
 
   /** Returns whether the whole {@link Where} selects the record. */
@@ -67,7 +72,9 @@ public final class TermQuery {
 
   public boolean matchesFilter(CrdtRecord record) {
     for (FieldMatcher matcher : filter) {
-      if (matcher.listValues(record.openReader(), includesConflicts && record.hasConflicts()).isEmpty()) {
+      if (matcher
+          .listValues(record.openReader(), includesConflicts && record.hasConflicts())
+          .isEmpty()) {
         return false;
       }
     }
@@ -82,7 +89,9 @@ public final class TermQuery {
     return selectFirstTerm(listValues(record, false), isDescending);
   }
 
-  /** Like {@link #findFirstTerm}, for a record that matches only by a value that is not displayed. */
+  /**
+   * Like {@link #findFirstTerm}, for a record that matches only by a value that is not displayed.
+   */
   public byte @Nullable [] findFirstConflictingTerm(CrdtRecord record, boolean isDescending) {
     byte[] term = selectFirstTerm(listValues(record, true), isDescending);
     return term != null && listValues(record, false).isEmpty() ? term : null;
@@ -100,7 +109,9 @@ public final class TermQuery {
     for (int index = 0; index < paths.size(); index++) {
       boolean hasCondition = index < matchers.size();
       FieldMatcher matcher =
-          hasCondition ? matchers.get(index) : new FieldMatcher(paths.get(index), List.of(TermCodec.ALL));
+          hasCondition
+              ? matchers.get(index)
+              : new FieldMatcher(paths.get(index), List.of(TermCodec.ALL));
       List<byte[]> values = matcher.listValues(reader, includesHidden && record.hasConflicts());
       if (values.isEmpty() && (hasCondition || index == 0)) {
         return List.of();
@@ -110,12 +121,14 @@ public final class TermQuery {
     return valuesByField;
   }
 
-  private static byte @Nullable [] selectFirstTerm(List<List<byte[]>> valuesByField, boolean isDescending) {
+  private static byte @Nullable [] selectFirstTerm(
+      List<List<byte[]>> valuesByField, boolean isDescending) {
     if (valuesByField.isEmpty()) {
       return null;
     }
     var term = new ByteWriter();
-    valuesByField.forEach(values -> term.writeRaw(isDescending ? values.getLast() : values.getFirst()));
+    valuesByField.forEach(
+        values -> term.writeRaw(isDescending ? values.getLast() : values.getFirst()));
     return term.toByteArray();
   }
 

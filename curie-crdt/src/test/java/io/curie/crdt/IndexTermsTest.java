@@ -2,9 +2,9 @@ package io.curie.crdt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.protocol.Grouping;
 import io.curie.protocol.Condition;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
@@ -104,7 +104,8 @@ final class IndexTermsTest {
   }
 
   private static List<byte[]> listGroups(TermQuery query, CrdtRecord record) {
-    var bySecondField = new TermGroups(FieldPath.parseAll(List.of("a", "b")), List.of(Grouping.of("b")));
+    var bySecondField =
+        new TermGroups(FieldPath.parseAll(List.of("a", "b")), List.of(Grouping.of("b")));
     return bySecondField.listGroups(query.listValues(record, false));
   }
 

@@ -19,6 +19,7 @@ public record Grouping(FieldPath field, @Nullable DateBucket bucket) {
 
   public static Grouping decode(ByteReader reader) {
     return new Grouping(
-        FieldPath.decode(reader), reader.readNullable(in -> Codecs.readEnum(DateBucket.values(), in)));
+        FieldPath.decode(reader),
+        reader.readNullable(in -> Codecs.readEnum(DateBucket.values(), in)));
   }
 }

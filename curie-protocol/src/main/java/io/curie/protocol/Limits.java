@@ -17,7 +17,10 @@ public final class Limits {
    */
   public static final int MAX_NESTING_DEPTH = 32;
 
-  /** Limits bulk operations, multi-get keys, page sizes, and the values of an {@code in} and their combinations. */
+  /**
+   * Limits bulk operations, multi-get keys, page sizes, and the values of an {@code in} and their
+   * combinations.
+   */
   public static final int MAX_ITEM_COUNT = 10_000;
 
   /** Fields and set elements in one update, which every replica evaluates in a single step. */
@@ -39,7 +42,9 @@ public final class Limits {
   /** Each write updates all indexes of its table in one step. */
   public static final int MAX_TABLE_INDEX_COUNT = 64;
 
-  /** Limits the pairs of values that one record has in a count's two fields, which one step adds. */
+  /**
+   * Limits the pairs of values that one record has in a count's two fields, which one step adds.
+   */
   public static final int MAX_RECORD_GROUP_BYTES = 16 << 20;
 
   public static final int MAX_GROUPING_COUNT = 2;

@@ -203,12 +203,14 @@ public sealed interface Request {
    *
    * @param field unless null, only conflicts of this field, its ancestors and descendants count
    */
-  record ListConflicts(String table, int limit, byte @Nullable [] cursor, @Nullable FieldPath field) implements TableRequest {
+  record ListConflicts(String table, int limit, byte @Nullable [] cursor, @Nullable FieldPath field)
+      implements TableRequest {
     public ListConflicts(String table, int limit, byte @Nullable [] cursor) {
       this(table, limit, cursor, null);
     }
 
-    public ListConflicts(String table, int limit, byte @Nullable [] cursor, @Nullable FieldPath field) {
+    public ListConflicts(
+        String table, int limit, byte @Nullable [] cursor, @Nullable FieldPath field) {
       Limits.checkTableName(table);
       Limits.checkPageSize(limit);
       this.table = table;

@@ -177,8 +177,7 @@ final class RequestCodec {
                 Codecs.readProjection(in),
                 ScanSegment.decode(in)));
     CODEC.register(
-        8,
-ListConflicts.class, RequestCodec::writeListConflicts, RequestCodec::readListConflicts);
+        8, ListConflicts.class, RequestCodec::writeListConflicts, RequestCodec::readListConflicts);
     CODEC.register(
         9,
         ReadChanges.class,
@@ -243,9 +242,7 @@ ListConflicts.class, RequestCodec::writeListConflicts, RequestCodec::readListCon
                 in.readVarInt(),
                 Codecs.readNullableBytes(in),
                 Codecs.readProjection(in)));
-    CODEC.register(
-        11,
-Count.class, RequestCodec::writeCount, RequestCodec::readCount);
+    CODEC.register(11, Count.class, RequestCodec::writeCount, RequestCodec::readCount);
   }
 
   private static void writeCount(Count request, ByteWriter writer) {

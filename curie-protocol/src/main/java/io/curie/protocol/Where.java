@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  *     by the displayed one
  */
 public record Where(
-    Map<FieldPath, Condition> conditions, Map<FieldPath, Condition> filter, boolean includesConflicts) {
+    Map<FieldPath, Condition> conditions,
+    Map<FieldPath, Condition> filter,
+    boolean includesConflicts) {
   /** Matches every record in the index. */
   public static final Where ALL = new Where(Map.of());
 
@@ -64,7 +66,8 @@ public record Where(
 
   /** Adds all conditions of {@code other} to the {@link #filter}. */
   public Where andFilter(Where other) {
-    return new Where(conditions, merge(merge(filter, other.conditions), other.filter), includesConflicts);
+    return new Where(
+        conditions, merge(merge(filter, other.conditions), other.filter), includesConflicts);
   }
 
   /** Also selects the records that match by a conflicting value that is not displayed. */
@@ -86,7 +89,9 @@ public record Where(
           index < indexFields.size() ? conditions.get(indexFields.get(index)) : null;
       if (condition == null) {
         throw CurieException.invalidRequest(
-            "where must name a prefix of the index's fields " + indexFields + "; filter takes any field");
+            "where must name a prefix of the index's fields "
+                + indexFields
+                + "; filter takes any field");
       }
       if (index < conditions.size() - 1 && condition instanceof Condition.Range) {
         throw CurieException.invalidRequest(
@@ -113,7 +118,9 @@ public record Where(
 
   public void encode(ByteWriter writer) {
     writer.writeByte(
-        conditions.size() | (filter.isEmpty() ? 0 : FILTER_FLAG) | (includesConflicts ? CONFLICTS_FLAG : 0));
+        conditions.size()
+            | (filter.isEmpty() ? 0 : FILTER_FLAG)
+            | (includesConflicts ? CONFLICTS_FLAG : 0));
     writeConditions(conditions, writer);
     if (!filter.isEmpty()) {
       writeConditions(filter, writer.writeByte(filter.size()));
@@ -145,7 +152,8 @@ public record Where(
     return where;
   }
 
-  private static Map<FieldPath, Condition> copyConditions(String parameter, Map<FieldPath, Condition> conditions) {
+  private static Map<FieldPath, Condition> copyConditions(
+      String parameter, Map<FieldPath, Condition> conditions) {
     if (conditions.size() > Limits.MAX_INDEX_FIELD_COUNT) {
       throw CurieException.invalidRequest(
           parameter + " has more than " + Limits.MAX_INDEX_FIELD_COUNT + " fields");
@@ -153,7 +161,8 @@ public record Where(
     return conditions.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(conditions));
   }
 
-  private static Map<FieldPath, Condition> merge(Map<FieldPath, Condition> first, Map<FieldPath, Condition> second) {
+  private static Map<FieldPath, Condition> merge(
+      Map<FieldPath, Condition> first, Map<FieldPath, Condition> second) {
     Map<FieldPath, Condition> merged = new TreeMap<>(first);
     merged.putAll(second);
     if (merged.size() < first.size() + second.size()) {

@@ -23,6 +23,8 @@ final class DateBucketTest {
           03.04.2026                |            |          |
           """)
   void labelsOnlyIsoDates(String text, String day, String week, String month) {
-    assertThat(List.of(DateBucket.values())).map(bucket -> bucket.findLabel(text)).containsExactly(day, week, month);
+    assertThat(List.of(DateBucket.values()))
+        .map(bucket -> bucket.findLabel(text))
+        .containsExactly(day, week, month);
   }
 }

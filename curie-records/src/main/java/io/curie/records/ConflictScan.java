@@ -1,10 +1,10 @@
 package io.curie.records;
 
-import org.jspecify.annotations.Nullable;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Visits the records with conflicts in some partitions of a table, in bounded steps. Values that
@@ -31,9 +31,17 @@ final class ConflictScan {
   /** Continues until {@code budget} is exhausted; returns true if the scan is complete. */
   boolean step(PostingView view, StepBudget budget, Visitor visitor) {
     while (partition >= 0 && !budget.isExhausted()) {
-      List<Visibility> visible = RecordList.listVisibilities(view.publishedPartitions().get(partition));
+      List<Visibility> visible =
+          RecordList.listVisibilities(view.publishedPartitions().get(partition));
       List<RecordKey> keys =
-          RecordList.readKeys(view.store(), DerivedData.CONFLICT_LIST_ID, visible, partition, table, after, BATCH_KEY_COUNT);
+          RecordList.readKeys(
+              view.store(),
+              DerivedData.CONFLICT_LIST_ID,
+              visible,
+              partition,
+              table,
+              after,
+              BATCH_KEY_COUNT);
       budget.chargeRow(0);
       for (RecordKey key : keys) {
         if (budget.isExhausted()) {

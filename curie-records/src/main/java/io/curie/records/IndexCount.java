@@ -2,22 +2,23 @@ package io.curie.records;
 
 import static java.util.Objects.requireNonNull;
 
-import io.curie.crdt.TermGroups;
-import io.curie.crdt.TermQuery;
-import java.util.List;
-import java.util.Collections;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
+import io.curie.crdt.TermGroups;
+import io.curie.crdt.TermQuery;
 import io.curie.crdt.TermRange;
 import io.curie.protocol.CurieException;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.SortedMap;
 
 /**
  * An exact count of the records that match a filter, each once in the total and once in each of its
  * groups. It decodes the leaves at the ends of each group, and sums the summaries of those between.
- * Only postings that could repeat a record are examined one by one, unless the query has a {@code filter}, which needs every record.
+ * Only postings that could repeat a record are examined one by one, unless the query has a {@code
+ * filter}, which needs every record.
  */
 public final class IndexCount implements IndexTask {
 
@@ -64,7 +65,8 @@ public final class IndexCount implements IndexTask {
     while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
       countRange(remainingRanges.removeFirst(budget), budget);
     }
-    return remainingRanges.isEmpty() && reader.scanConflicts(budget, (_, _, record) -> countConflictingValues(record, budget));
+    return remainingRanges.isEmpty()
+        && reader.scanConflicts(budget, (_, _, record) -> countConflictingValues(record, budget));
   }
 
   public long getTotal() {
@@ -147,8 +149,11 @@ public final class IndexCount implements IndexTask {
     }
   }
 
-  /** Counts a record with the matching {@code values}, except where its {@code counted} ones did. */
-  private void countValues(List<List<byte[]>> values, List<List<byte[]>> counted, StepBudget budget) {
+  /**
+   * Counts a record with the matching {@code values}, except where its {@code counted} ones did.
+   */
+  private void countValues(
+      List<List<byte[]>> values, List<List<byte[]>> counted, StepBudget budget) {
     total += !values.isEmpty() && counted.isEmpty() ? 1 : 0;
     List<byte[]> countedGroups = termGroups.listGroups(counted);
     for (byte[] group : termGroups.listGroups(values)) {

@@ -55,7 +55,8 @@ public final class IndexPage implements IndexTask {
     while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
       readRange(remainingRanges.removeFirst(budget), budget);
     }
-    boolean isComplete = remainingRanges.isEmpty() && reader.scanConflicts(budget, this::testConflictingRecord);
+    boolean isComplete =
+        remainingRanges.isEmpty() && reader.scanConflicts(budget, this::testConflictingRecord);
     selectBestHits();
     return isComplete;
   }

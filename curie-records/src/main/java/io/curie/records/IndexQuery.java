@@ -1,12 +1,12 @@
 package io.curie.records;
 
 import io.curie.crdt.TermGroups;
-import io.curie.protocol.Grouping;
-import java.util.List;
 import io.curie.crdt.TermQuery;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Where;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A filter on one index, restricted to a set of the shard's partitions. It starts one task. */

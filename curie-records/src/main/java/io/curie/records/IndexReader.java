@@ -52,7 +52,10 @@ final class IndexReader implements AutoCloseable {
     query = layout.getTerms().createQuery(where);
     whereFieldCount = where.conditions().size();
     fixedFieldCount = where.countFixedFields(layout.getDefinition().fields());
-    conflicts = where.includesConflicts() ? new ConflictScan(layout.getDefinition().table(), this.partitions) : null;
+    conflicts =
+        where.includesConflicts()
+            ? new ConflictScan(layout.getDefinition().table(), this.partitions)
+            : null;
     view = tree.getView();
   }
 
@@ -87,7 +90,9 @@ final class IndexReader implements AutoCloseable {
             : ranges);
   }
 
-  /** Visits the next records with conflicts, if the query includes them; returns true at the end. */
+  /**
+   * Visits the next records with conflicts, if the query includes them; returns true at the end.
+   */
   boolean scanConflicts(StepBudget budget, ConflictScan.Visitor visitor) {
     return conflicts == null || conflicts.step(view, budget, visitor);
   }
@@ -122,7 +127,9 @@ final class IndexReader implements AutoCloseable {
     }
     for (int fieldIndex = fixedFieldCount; fieldIndex < whereFieldCount; fieldIndex++) {
       if ((flags & Posting.getEarlierValueFlag(fieldIndex, reverse)) != 0
-          && !Arrays.equals(IndexTerms.getGroup(firstTerm, fieldIndex), IndexTerms.getGroup(posting.key(), fieldIndex))) {
+          && !Arrays.equals(
+              IndexTerms.getGroup(firstTerm, fieldIndex),
+              IndexTerms.getGroup(posting.key(), fieldIndex))) {
         return false;
       }
     }

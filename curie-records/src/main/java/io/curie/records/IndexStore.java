@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class IndexStore {
-  /** Holds the next index id, then each index's definition, id and build position, then {@link #TERMS_VERSION}. */
+  /**
+   * Holds the next index id, then each index's definition, id and build position, then {@link
+   * #TERMS_VERSION}.
+   */
   private static final byte[] STATE_KEY = {'i'};
 
   /** Version 1, which the state does not name, had no terms for the objects in an array. */

@@ -2,16 +2,16 @@ package io.curie.records;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import java.util.EnumSet;
-import io.curie.storage.StoreReader;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.storage.KeyRange;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
+import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,8 @@ final class RecordList {
       byte[] namespace = getNamespace(listId, visibility);
       try (StoreCursor cursor = store.openPrefixCursor(StoreTable.POSTINGS, namespace)) {
         while (cursor.next()) {
-          entryCounts.add(new Sublist(StoreKeys.readPartition(cursor.getKey(), namespace.length), visibility));
+          entryCounts.add(
+              new Sublist(StoreKeys.readPartition(cursor.getKey(), namespace.length), visibility));
         }
       }
     }
@@ -57,13 +58,14 @@ final class RecordList {
 
   void moveEntry(byte[] storeKey, Visibility from, Visibility to) {
     if (from != to && from != Visibility.NEITHER) {
-      store.delete(StoreTable.POSTINGS, StoreKeys.concatenate(getNamespace(listId, from), storeKey));
- entryCounts.remove(new Sublist(StoreKeys.readPartition(storeKey, 0), from));
+      store.delete(
+          StoreTable.POSTINGS, StoreKeys.concatenate(getNamespace(listId, from), storeKey));
+      entryCounts.remove(new Sublist(StoreKeys.readPartition(storeKey, 0), from));
     }
     if (from != to && to != Visibility.NEITHER) {
       byte[] rowKey = StoreKeys.concatenate(getNamespace(listId, to), storeKey);
       store.insert(StoreTable.POSTINGS, rowKey, new byte[0]);
- entryCounts.add(new Sublist(StoreKeys.readPartition(storeKey, 0), to));
+      entryCounts.add(new Sublist(StoreKeys.readPartition(storeKey, 0), to));
     }
   }
 
@@ -96,7 +98,13 @@ final class RecordList {
 
   /** Like {@link #listKeys}, for the entries with one of {@code visible} in a store or snapshot. */
   static List<RecordKey> readKeys(
-      StoreReader store, int listId, List<Visibility> visible, int partition, @Nullable String table, @Nullable RecordKey after, int limit) {
+      StoreReader store,
+      int listId,
+      List<Visibility> visible,
+      int partition,
+      @Nullable String table,
+      @Nullable RecordKey after,
+      int limit) {
     List<RecordKey> keys = new ArrayList<>();
     for (Visibility visibility : visible) {
       byte[] namespace = getNamespace(listId, visibility);

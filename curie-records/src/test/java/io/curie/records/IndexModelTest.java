@@ -5,16 +5,16 @@ import static io.curie.records.RecordWriter.defineIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import io.curie.protocol.Grouping;
-import io.curie.crdt.TermGroups;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.TermGroups;
 import io.curie.crdt.TermQuery;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
 import io.curie.storage.MemoryStorage;
@@ -239,8 +239,11 @@ final class IndexModelTest {
     BitSet partitions = pickPartitions();
     HitOrder order = HitOrder.values()[random.nextInt(HitOrder.values().length)];
     List<Grouping> groupings =
-        random.ints(random.nextInt(3), 0, definition.fields().size()).distinct()
-            .mapToObj(index -> new Grouping(definition.fields().get(index), null)).toList();
+        random
+            .ints(random.nextInt(3), 0, definition.fields().size())
+            .distinct()
+            .mapToObj(index -> new Grouping(definition.fields().get(index), null))
+            .toList();
     var termGroups = new TermGroups(definition.fields(), groupings);
     TermQuery filter = new IndexTerms(definition.fields()).createQuery(where);
 
@@ -255,8 +258,9 @@ final class IndexModelTest {
           }
           if (term != null && key.getTable().equals(TABLE) && partitions.get(partition)) {
             expectedHits.add(new IndexHit(term, partition, key));
-            termGroups.listGroups(filter.listValues(record, where.includesConflicts()))
-                  .forEach(group -> expectedGroups.merge(group, 1L, Long::sum));
+            termGroups
+                .listGroups(filter.listValues(record, where.includesConflicts()))
+                .forEach(group -> expectedGroups.merge(group, 1L, Long::sum));
           }
         });
     expectedHits.sort(order);

@@ -4,11 +4,10 @@ import static io.curie.records.RecordWriter.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Arrays;
-import io.curie.protocol.Grouping;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
 import io.curie.storage.MemoryStorage;
@@ -18,6 +17,7 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreSnapshot;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -56,7 +56,8 @@ final class RecordStoreTest {
     assertThat(upgraded.getIndexes().isReady(INDEX)).isTrue();
     assertThat(upgraded.getIndexes().isReady(nested)).isFalse();
     RecordWriter.buildIndexes(upgraded, INDEX, nested);
-    assertThat(RecordWriter.runCheck(upgraded, nested, writer.getAllPartitions()).isConsistent()).isTrue();
+    assertThat(RecordWriter.runCheck(upgraded, nested, writer.getAllPartitions()).isConsistent())
+        .isTrue();
   }
 
   @Test

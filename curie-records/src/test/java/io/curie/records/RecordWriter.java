@@ -1,12 +1,12 @@
 package io.curie.records;
 
-import io.curie.protocol.Grouping;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Update;
 import java.util.BitSet;
 import java.util.List;

@@ -103,7 +103,8 @@ final class RocksStorageTest {
       writer.write(records, createKey(number), creation);
       checkpointIfBufferIsFull();
     }
-    assertThat(RecordWriter.runCount(queryOpenCases(records), List.of()).getTotal()).isEqualTo(keyCount);
+    assertThat(RecordWriter.runCount(queryOpenCases(records), List.of()).getTotal())
+        .isEqualTo(keyCount);
     for (int number = 0; number < keyCount; number++) {
       if (number != 500_000 && number != 999_999) {
         writer.write(records, createKey(number), Mutation.DELETE);

@@ -4,11 +4,10 @@ import static io.curie.records.RecordWriter.TABLE;
 import static io.curie.records.RecordWriter.defineIndex;
 
 import com.sun.management.OperatingSystemMXBean;
-import java.util.List;
-import io.curie.protocol.Grouping;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
 import io.curie.storage.RocksStorage;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 
@@ -171,7 +171,11 @@ final class StorageBenchmark {
   }
 
   private void count(IndexDefinition index, Where where, int groupFieldIndex) {
-    RecordWriter.runCount(createQuery(index, where), groupFieldIndex < 0 ? List.of() : List.of(new Grouping(index.fields().get(groupFieldIndex), null)));
+    RecordWriter.runCount(
+        createQuery(index, where),
+        groupFieldIndex < 0
+            ? List.of()
+            : List.of(new Grouping(index.fields().get(groupFieldIndex), null)));
   }
 
   private void measure(String name, int operationCount, IntConsumer operation) {

@@ -13,4 +13,5 @@ public record ShardStatistics(
     Map<WorkClass, Long> workNanos,
     double backgroundShare,
     long applyBacklogEntryCount,
-    long lostLeadershipCount, long conflictCount) {}
+    long lostLeadershipCount,
+    long conflictCount) {}

@@ -35,7 +35,8 @@ record QueryModel(List<FieldPath> indexFields, Where where) {
     List<Set<Value>> factors = new ArrayList<>();
     for (Grouping grouping : groupings) {
       Set<Value> labels = new HashSet<>();
-      for (Value value : listValues(record, grouping.field(), where.conditions().get(grouping.field()))) {
+      for (Value value :
+          listValues(record, grouping.field(), where.conditions().get(grouping.field()))) {
         labels.add(getLabel(value, grouping));
       }
       factors.add(labels.isEmpty() ? Set.of(Value.NULL) : labels);
@@ -50,22 +51,29 @@ record QueryModel(List<FieldPath> indexFields, Where where) {
     if (grouping.bucket() == null) {
       return value;
     }
-    return value instanceof Value.StringValue(String text) ? Value.from(grouping.bucket().findLabel(text)) : Value.NULL;
+    return value instanceof Value.StringValue(String text)
+        ? Value.from(grouping.bucket().findLabel(text))
+        : Value.NULL;
   }
 
   private boolean matchesAll(RecordBody record, Map<FieldPath, Condition> conditions) {
-    return conditions.entrySet().stream().noneMatch(entry -> listValues(record, entry.getKey(), entry.getValue()).isEmpty());
+    return conditions.entrySet().stream()
+        .noneMatch(entry -> listValues(record, entry.getKey(), entry.getValue()).isEmpty());
   }
 
   private List<Value> listValues(RecordBody record, FieldPath field, Condition condition) {
     List<Value> values = new ArrayList<>();
     collectScalars(record.fields(), field, 0, values);
-    record.conflicts().forEach(
-        (path, candidates) -> {
-          if (where.includesConflicts() && field.startsWith(path)) {
-            candidates.forEach(candidate -> collectScalars(candidate.value(), field, path.segments().size(), values));
-          }
-        });
+    record
+        .conflicts()
+        .forEach(
+            (path, candidates) -> {
+              if (where.includesConflicts() && field.startsWith(path)) {
+                candidates.forEach(
+                    candidate ->
+                        collectScalars(candidate.value(), field, path.segments().size(), values));
+              }
+            });
     values.removeIf(value -> !satisfies(value, condition));
     return values;
   }
@@ -74,7 +82,8 @@ record QueryModel(List<FieldPath> indexFields, Where where) {
     for (Value element : value instanceof Value.ArrayValue ? value.asList() : List.of(value)) {
       if (depth == field.segments().size()) {
         scalars.addAll(element.isScalar() ? List.of(element) : List.of());
-      } else if (element instanceof Value.ObjectValue(var members) && members.containsKey(field.segments().get(depth))) {
+      } else if (element instanceof Value.ObjectValue(var members)
+          && members.containsKey(field.segments().get(depth))) {
         collectScalars(members.get(field.segments().get(depth)), field, depth + 1, scalars);
       }
     }
@@ -85,7 +94,8 @@ record QueryModel(List<FieldPath> indexFields, Where where) {
       case null -> true;
       case Condition.Equal equal -> equal.value().equals(value);
       case Condition.In in -> in.values().contains(value);
-      case Condition.Range range -> isWithin(value, range.lower(), 1) && isWithin(value, range.upper(), -1);
+      case Condition.Range range ->
+          isWithin(value, range.lower(), 1) && isWithin(value, range.upper(), -1);
     };
   }
 

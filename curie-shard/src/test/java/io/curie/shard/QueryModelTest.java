@@ -4,9 +4,9 @@ import static io.curie.shard.FakeSite.TABLE;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.curie.protocol.DateBucket;
 import io.curie.protocol.FieldEdit;
@@ -41,7 +41,14 @@ final class QueryModelTest {
   private static final List<List<String>> INDEXES =
       List.of(List.of("a", "b", "c.d"), List.of("c.d", "a"), List.of("c.e.f", "c.d", "b"));
   private static final List<Object> SCALARS =
-      List.of("2026-12-31", "2027-01-03T10:00:00Z", 1, "2027-01-03T11:00:00Z", "2027-01-03", "2027-01-031", 2);
+      List.of(
+          "2026-12-31",
+          "2027-01-03T10:00:00Z",
+          1,
+          "2027-01-03T11:00:00Z",
+          "2027-01-03",
+          "2027-01-031",
+          2);
 
   private final Map<String, RecordBody> records = new TreeMap<>();
   private final ListMultimap<String, FieldEdit.Put> unreplacedWrites = ArrayListMultimap.create();
@@ -64,20 +71,23 @@ final class QueryModelTest {
       matchCount += verifyRandomQuery(pick(INDEXES));
     }
     assertThat(matchCount).isGreaterThan(1000);
-    FieldPath.parseAll(List.of("a", "c", "c.d", "c.e", "c.e.f", "z")).forEach(this::verifyConflictList);
+    FieldPath.parseAll(List.of("a", "c", "c.d", "c.e", "c.e.f", "z"))
+        .forEach(this::verifyConflictList);
   }
 
   private void writeRandomly(String key) {
     String field = pick(List.of("a", "a", "b", "b", "c", "c", "c", "c", "c.d", "c.e"));
     Object value =
         switch (field) {
-          case "c" -> random.nextBoolean() ? createObject() : List.of(createObject(), 1, createObject());
+          case "c" ->
+              random.nextBoolean() ? createObject() : List.of(createObject(), 1, createObject());
           case "c.e" -> createNestedValue();
           default -> createLeaf();
         };
     TypedValue typed =
         switch (random.nextInt(16)) {
-          case 0 -> new TypedValue(TypedValue.Type.SET, Value.from(List.of(pickScalar(), pickScalar())));
+          case 0 ->
+              new TypedValue(TypedValue.Type.SET, Value.from(List.of(pickScalar(), pickScalar())));
           case 1 -> new TypedValue(TypedValue.Type.COUNTER, Value.of(1));
           default -> TypedValue.plain(Value.from(value));
         };
@@ -86,7 +96,9 @@ final class QueryModelTest {
     var put = new FieldEdit.Put(FieldPath.parse(field), typed, isConcurrent);
     var update = new Update(List.of(put), false, null, Requirement.NONE);
     site.execute(new Request.UpdateRecord(TABLE, key, update, null), Response.Written.class);
-    unreplacedWrites.get(key).removeIf(earlier -> !isConcurrent && earlier.path().startsWith(put.path()));
+    unreplacedWrites
+        .get(key)
+        .removeIf(earlier -> !isConcurrent && earlier.path().startsWith(put.path()));
     if (typed.type() == TypedValue.Type.PLAIN) {
       unreplacedWrites.put(key, put);
     }
@@ -136,20 +148,30 @@ final class QueryModelTest {
       where = where.includeConflicts();
     }
     List<Grouping> groupings =
-        random.ints(random.nextInt(3), 0, fields.size()).distinct().mapToObj(index -> createGrouping(fields.get(index))).toList();
+        random
+            .ints(random.nextInt(3), 0, fields.size())
+            .distinct()
+            .mapToObj(index -> createGrouping(fields.get(index)))
+            .toList();
     var model = new QueryModel(FieldPath.parseAll(fields), where);
     Map<String, RecordBody> expected = new TreeMap<>(Maps.filterValues(records, model::matches));
     Map<Value, Long> expectedGroups = new HashMap<>();
     for (RecordBody record : expected.values()) {
-      model.listGroups(record, groupings).forEach(group -> expectedGroups.merge(group, 1L, Long::sum));
+      model
+          .listGroups(record, groupings)
+          .forEach(group -> expectedGroups.merge(group, 1L, Long::sum));
     }
 
     var request = new Request.Count(TABLE, fields.getFirst(), groupings, where);
     var counts = site.execute(request, Response.Counts.class);
     assertThat(counts.count()).as("%s", request).isEqualTo(expected.size());
-    assertThat(counts.groups().stream().collect(toMap(Response.Group::value, Response.Group::count)))
-        .as("%s", request).isEqualTo(expectedGroups);
-    assertThat(readAllKeys(request.index(), where)).as("%s", request).containsExactlyInAnyOrderElementsOf(expected.keySet());
+    assertThat(
+            counts.groups().stream().collect(toMap(Response.Group::value, Response.Group::count)))
+        .as("%s", request)
+        .isEqualTo(expectedGroups);
+    assertThat(readAllKeys(request.index(), where))
+        .as("%s", request)
+        .containsExactlyInAnyOrderElementsOf(expected.keySet());
     return expected.size();
   }
 
@@ -158,7 +180,8 @@ final class QueryModelTest {
     List<String> keys = new ArrayList<>();
     byte[] cursor = null;
     do {
-      var request = new Request.Query(TABLE, index, where, order, 1 + random.nextInt(40), cursor, null);
+      var request =
+          new Request.Query(TABLE, index, where, order, 1 + random.nextInt(40), cursor, null);
       var page = site.execute(request, Response.QueryPage.class);
       keys.addAll(page.keys());
       cursor = page.cursor();
@@ -168,9 +191,16 @@ final class QueryModelTest {
 
   private void verifyConflictList(FieldPath field) {
     Map<String, RecordBody> expected =
-        Maps.filterKeys(records, key -> readBody(key).conflicts().keySet().stream().anyMatch(path -> path.startsWith(field) || field.startsWith(path)));
-    var page = site.execute(new Request.ListConflicts(TABLE, 1000, null, field), Response.KeyPage.class);
-    assertThat(page.keys()).as("field=%s", field).containsExactlyInAnyOrderElementsOf(expected.keySet());
+        Maps.filterKeys(
+            records,
+            key ->
+                readBody(key).conflicts().keySet().stream()
+                    .anyMatch(path -> path.startsWith(field) || field.startsWith(path)));
+    var page =
+        site.execute(new Request.ListConflicts(TABLE, 1000, null, field), Response.KeyPage.class);
+    assertThat(page.keys())
+        .as("field=%s", field)
+        .containsExactlyInAnyOrderElementsOf(expected.keySet());
   }
 
   private Where createWhere(List<String> fields) {
@@ -179,7 +209,8 @@ final class QueryModelTest {
       where =
           switch (random.nextInt(field.equals(fields.getLast()) ? 5 : 3)) {
             case 0 -> where.andEqual(field, pickScalar());
-            case 1, 2 -> where.andIn(field, Arrays.asList(pickScalar(), pickScalar(), pickScalar(), null));
+            case 1, 2 ->
+                where.andIn(field, Arrays.asList(pickScalar(), pickScalar(), pickScalar(), null));
             case 3 -> where.andRange(field, pickScalar(), null);
             default -> where.andRange(field, null, pickScalar());
           };
@@ -188,7 +219,9 @@ final class QueryModelTest {
   }
 
   private Grouping createGrouping(String field) {
-    return random.nextBoolean() ? Grouping.of(field) : Grouping.of(field, pick(List.of(DateBucket.values())));
+    return random.nextBoolean()
+        ? Grouping.of(field)
+        : Grouping.of(field, pick(List.of(DateBucket.values())));
   }
 
   /** Skewed, so that conjunctions have matches. */

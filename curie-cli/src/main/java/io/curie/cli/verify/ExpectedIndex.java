@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.stream.Stream;
 import io.curie.cli.api.Json;
 import io.curie.protocol.FieldPath;
 import java.math.BigDecimal;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +99,10 @@ final class ExpectedIndex {
     }
   }
 
-  /** Returns the scalar at {@code path}, or the scalar elements of the array or set there. The path continues in each object of an array. */
+  /**
+   * Returns the scalar at {@code path}, or the scalar elements of the array or set there. The path
+   * continues in each object of an array.
+   */
   private static Set<JsonNode> extractValues(JsonNode recordFields, FieldPath path) {
     List<JsonNode> nodes = List.of(recordFields);
     for (String segment : path.segments()) {

@@ -1,9 +1,9 @@
 package io.curie.server.api;
 
-import io.curie.protocol.Grouping;
 import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a token that may only count from listing the values of a field that it was not given, such
- * as patient ids. A grouping lists values directly, ranges find them by bisection, and a filter reaches the fields that no index exposes.
+ * as patient ids. A grouping lists values directly, ranges find them by bisection, and a filter
+ * reaches the fields that no index exposes.
  */
 final class CountPolicy {
   /** The usual threshold below which health statistics do not publish a cell. */
@@ -46,7 +47,8 @@ final class CountPolicy {
     for (Grouping grouping : count.groupings()) {
       if (!credential.mayListValues(grouping.field())
           && counts.groups().stream().anyMatch(group -> group.count() < MIN_GROUP_RECORD_COUNT)) {
-        return createRefusal("a group of fewer than " + MIN_GROUP_RECORD_COUNT + " records", grouping.field());
+        return createRefusal(
+            "a group of fewer than " + MIN_GROUP_RECORD_COUNT + " records", grouping.field());
       }
     }
     return counts;

@@ -69,9 +69,12 @@ final class Routes {
           new Route(
               GET,
               TABLE + "/conflicts",
-              in -> new Request.ListConflicts(in.getTable(), in.getLimit(), in.findCursor(), in.findField()),
+              in ->
+                  new Request.ListConflicts(
+                      in.getTable(), in.getLimit(), in.findCursor(), in.findField()),
               "limit",
-              "cursor", "field"),
+              "cursor",
+              "field"),
           new Route(
               GET,
               TABLE + "/changes",

@@ -1,10 +1,10 @@
 package io.curie.server.json;
 
-import io.curie.protocol.Grouping;
-import io.curie.protocol.DateBucket;
 import io.curie.protocol.Condition;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.DateBucket;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class JsonRequests {
   private static final List<String> QUERY_MEMBERS =
       List.of("where", "filter", "include_conflicts", "limit", "cursor", "fields", "order");
-  private static final List<String> COUNT_MEMBERS = List.of("where", "filter", "include_conflicts", "group_by");
+  private static final List<String> COUNT_MEMBERS =
+      List.of("where", "filter", "include_conflicts", "group_by");
   private static final List<String> CONDITION_MEMBERS = List.of("gt", "gte", "lt", "lte", "in");
 
   private JsonRequests() {}
@@ -67,7 +68,10 @@ public final class JsonRequests {
           case Value single -> List.of(single);
         };
     return new Request.Count(
-        table, index, groupings.stream().map(JsonRequests::parseGrouping).toList(), parseSelection(object));
+        table,
+        index,
+        groupings.stream().map(JsonRequests::parseGrouping).toList(),
+        parseSelection(object));
   }
 
   private static Grouping parseGrouping(Value value) {

@@ -1,7 +1,6 @@
 package io.curie.shard.admission;
 
 import com.google.common.base.Utf8;
-import java.util.Collection;
 import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
@@ -12,6 +11,7 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

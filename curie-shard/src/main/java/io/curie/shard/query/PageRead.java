@@ -44,7 +44,8 @@ final class PageRead {
   }
 
   /**
-   * A page, which is short only at the end, at the size limit of a response, or after {@link #MAX_FILTER_ROUND_COUNT} rounds.
+   * A page, which is short only at the end, at the size limit of a response, or after {@link
+   * #MAX_FILTER_ROUND_COUNT} rounds.
    *
    * @param cursor null if no row follows
    */

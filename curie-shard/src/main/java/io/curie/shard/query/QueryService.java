@@ -1,8 +1,8 @@
 package io.curie.shard.query;
 
-import io.curie.crdt.TermGroups;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.IndexTerms;
+import io.curie.crdt.TermGroups;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.RecordData;

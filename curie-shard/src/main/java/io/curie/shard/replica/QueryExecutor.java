@@ -204,13 +204,17 @@ public final class QueryExecutor {
   }
 
   private void readConflicts(
-      ReadPage request, PageSource.Conflicts source, Replicas replicas, Consumer<ReplicaReply> callback) {
+      ReadPage request,
+      PageSource.Conflicts source,
+      Replicas replicas,
+      Consumer<ReplicaReply> callback) {
     KeyLister lister =
         (id, after, limit) -> {
           List<RecordKey> keys = records.listConflictKeys(id, source.table(), after, limit);
           return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getRecord);
         };
-    Predicate<CrdtRecord> filter = source.field() == null ? CrdtRecord::hasConflicts : new ConflictFilter(source.field());
+    Predicate<CrdtRecord> filter =
+        source.field() == null ? CrdtRecord::hasConflicts : new ConflictFilter(source.field());
     new ScanSlice(request, replicas, lister, filter, callback).readStep();
   }
 
@@ -334,10 +338,9 @@ public final class QueryExecutor {
 
     void start() {
       int maxLimit = readsRecords ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT;
- int limit = source.hasFilter() ? maxLimit : Math.min(request.limit(), maxLimit);
+      int limit = source.hasFilter() ? maxLimit : Math.min(request.limit(), maxLimit);
       IndexQuery query = indexes.createQuery(source.index(), source.where(), request.partitions());
-      IndexPage page =
-          query.startPage(source.order(), request.after(), limit);
+      IndexPage page = query.startPage(source.order(), request.after(), limit);
       runSteps(page, callback, isDelayed -> verifyHits(query, page, isDelayed));
     }
 

@@ -31,7 +31,10 @@ public final class TermRouter {
     this.siteClient = siteClient;
   }
 
-  /** Returns whether most recent filters with the same fixed fields had few matches. The directory lacks the conflicting values that are not displayed, so it cannot route their queries. */
+  /**
+   * Returns whether most recent filters with the same fixed fields had few matches. The directory
+   * lacks the conflicting values that are not displayed, so it cannot route their queries.
+   */
   public boolean isSelective(IndexDefinition index, Where where) {
     return !where.includesConflicts() && scores.getOrDefault(IndexPrefix.of(index, where), 0) > 0;
   }
@@ -40,7 +43,9 @@ public final class TermRouter {
   public void recordResult(IndexDefinition index, Where where, long matchCount) {
     IndexPrefix prefix = IndexPrefix.of(index, where);
     // A range, list or filter may match little although the fixed fields match much.
-    if (prefix.fieldCount() == 0 || prefix.fieldCount() < where.conditions().size() || !where.filter().isEmpty()) {
+    if (prefix.fieldCount() == 0
+        || prefix.fieldCount() < where.conditions().size()
+        || !where.filter().isEmpty()) {
       return;
     }
     int limit = Math.max(MIN_SELECTIVE_MATCH_COUNT, siteClient.selector().getCoverSize() / 3);

@@ -1,11 +1,11 @@
 package io.curie.shard.rpc;
 
-import io.curie.protocol.Grouping;
-import java.util.List;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Where;
 import io.curie.records.IndexDefinition;
+import java.util.List;
 
 /** What to count. */
 public record CountQuery(IndexDefinition index, Where where, List<Grouping> groupings) {

@@ -1,13 +1,13 @@
 package io.curie.shard.rpc;
 
-import io.curie.protocol.FieldPath;
-import org.jspecify.annotations.Nullable;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Where;
 import io.curie.records.HitOrder;
 import io.curie.records.IndexDefinition;
+import org.jspecify.annotations.Nullable;
 
 /** The keys that a paged read lists. Sources without an index give every hit an empty term. */
 public sealed interface PageSource {

@@ -1,0 +1,70 @@
+# Dashboard queries
+
+## Problem
+
+"Open cases of three diseases, per week" took one request per disease and a sum over every timestamp. An age outside the index meant
+downloading the records. An index on a FHIR patient's `identifier.value` became ready and stayed empty. Worst, a case that one site closed
+while another kept it open left the list of open cases without a hint.
+
+Only the chosen options were built; the others were compared by reasoning.
+
+## Conflicting values
+
+| Option | Verdict |
+| --- | --- |
+| Flagged postings for the values that are not displayed | Fastest to query. But a leaf's summary would need a third kind of count, or plain counts would decode every leaf with a conflict. Every stored index would be rebuilt, and a heal would write more postings. |
+| One marker posting per record with a conflict in an indexed field | Skips the conflicts of other fields, for the same rebuild |
+| Test the table's conflict list on the query's snapshot | Chosen. Writes and plain queries pay nothing, and the list already follows a heal's hidden versions. |
+
+The postings supply the records that match as displayed, and the list adds only what they lack: a key, or a further group. So nothing is
+counted twice, and no set of keys is held. The term directory knows only postings, so these queries bypass it.
+
+The price is about 4 µs per unresolved conflict for each page. That suits a registry that resolves its conflicts, and the new gauge shows
+one that does not. The gauge is a counter per partition, recounted from the list's keys at the start and reported by the leader.
+
+**A wrong guess.** `QueryModelTest` first took "any value" from a get, and all six seeds failed with slightly higher counts. A get
+omits a conflict nested in an object that is itself not displayed. That value is a surviving edit, so the server was right to match it,
+and the model now tracks the writes.
+
+## Lists and filters
+
+Several `in` lists become one range per combination, created on access. Their product has the limit of one list, 10,000. A skip scan would
+need no limit, and would allow a range in a leading field, but needs a second kind of cursor; `filter` covers that case.
+
+`filter` is a member of its own, so that a misspelled field in `where` stays an error and does not become a scan. It reuses the check that a
+page with records already made: a shard lists 256 candidates and tests them. The gateway ends the page after 16 such rounds. Such a page
+can be short or empty, which exposed that the command line counted the requested items toward `--limit`, not the received ones.
+
+A count token could test any field of any record through a filter, so it needs `--field` for each. Buckets get no exemption from the
+minimum group size: a grouping by day would list birth dates.
+
+## Groups
+
+A bucket depends on 11 characters, so all timestamps of a day under one prefix are summed from the leaves' summaries. The postings' flags
+tell whether a record has an earlier value, but not whether that is in the same week. So a record with several dates is read once, and
+adds its distinct groups. The pairs of one record are a new product of sizes, limited to 100,000 and 16 MiB.
+
+## Arrays of objects
+
+A syntax such as `identifier[].value` would have left nearly all stored terms valid, but the plain dotted name would still have built an
+empty index silently. So a dotted name descends, and indexes of 0.1.0 that have one are rebuilt at the first start.
+
+## Measurements
+
+Two sites of three nodes on one machine of 32 cores with a load average of about 35, over HTTP; the median of nine requests. Release 0.1.0
+wrote the 100,000 records, and its client still worked after the upgrade.
+
+| Request | ms |
+| --- | --- |
+| Count, two equalities, 16,951 matches | 3.6 |
+| Count, two lists and a range, 5,158 matches | 4.7 |
+| Count, 10,000 combinations | 41 |
+| All records by two fields, 60 groups | 4.1 |
+| All records by week and disease, 1,080 groups | 77 |
+| Lookup in an array of objects | 5.0 |
+| Page of 100 with a filter that passes 10% | 12.5 |
+| Empty page with a filter that passes nothing | 41 |
+| Count with a filter on 33,000 records | 88 |
+| Count; page of 100, with 10,000 conflicts included | 40; 44. With 160 writes/s beside them, 137 each |
+
+While a heal turned 10,000 displayed values into hidden ones, all 28 counts that included conflicts were 10,000.
