@@ -58,6 +58,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [reimporting-exports](reimporting-exports.md) | A three-way merge for edited exports, and ambiguous input |
 | | [web-console](web-console.md) | A console without a build step |
 | Testing | [fault-injection](fault-injection.md) | Delays and cuts on one machine, through a proxy |
+| | [fault-audit](fault-audit.md) | New variants of the fixed faults, and a review of the changed tests |
 | | [simulation-checker](simulation-checker.md) | Checking simulated histories, and the bugs that this found |
 | | [history-check](history-check.md) | Checking histories through the public API |
 | | [benchmark-oracle](benchmark-oracle.md) | Checking answers while benchmarking |

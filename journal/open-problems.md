@@ -1,5 +1,13 @@
 # Open problems
 
+## Resolutions and rollbacks
+
+- If two sites [resolve one conflict](safe-writes.md#discarding-values) in opposite ways, one choice wins with no new conflict. Between a map
+  and a counter, the map then also loses its counters and inner conflicts.
+- A context names no branch. After a whole site's rollback, a delete or `unset` with an earlier context can remove an unseen write that
+  reuses a dot, and so can `set` in a table without safe writes.
+- A rolled-back site accepts the tokens whose revocation it lost, until it rejoins or they are revoked there again.
+
 ## Disks and misconfigured nodes
 
 - With one replica full and lagging and another down, a new leader serves reads but never becomes ready. Writes then fail with

@@ -42,7 +42,7 @@ Rendering a record and signing its context, in three alternating runs on a busy 
 - A context appears in the URL of a delete, and `positive` is easy to test against a hash. So contexts are now encrypted.
 - A request line has 64 KiB, so a context has at most 4,096 fingerprints. Beyond that it keeps one digest per set, or nothing, and the
   observed entries that remain stand in for the rest. An input that they cannot classify gets 412, never a guess.
-- The context of a read with `fields` covers the whole record, so a blank input for an unread field erased it. A form now replaces only
+- The context of a read with `fields` covers the whole record, so a blank input for an unread field erased it. A form or `set` now replaces only
   a field that has a fingerprint.
 - `set` of a changed object still writes it whole, so that two concurrent addresses are not mixed. `form` compares members. `form`
   also leaves an unchanged field's conflict alone, which `set` resolves.
@@ -58,10 +58,10 @@ A discard that only removes is wrong: if one site keeps `x` and another keeps `y
 
 | Option | Drawback |
 | --- | --- |
-| Always write the kept value again | Undoes a concurrent removal of a set's element, and doubles a counter |
+| Always write the kept value again | Undoes a concurrent removal, and doubles a counter |
 | Store a hidden copy that appears only after opposite choices | A new kind of entry, with patient data that outlives a delete and needs pruning |
-| Rank the values; renew the kept one only if the first is discarded | Built first. If one clinic kept `positive` and another `negative`, one choice vanished with no new conflict. |
-| The same, but always renew a register or whole object (chosen) | Like any write, the kept value survives a concurrent `unset` or delete |
+| Rank the values; renew the kept one only if the first is discarded (chosen) | Of two opposite choices, the one for the hidden value wins, with no new conflict |
+| The same, but always renew a register or whole object (commit dddcee7) | Opposite choices conflicted again, but a value that a concurrent write had replaced came back. 27 of 60 simulator seeds reported that, so it was reverted. |
 
 A renewal changes a value's dot, so a stale page that discards it would have succeeded with no effect. An id therefore ends with a checksum
 of the value, and a discard gets 412 if every remaining value is named or equals a named one.

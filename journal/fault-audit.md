@@ -1,0 +1,40 @@
+# Checking the fault fixes independently
+
+## Problem
+
+A fix can pass its one reproduction and miss its kind, and a changed test can hide a fault. So a model that had written none of the fixes
+tried new variants on local clusters, working from the manual, and read the changes to existing tests and checkers since 0.1.0.
+
+## Variants
+
+| Kind | Tried | Result |
+| --- | --- | --- |
+| Stale forms | HTTP, bulk, CLI, Java, CSV, JSON Lines and the console; 34 writes without a valid context | A read with `fields` let a write erase unread fields, a stale Keep recreated a deleted record, and a mistyped discard succeeded. These are fixed. The fix for [opposite choices](safe-writes.md#discarding-values) revived removed values, and was reverted. |
+| Damaged node | Zeroed or cut log, lost directory or manifest, swapped or foreign stores and logs | Nine of nine were refilled or refused, with no wrong read |
+| Tokens | Revocation during a pause, restart or waiting feed; chains of restores; secret rotation; six counts that list values | A rotation removed the token's expiry. Fixed. |
+| Dropping a table | Concurrent write, recreation and erasure; insufficient role | `--delete-all-records` deleted everything and was then forbidden. Fixed. |
+| Rollback | Cursor, context and token from the lost branch | `set` replaced a value that reused its context's dot. Fixed; see also [what remains](open-problems.md). |
+| Large requests | Nine products of sizes, on 256 MiB | No node exited. Thousands of operations on one large record ran for over 40 s, and left other writers gaps of up to 5.9 s on an overloaded machine. |
+| Connections | 1,100 idle, abandoned, unfinished, unread or waiting | Only unread responses of 3 MB delayed another client: by 4.2 s, and by over 5 s in another run |
+| Failover | Paused site, lost majority, dead at the start | Writing resumed within 8, 21 and 5 s of the client's start |
+| Heal, salvage, full disk, endpoints, unchanged definitions, import | A restart during a heal, before a salvage and with a full disk; swapped endpoints; ambiguous cells | No fault |
+
+Two results were accepted, because they lose no data and are visible. A token that one site issues by rotation outlives another site's
+concurrent revocation of its name. An empty table that one site recreates is hidden by another site's concurrent drop.
+
+## Changed tests
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `WriteAheadLogTest` | Corrupts the last frame too, but only 5 of 8 blocks | Stricter and looser. It covers the whole segment again. |
+| The simulator's log segment | 32 to 256 KiB, after `FullDiskScenarioTest` failed | As strict: frames grew eightfold, so it holds 64 as before. The scenario fails with 8 blocks and passes with 12, 16 and 32; a real segment has 2,048. Under light load, reads lasted for all of 300 s even with 8, so a full node does not use up its segment over time. |
+| `IndexChecker`, `LookupChecker` | No exemption for `indexing`; may miss another site's last second | Looser by exactly the new query rule. Local writes, `Curie-After` and final reads stay exact. |
+| The simulator's `History` | A write on no surviving disk may be lost | Stricter: clients were paused before |
+| The simulator's rollback | Forgets contexts, and waits twice as long before the restart | Avoids a real gap, which is now an open problem |
+| `FailoverTest` | A write of unknown outcome ends at the failover | New behavior. It still must not reach the second site. |
+| `CatalogTest`, `CompatibilityTest` | A restarted node and a restored token are refused at first | The old expectations were the faults |
+| `RecordPropertyTest` | Compares with the specification without value ids | As strict: ids are new |
+| `RowReaderTest` | `04.03.2026` left the accepted dates | The old expectation was a guess |
+| `AdmissionControlTest` | Small requests pass an oversized one | New behavior, tested at its boundary |
+| `curie check`, some API scripts | Declare `require_context: false` | As strict, but the history check never uses a table with safe writes |
+| `BackgroundQueueTest`, `ReplayPacerTest`, `SnapshotPacingTest`, three of `QueryTest` | Deleted with their mechanisms | `WorkSchedulerTest`, `CatchUpRoundsTest`, `SnapshotTransferTest` and `HealQueryTest` cover the successors |
