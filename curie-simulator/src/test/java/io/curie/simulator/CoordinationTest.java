@@ -1,5 +1,7 @@
 package io.curie.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.curie.runtime.PartitionMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.ControlMessage;
@@ -123,9 +125,9 @@ final class CoordinationTest {
     assertThat(operators.get(0).getStatus("epoch").asLong() - firstEpoch).isBetween(18L, 22L);
   }
 
-  @ParameterizedTest(name = "isolatedSeconds={0}")
-  @ValueSource(ints = {0, 200})
-  void rolledBackSiteStopsMerging(int isolatedSeconds) {
+  @ParameterizedTest(name = "isolatedSeconds={0} dropsStreams={1}")
+  @CsvSource({"0, false", "200, false", "200, true"})
+  void rolledBackSiteStopsMerging(int isolatedSeconds, boolean dropsStreams) {
     startSites(4, 2, Tuning.DEFAULT);
     List<SimulatedNode> nodes = sites.cluster.getNodes(0);
     var backups = nodes.stream().map(SimulatedNode::copyDisks).toList();
@@ -140,10 +142,13 @@ final class CoordinationTest {
     sites.runSeconds(isolatedSeconds);
     operators.get(0).increment("after-rollback", "after-rollback");
     sites.heal();
+    // Without streams, the coordinators alone must find the rollback.
+    Runnable restoreStreams = sites.cluster.getNetwork().addFault(new SimulatedNetwork.LinkFault((_, _) -> dropsStreams, PartitionMessage.class, 1, 0, 0, 0));
     operators.get(0).waitUntil(site -> site.getStatus("state").equals(Value.of("rolled_back")));
     operators
         .get(1)
         .waitUntil(site -> site.getStatus("peers", 0, "link").equals(Value.of("rolled_back")));
+    restoreStreams.run();
     sites.runSeconds(5);
     assertThat(sites.scan(1)).isEqualTo(expected);
     nodes.forEach(SimulatedNode::wipe);
