@@ -1,11 +1,10 @@
 package io.curie.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.curie.runtime.PartitionMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.ControlMessage;
 import io.curie.protocol.Value;
+import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.Tuning;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -143,7 +143,13 @@ final class CoordinationTest {
     operators.get(0).increment("after-rollback", "after-rollback");
     sites.heal();
     // Without streams, the coordinators alone must find the rollback.
-    Runnable restoreStreams = sites.cluster.getNetwork().addFault(new SimulatedNetwork.LinkFault((_, _) -> dropsStreams, PartitionMessage.class, 1, 0, 0, 0));
+    Runnable restoreStreams =
+        sites
+            .cluster
+            .getNetwork()
+            .addFault(
+                new SimulatedNetwork.LinkFault(
+                    (_, _) -> dropsStreams, PartitionMessage.class, 1, 0, 0, 0));
     operators.get(0).waitUntil(site -> site.getStatus("state").equals(Value.of("rolled_back")));
     operators
         .get(1)
