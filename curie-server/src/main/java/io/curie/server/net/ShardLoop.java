@@ -27,8 +27,7 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   /** What a flush writes to, which decides whether a pause can save its packets. */
   public enum Output {
     PEER,
-    CLIENT,
-    SIBLING;
+    CLIENT;
 
     /** A client that awaits each response before its next request gains nothing from a pause. */
     boolean isPaced(int messageCount) {

@@ -30,7 +30,7 @@ final class SiblingLink {
     this.destination = destination;
     this.limit = limit;
     this.queuedBytes = queuedBytes;
-    flushTrigger = source.getLoop().createFlushTrigger(Output.SIBLING, this::flush);
+    flushTrigger = source.getLoop().getScheduler().createTrigger(this::flush);
   }
 
   void send(Message message) {

@@ -13,7 +13,7 @@ final class ShardLoopTest {
   private static final int SOCKET_COUNT = 50;
 
   @ParameterizedTest(name = "{0} with {1} messages")
-  @CsvSource({"PEER, 1, true", "CLIENT, 2, true", "CLIENT, 1, false", "SIBLING, 2, false"})
+  @CsvSource({"PEER, 1, true", "CLIENT, 2, true", "CLIENT, 1, false"})
   void pausesOnlyForOutputWhosePacketsCanMerge(
       Output output, int messageCount, boolean isPauseExpected) throws Exception {
     var pacer = new FlushPacer();
