@@ -6,7 +6,7 @@ import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
 import io.curie.control.coordinator.PeerUpdate;
-import io.curie.control.layout.LayoutMessage.FoundingProposal;
+import io.curie.control.layout.LayoutMessage.BootstrapProposal;
 import io.curie.control.layout.LayoutMessage.LayoutReply;
 import io.curie.control.layout.LayoutMessage.LayoutRequest;
 import io.curie.control.layout.LayoutMessage.LeadershipRequest;
@@ -27,7 +27,7 @@ public final class ControlMessageCodec {
       case RegisterReply.TAG -> RegisterReply.decode(reader);
       case RegisterMismatch.TAG -> RegisterMismatch.decode(reader);
       case LayoutRequest.TAG -> LayoutRequest.decode(reader);
-      case FoundingProposal.TAG -> FoundingProposal.decode(reader);
+      case BootstrapProposal.TAG -> BootstrapProposal.decode(reader);
       case LayoutReply.TAG -> LayoutReply.decode(reader);
       case LeadershipRequest.TAG -> LeadershipRequest.decode(reader);
       case Announcement.TAG -> Announcement.decode(reader);

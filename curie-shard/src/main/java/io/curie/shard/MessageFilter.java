@@ -11,7 +11,7 @@ import io.curie.runtime.Message;
 import io.curie.runtime.PartitionMessage;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.RequestMessage;
-import io.curie.shard.rpc.ShardReport;
+import io.curie.shard.rpc.VerificationReport;
 
 /**
  * Checks a message's sites, shards and partitions before any handler uses them as an index. Peers
@@ -45,7 +45,7 @@ record MessageFilter(ClusterConfig cluster, Address receiver) {
   private boolean hasValidPartitions(ReplicaReply reply) {
     return switch (reply) {
       case ReplicaReply.Route route -> route.partitions().length() <= cluster.partitionCount();
-      case ShardReport report ->
+      case VerificationReport report ->
           report.digests().stream().allMatch(digest -> isPartition(digest.partition()));
       default -> true;
     };

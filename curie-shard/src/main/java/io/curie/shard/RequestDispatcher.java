@@ -65,11 +65,11 @@ final class RequestDispatcher {
   }
 
   /** Returns whether {@link #dispatch} serves {@code request}, rather than the control plane. */
-  static boolean serves(Request.Admin request) {
+  static boolean supportsOperation(Request.Admin request) {
     return request.operation().startsWith("credential.")
         || request.operation().equals("verify")
         || request.operation().equals("table.drop")
-        || MaintenanceService.serves(request.operation());
+        || MaintenanceService.supportsOperation(request.operation());
   }
 
   /** A query or count may miss the last second's changes if it {@code allowsStaleness}. */

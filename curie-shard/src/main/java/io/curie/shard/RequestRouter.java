@@ -192,7 +192,7 @@ public final class RequestRouter {
   /** Serves {@code request}. {@code callback} runs exactly once, possibly during this call. */
   public void submit(Request request, Consumer<Response> callback) {
     Request operation = request.unwrap();
-    if (operation instanceof Request.Admin admin && !RequestDispatcher.serves(admin)) {
+    if (operation instanceof Request.Admin admin && !RequestDispatcher.supportsOperation(admin)) {
       controlHandler.accept(admin, callback); // Operators need the status most during an overload.
     } else if (!directory.hasLayout()) {
       callback.accept(NO_LAYOUT);

@@ -296,7 +296,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   }
 
   @Override
-  public boolean mayStreamWith(int actor, boolean isFlowing) {
+  public boolean mayStreamWith(int actor, boolean isStreamActive) {
     return true;
   }
 

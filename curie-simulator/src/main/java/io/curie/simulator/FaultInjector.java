@@ -114,7 +114,7 @@ final class FaultInjector {
   }
 
   /** Starts no fault that affects the availability of {@code site}, until {@link #releaseSite}. */
-  void spareSite(int site) {
+  void suspendFaults(int site) {
     sites.get(site).isSpared = true;
   }
 

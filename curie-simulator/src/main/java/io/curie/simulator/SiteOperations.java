@@ -165,7 +165,7 @@ final class SiteOperations {
   }
 
   private void retireAndRebuild(int site, Runnable startFaults) {
-    faults.spareSite(site);
+    faults.suspendFaults(site);
     startFaults.run();
     Runnable endOutage = wipe(site);
     Map<String, ?> name = Map.of("name", "site" + site);
@@ -180,7 +180,7 @@ final class SiteOperations {
   }
 
   private void restore(int site, Runnable startFaults) {
-    faults.spareSite(site);
+    faults.suspendFaults(site);
     startFaults.run();
     int source = random.nextBoolean() ? site : random.nextInt(cluster.getSiteCount());
     History.Read start = history.startRead(source, null);
@@ -200,7 +200,7 @@ final class SiteOperations {
     runForRandomTime();
     // With more sites, it would depend on the faults which of them have to rejoin.
     boolean isShort = cluster.getSiteCount() == 2 && random.nextBoolean(0.7);
-    faults.spareSite(site);
+    faults.suspendFaults(site);
     if (isShort) {
       startFaults.run();
       workload.startBurst(site);
@@ -251,7 +251,7 @@ final class SiteOperations {
     healFollower.run();
     cluster.getNodes(site).forEach(SimulatedNode::start);
     events.runFor(ADMISSION_TIME.multipliedBy(2));
-    side.forEach(faults::spareSite);
+    side.forEach(faults::suspendFaults);
     startFaults.run();
     heal.run();
     waitUntilRolledBack(site);
@@ -283,7 +283,7 @@ final class SiteOperations {
     List<Integer> lostIds = List.of(nodes.get(0).getId(), nodes.get(1).getId());
     var survivingLogs = new SurvivingLogs(site, lostIds);
     Runnable removeObserver = cluster.getNetwork().addObserver(survivingLogs);
-    faults.spareSite(site);
+    faults.suspendFaults(site);
     startFaults.run();
     Runnable heal = mayIsolate(site);
     runForRandomTime();

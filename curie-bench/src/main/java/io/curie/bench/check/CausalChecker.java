@@ -60,15 +60,15 @@ final class CausalChecker {
       JsonNode records = operation.parseResponse().path("records");
       records.forEach(record -> observe(operation, record, clock));
       for (int index = 0; index < keys.size(); index++) {
-        checkRead(Promise.MULTI_GET, operation, keys.get(index), records.path(index), clock);
+        checkRead(Guarantee.MULTI_GET, operation, keys.get(index), records.path(index), clock);
       }
     } else if (operation.isOk() && operation.isAfter()) {
       // The client returns to its home site, which need not have what it saw here.
       checkRead(
-          Promise.CURIE_AFTER, operation, operation.target(), operation.parseResponse(), clock);
+          Guarantee.CURIE_AFTER, operation, operation.target(), operation.parseResponse(), clock);
     } else if (operation.isOk()) {
       JsonNode record = operation.parseResponse();
-      checkRead(Promise.CAUSAL_ORDER, operation, operation.target(), record, clock);
+      checkRead(Guarantee.CAUSAL_ORDER, operation, operation.target(), record, clock);
       observe(operation, record, clock);
     }
   }
@@ -81,7 +81,7 @@ final class CausalChecker {
     String key = record.path("key").asText();
     Write write = getWrites(key).get(getSequence(record));
     findings.check(
-        Promise.REFUSAL,
+        Guarantee.REFUSAL,
         write != null && write.operation().mayAffect(read),
         () -> "key " + key + " shows a write that was refused or never sent",
         read);
@@ -92,7 +92,7 @@ final class CausalChecker {
   }
 
   private void checkRead(
-      Promise promise, Operation read, String key, JsonNode record, long[] clock) {
+      Guarantee promise, Operation read, String key, JsonNode record, long[] clock) {
     Write cause = getLastReadWrites(read).get(key);
     NavigableMap<Long, Write> writes = getWrites(key);
     if (!writes.isEmpty()) {

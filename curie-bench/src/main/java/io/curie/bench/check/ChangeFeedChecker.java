@@ -42,7 +42,7 @@ final class ChangeFeedChecker {
           CaseWorkload.Phase phase = CaseWorkload.Phase.ofStatus(status);
           CaseWorkload.Phase previousPhase = phasesByKey.put(key, phase);
           findings.check(
-              Promise.CHANGE_FEED,
+              Guarantee.CHANGE_FEED,
               previousPhase == null || previousPhase.compareTo(phase) <= 0,
               () -> "key " + key + " went from " + previousPhase + " back to " + phase,
               page);
@@ -53,7 +53,7 @@ final class ChangeFeedChecker {
       if (read.isFinal() && read.kind() == Call.Kind.GET) {
         JsonNode status = statusesByKey.getOrDefault(read.target(), MissingNode.getInstance());
         findings.check(
-            Promise.CHANGE_FEED,
+            Guarantee.CHANGE_FEED,
             status.equals(read.parseResponse().at("/fields/status")),
             () -> "the consumer's copy has " + CaseWorkload.Phase.ofStatus(status),
             read);

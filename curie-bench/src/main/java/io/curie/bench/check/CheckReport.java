@@ -25,7 +25,7 @@ public record CheckReport(
     List<Verdict> verdicts) {
   /** The assertions on one promise. With none, the run says nothing about it. */
   public record Verdict(
-      Promise promise, long assertionCount, long violationCount, List<Violation> examples) {}
+      Guarantee promise, long assertionCount, long violationCount, List<Violation> examples) {}
 
   /** A violation, and the operations that show it. */
   public record Violation(String message, List<JsonNode> evidence) {}

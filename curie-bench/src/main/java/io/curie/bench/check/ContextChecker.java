@@ -28,7 +28,7 @@ final class ContextChecker {
   private static void checkRead(Operation write, Operation read, Findings findings) {
     JsonNode record = read.parseResponse();
     findings.check(
-        Promise.CONTEXTS,
+        Guarantee.CONTEXTS,
         record.path("fields").equals(EXPECTED_FIELDS) && record.path("conflicts").isEmpty(),
         () -> "the record does not reflect all that the write's context had observed",
         write,

@@ -29,7 +29,7 @@ final class ConvergenceChecker {
       keys.addAll(expectedRecords.keySet());
       for (String key : keys) {
         findings.check(
-            Promise.CONVERGENCE,
+            Guarantee.CONVERGENCE,
             Objects.equals(records.get(key), expectedRecords.get(key)),
             () ->
                 "%s %s is %.2000s in %s, and %.2000s in site 0"
@@ -53,7 +53,7 @@ final class ConvergenceChecker {
               record -> record.at("/fields/status").asText().equals(term.status()));
       checkKeys(description, term.keys(), expectedKeys, findings);
       findings.check(
-          Promise.INDEX_EQUALS_SCAN,
+          Guarantee.INDEX_EQUALS_SCAN,
           term.count() == expectedKeys.size(),
           () ->
               "%s counts %d, and a scan %d"
@@ -61,7 +61,7 @@ final class ConvergenceChecker {
     }
     JsonNode report = site.replicaReport();
     findings.check(
-        Promise.CONVERGENCE,
+        Guarantee.CONVERGENCE,
         report.path("consistent").asBoolean() && report.path("unverified_partitions").isEmpty(),
         () -> "the replicas of " + name + " report " + report);
   }
@@ -83,7 +83,7 @@ final class ConvergenceChecker {
       }
     }
     findings.check(
-        Promise.INDEX_EQUALS_SCAN,
+        Guarantee.INDEX_EQUALS_SCAN,
         missingKeys.isEmpty() && extraKeys.isEmpty(),
         () -> "%s lacks %s and has in excess %s".formatted(description, missingKeys, extraKeys));
   }

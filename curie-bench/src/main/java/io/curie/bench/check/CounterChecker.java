@@ -24,7 +24,7 @@ final class CounterChecker {
                 .mapToLong(CounterChecker::getAmount)
                 .sum();
         findings.check(
-            Promise.EXACT_COUNTERS,
+            Guarantee.EXACT_COUNTERS,
             fields.path("total").asLong() == expectedTotal,
             () ->
                 "total is "

@@ -43,13 +43,13 @@ final class EditChecker {
 
   private final History history;
   private final Findings findings;
-  private final Promise lossPromise;
+  private final Guarantee lossGuarantee;
   private final Map<String, Item> items = new LinkedHashMap<>();
 
-  private EditChecker(History history, Findings findings, Promise lossPromise) {
+  private EditChecker(History history, Findings findings, Guarantee lossGuarantee) {
     this.history = history;
     this.findings = findings;
-    this.lossPromise = lossPromise;
+    this.lossGuarantee = lossGuarantee;
   }
 
   static void check(History history, Findings findings) {
@@ -57,12 +57,12 @@ final class EditChecker {
         .groupByKey(Table.INSERTS)
         .forEach(
             operations ->
-                new EditChecker(history, findings, Promise.DURABILITY).checkKey(operations));
+                new EditChecker(history, findings, Guarantee.DURABILITY).checkKey(operations));
     history
         .groupByKey(Table.MERGES)
         .forEach(
             operations ->
-                new EditChecker(history, findings, Promise.NO_LOST_EDIT).checkKey(operations));
+                new EditChecker(history, findings, Guarantee.NO_LOST_EDIT).checkKey(operations));
   }
 
   private void checkKey(List<Operation> operations) {
@@ -119,12 +119,12 @@ final class EditChecker {
       }
     }
     findings.check(
-        Promise.REFUSAL, returnedItems.isEmpty(), () -> "nobody wrote " + returnedItems, read);
+        Guarantee.REFUSAL, returnedItems.isEmpty(), () -> "nobody wrote " + returnedItems, read);
   }
 
   private void checkPresence(Item item, Operation read) {
     findings.check(
-        Promise.REFUSAL,
+        Guarantee.REFUSAL,
         item.addition.mayAffect(read),
         () -> item.name + " was refused or not yet sent",
         item.addition,
@@ -135,14 +135,14 @@ final class EditChecker {
             read);
     if (removal.isPresent()) {
       findings.check(
-          Promise.NO_RESURRECTION,
+          Guarantee.NO_RESURRECTION,
           false,
           () -> item.name + " is present after its removal",
           removal.get(),
           read);
     }
     item.sightings.merge(read.site(), read, EditChecker::selectFirstToEnd);
-    findings.countPass(lossPromise);
+    findings.countPass(lossGuarantee);
   }
 
   private void checkAbsence(Item item, Operation read) {
@@ -152,10 +152,10 @@ final class EditChecker {
           item.possibleRemovals.stream().anyMatch(write -> write.mayAffect(read));
       if (mayBeRemoved) {
         item.disappearances.merge(read.site(), read, EditChecker::selectFirstToEnd);
-        findings.countPass(Promise.NO_RESURRECTION);
+        findings.countPass(Guarantee.NO_RESURRECTION);
       } else {
         findings.check(
-            lossPromise,
+            lossGuarantee,
             false,
             () -> item.name + " is absent, but no write can have removed it",
             sighting.get(),

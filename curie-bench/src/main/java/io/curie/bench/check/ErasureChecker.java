@@ -27,7 +27,7 @@ final class ErasureChecker {
     for (Operation erasure : erasures) {
       if (erasure.precedes(operation)) {
         findings.check(
-            Promise.ERASURE,
+            Guarantee.ERASURE,
             !operation.isOk() || isAbsent,
             () -> "an erased record was read or written",
             erasure,
@@ -42,7 +42,7 @@ final class ErasureChecker {
                         write -> write.kind() == Call.Kind.UPDATE && write.precedes(operation)));
     if (appearsErased) {
       findings.check(
-          Promise.ERASURE,
+          Guarantee.ERASURE,
           erasures.stream().anyMatch(erasure -> erasure.mayAffect(operation)),
           () -> "a record is gone although no erasure can have been applied",
           operation);

@@ -35,7 +35,7 @@ final class FinalReader {
   /** Reads all sites until they agree or the timeout passes, and checks the last reads. */
   void checkConvergence(Findings findings) throws IOException, InterruptedException {
     Polling.pollUntil(CONVERGENCE_TIMEOUT, this::readAndCompare);
-    findings.check(Promise.CONVERGENCE, failure.isEmpty(), () -> failure);
+    findings.check(Guarantee.CONVERGENCE, failure.isEmpty(), () -> failure);
     ConvergenceChecker.check(snapshots, findings);
   }
 

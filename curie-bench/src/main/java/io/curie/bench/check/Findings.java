@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 final class Findings {
   private static final int MAX_EXAMPLE_COUNT = 10;
 
-  private final Map<Promise, Tally> tallies = new EnumMap<>(Promise.class);
+  private final Map<Guarantee, Tally> tallies = new EnumMap<>(Guarantee.class);
 
   private static final class Tally {
     long assertionCount;
@@ -22,7 +22,7 @@ final class Findings {
 
   /** Records a violation of {@code promise}, shown by {@code evidence}, unless it {@code holds}. */
   synchronized void check(
-      Promise promise, boolean holds, Supplier<String> message, Operation... evidence) {
+      Guarantee promise, boolean holds, Supplier<String> message, Operation... evidence) {
     Tally tally = getTally(promise);
     tally.assertionCount++;
     if (!holds && tally.violationCount++ < MAX_EXAMPLE_COUNT) {
@@ -33,13 +33,13 @@ final class Findings {
   }
 
   /** Counts an assertion that held. */
-  synchronized void countPass(Promise promise) {
+  synchronized void countPass(Guarantee promise) {
     getTally(promise).assertionCount++;
   }
 
   synchronized List<CheckReport.Verdict> listVerdicts() {
     List<CheckReport.Verdict> verdicts = new ArrayList<>();
-    for (Promise promise : Promise.values()) {
+    for (Guarantee promise : Guarantee.values()) {
       Tally tally = getTally(promise);
       verdicts.add(
           new CheckReport.Verdict(
@@ -48,7 +48,7 @@ final class Findings {
     return verdicts;
   }
 
-  private Tally getTally(Promise promise) {
+  private Tally getTally(Guarantee promise) {
     return tallies.computeIfAbsent(promise, _ -> new Tally());
   }
 }

@@ -130,7 +130,7 @@ public final class HistoryCheck {
 
     recorder.printProgress("the load has stopped; waiting for all nodes");
     findings.check(
-        Promise.RECOVERY,
+        Guarantee.RECOVERY,
         waitUntilHealthy(),
         () -> "a site is not healthy " + STARTUP_TIMEOUT + " after the load");
     defineLateIndex();
@@ -143,7 +143,7 @@ public final class HistoryCheck {
     }
     for (CheckSession session : feedSessions) {
       findings.check(
-          Promise.CHANGE_FEED,
+          Guarantee.CHANGE_FEED,
           Polling.pollUntil(FEED_TIMEOUT, () -> cases.readChanges(session)),
           () -> "the feed of site " + session.getSite() + " does not end");
     }
@@ -232,7 +232,7 @@ public final class HistoryCheck {
         faultScheduler.run(recorder.getMicros() + options.duration().toMillis() * 1000);
       }
     } catch (IOException e) {
-      findings.check(Promise.RECOVERY, false, () -> "the faults ended early: " + e.getMessage());
+      findings.check(Guarantee.RECOVERY, false, () -> "the faults ended early: " + e.getMessage());
       recorder.printProgress("the faults ended early: " + e.getMessage());
     } finally {
       isLoadStopped = true;

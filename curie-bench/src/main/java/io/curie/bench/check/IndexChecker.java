@@ -105,13 +105,13 @@ final class IndexChecker {
       JsonNode page = pages.get(index);
       page.path("keys").forEach(key -> hitCounts.merge(key.asText(), 1, Integer::sum));
       findings.check(
-          Promise.PAGING,
+          Guarantee.PAGING,
           index == pages.size() - 1 || page.path("keys").size() == request.path("limit").asInt(),
           () -> "a page other than the last is not full",
           query);
       for (JsonNode record : page.path("records")) {
         findings.check(
-            Promise.INDEX_MATCH,
+            Guarantee.INDEX_MATCH,
             record.at("/fields/status").equals(status),
             () -> "record " + record.path("key") + " does not match",
             query);
@@ -128,7 +128,7 @@ final class IndexChecker {
           pages.valueStream().flatMap(page -> Json.listTexts(page.path("keys")).stream()).toList();
       List<String> sortedKeys = keys.stream().sorted().toList();
       findings.check(
-          Promise.PAGING,
+          Guarantee.PAGING,
           keys.equals(order.equals("asc") ? sortedKeys : sortedKeys.reversed()),
           () -> "the keys are not in the order " + order,
           query);
@@ -144,7 +144,7 @@ final class IndexChecker {
       if (sighting != null && (delete == null || !delete.mayAffect(scan))) {
         int hitCount = Collections.frequency(keys, candidate.key());
         findings.check(
-            Promise.SCAN,
+            Guarantee.SCAN,
             hitCount == 1,
             () ->
                 "key %s existed throughout, and was listed %d times"
@@ -158,7 +158,7 @@ final class IndexChecker {
   private void checkHit(Operation query, KeyPhase hit) {
     Operation write = writes.get(hit);
     findings.check(
-        Promise.INDEX_MATCH,
+        Guarantee.INDEX_MATCH,
         write != null && write.mayAffect(query),
         () -> "key " + hit.key() + " has never matched",
         query);
@@ -171,7 +171,7 @@ final class IndexChecker {
       Operation sighting = site.findSightingBefore(later, query);
       if (sighting != null) {
         findings.check(
-            Promise.INDEX_MATCH,
+            Guarantee.INDEX_MATCH,
             false,
             () -> "key " + hit.key() + " no longer matched when the query started",
             sighting,
@@ -197,7 +197,7 @@ final class IndexChecker {
           && (nextWrite == null || !nextWrite.mayAffect(query))) {
         int hitCount = hitCounts.getOrDefault(candidate.key(), 0);
         findings.check(
-            Promise.PAGING,
+            Guarantee.PAGING,
             hitCount == 1,
             () ->
                 "key "
@@ -219,7 +219,7 @@ final class IndexChecker {
       Operation write = writes.get(new KeyPhase(read.target(), phase));
       if (write != null && write.isOk()) {
         findings.check(
-            phase == CaseWorkload.Phase.DELETED ? Promise.NO_RESURRECTION : Promise.DURABILITY,
+            phase == CaseWorkload.Phase.DELETED ? Guarantee.NO_RESURRECTION : Guarantee.DURABILITY,
             shownPhase.compareTo(phase) >= 0
                 && writes.containsKey(new KeyPhase(read.target(), shownPhase)),
             () -> "the final record does not reflect an acknowledged write",

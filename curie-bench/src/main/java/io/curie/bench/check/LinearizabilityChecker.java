@@ -121,7 +121,7 @@ final class LinearizabilityChecker {
   private void addRead(Operation read) {
     Group group = groupsByValue.get(getValue(read));
     findings.check(
-        Promise.LINEARIZABILITY,
+        Guarantee.LINEARIZABILITY,
         group != null
             && group.write.startMicros() <= read.endMicros()
             && read.parseResponse().path("conflicts").isEmpty(),
@@ -129,7 +129,7 @@ final class LinearizabilityChecker {
         read);
     if (group != null) {
       findings.check(
-          Promise.REFUSAL,
+          Guarantee.REFUSAL,
           group.write.outcome() != Outcome.REFUSED,
           () -> "a read returned a refused write",
           group.write,
@@ -148,7 +148,7 @@ final class LinearizabilityChecker {
       if (group.isApplied) {
         Group other = Objects.requireNonNullElse(expected.successor, group);
         findings.check(
-            Promise.LINEARIZABILITY,
+            Guarantee.LINEARIZABILITY,
             expected.successor == null,
             () -> "two compare-and-sets replaced the same value",
             other.write,
@@ -156,7 +156,7 @@ final class LinearizabilityChecker {
         expected.successor = other;
       } else if (group.write.error().equals("precondition_failed")) {
         findings.check(
-            Promise.LINEARIZABILITY,
+            Guarantee.LINEARIZABILITY,
             groupsByValue.values().stream()
                 .map(other -> other.write)
                 .anyMatch(
@@ -179,7 +179,7 @@ final class LinearizabilityChecker {
         for (Zone other : chains) {
           if (chain.mustPrecede(other) && other.mustPrecede(chain)) {
             findings.check(
-                Promise.LINEARIZABILITY,
+                Guarantee.LINEARIZABILITY,
                 false,
                 () -> "each of two values was current both before and after the other",
                 other.firstToEnd,
@@ -198,7 +198,7 @@ final class LinearizabilityChecker {
     // A compare-and-set starts after the read of its expected value, so a chain has no cycle.
     for (Group group = head.successor; group != null; group = group.successor) {
       findings.check(
-          Promise.LINEARIZABILITY,
+          Guarantee.LINEARIZABILITY,
           !group.zone.mustPrecede(chain),
           () -> "a value was current after a compare-and-set had replaced it",
           group.zone.firstToEnd,

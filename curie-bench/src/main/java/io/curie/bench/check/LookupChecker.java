@@ -113,14 +113,14 @@ final class LookupChecker {
     }
     if (!isCount) {
       findings.check(
-          Promise.INDEX_MATCH,
+          Guarantee.INDEX_MATCH,
           allowedKeys.containsAll(keys),
           () -> "only " + allowedKeys + " can have matched during the query",
           lookup);
     }
     long count = response.path("count").asLong();
     findings.check(
-        Promise.INDEX_FRESHNESS,
+        Guarantee.INDEX_FRESHNESS,
         isCount
             ? requiredKeys.size() <= count && count <= allowedKeys.size()
             : keys.containsAll(requiredKeys),

@@ -9,20 +9,20 @@ final class OutcomeChecker {
     for (Operation operation : history.operations()) {
       boolean isTransientFailure = Reply.TRANSIENT_ERRORS.contains(operation.error());
       findings.check(
-          Promise.DOCUMENTED_ERRORS,
+          Guarantee.DOCUMENTED_ERRORS,
           operation.isOk() || isTransientFailure || isExpectedRefusal(operation),
           () -> "a valid request failed with " + operation.error(),
           operation);
       if (isCovered(operation, Fault.Effect.AWAITING_SYNC, history)) {
         findings.check(
-            Promise.FIRST_SYNC,
+            Guarantee.FIRST_SYNC,
             isTransientFailure,
             () -> "a wiped site answered a request before its first sync",
             operation);
       }
       if (operation.kind().isWrite() && isCovered(operation, Fault.Effect.NO_MAJORITY, history)) {
         findings.check(
-            Promise.REFUSAL,
+            Guarantee.REFUSAL,
             !operation.isOk(),
             () -> "a site without a majority acknowledged a write",
             operation);
@@ -33,7 +33,7 @@ final class OutcomeChecker {
           && history.listFaults(Fault.Effect.MAJORITY_AT_RISK, operation.site()).stream()
               .noneMatch(fault -> fault.overlaps(operation))) {
         findings.check(
-            Promise.AVAILABILITY,
+            Guarantee.AVAILABILITY,
             !isTransientFailure,
             () -> "the Java client failed although its site had a majority",
             operation);

@@ -94,7 +94,7 @@ final class SiteFault {
       boolean isRunning = cluster.isRunning(site, node);
       long micros = recorder.getMicros();
       findings.check(
-          Promise.RECOVERY,
+          Guarantee.RECOVERY,
           isRunning,
           () ->
               "node %d of site %d exited by itself before %d s; see its log"

@@ -129,7 +129,7 @@ record SiteOperation(
             send(reader, Call.of(Call.Kind.GET, Table.BACKLOG, prefix + index))
                 .getText("/fields/count");
         findings.check(
-            Promise.EXACT_COUNTERS,
+            Guarantee.EXACT_COUNTERS,
             count.equals("4321"),
             () ->
                 "a counter of both branches of a rollback is %s in site %d, expected 4321"

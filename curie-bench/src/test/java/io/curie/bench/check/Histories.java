@@ -18,7 +18,7 @@ import java.util.List;
 final class Histories {
   private Histories() {}
 
-  static List<Promise> listViolations(Table table, String text) {
+  static List<Guarantee> listViolations(Table table, String text) {
     List<Operation> operations = new ArrayList<>();
     List<Fault> faults = new ArrayList<>();
     var staleness = new Staleness(0, 0);
@@ -42,7 +42,7 @@ final class Histories {
     return listViolations(findings);
   }
 
-  static List<Promise> listViolations(Findings findings) {
+  static List<Guarantee> listViolations(Findings findings) {
     return findings.listVerdicts().stream()
         .filter(verdict -> verdict.violationCount() > 0)
         .map(CheckReport.Verdict::promise)

@@ -27,7 +27,7 @@ public record CatchUp(
   /**
    * The transfer of what has changed since the previous pin.
    *
-   * @param number counts in step with the neighbors; the replacement of a lost pin keeps it
+   * @param number counts in step with the in-sync sites; the replacement of a lost pin keeps it
    * @param termIds per actor, the term id of the epoch in the pin's vector, if it is known
    */
   public record Round(int number, long pinId, VersionVector termIds) {}

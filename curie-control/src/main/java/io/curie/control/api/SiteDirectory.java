@@ -21,9 +21,9 @@ public interface SiteDirectory {
    * Returns whether streams may flow to and from {@code actor}. They start only while the two
    * coordinators are in contact, and so have found that neither site holds a lost branch.
    *
-   * @param isFlowing whether they have flowed without a long pause so far
+   * @param isStreamActive whether they have flowed without a long pause so far
    */
-  boolean mayStreamWith(int actor, boolean isFlowing);
+  boolean mayStreamWith(int actor, boolean isStreamActive);
 
   /** Returns the known node ids of any {@code site}. The list is never empty. */
   List<Integer> getNodeIds(int site);

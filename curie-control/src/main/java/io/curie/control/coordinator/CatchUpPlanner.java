@@ -31,7 +31,7 @@ final class CatchUpPlanner {
   private final ProgressTable progress;
   private final BackupOperations backups;
   private final List<SiteLink> links;
-  private final Neighbors neighbors;
+  private final InSyncSites inSyncSites;
   private final SourceSelector sources;
 
   private @Nullable PinRequest request;
@@ -45,13 +45,13 @@ final class CatchUpPlanner {
       HistoryExchange exchange,
       BackupOperations backups,
       List<SiteLink> links,
-      Neighbors neighbors) {
+      InSyncSites inSyncSites) {
     this.backups = backups;
     this.environment = environment;
     this.state = state;
     this.progress = progress;
     this.links = links;
-    this.neighbors = neighbors;
+    this.inSyncSites = inSyncSites;
     sources = new SourceSelector(environment, state, exchange, links);
   }
 
@@ -154,7 +154,7 @@ final class CatchUpPlanner {
   private int findRoundToPin(@Nullable CatchUp catchUp) {
     if (catchUp == null) {
       int lastRound =
-          neighbors.getRoundStatuses().values().stream()
+          inSyncSites.getRoundStatuses().values().stream()
               .filter(RoundStatus::isTransferring)
               .mapToInt(RoundStatus::stagedRound)
               .max()
@@ -196,7 +196,7 @@ final class CatchUpPlanner {
   }
 
   private Step chooseStep(CatchUp catchUp) {
-    return updateRounds(catchUp).chooseStep(neighbors.getRoundStatuses());
+    return updateRounds(catchUp).chooseStep(inSyncSites.getRoundStatuses());
   }
 
   private CatchUpRounds updateRounds(CatchUp catchUp) {

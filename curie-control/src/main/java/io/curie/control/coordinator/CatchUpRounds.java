@@ -13,7 +13,7 @@ import java.util.TreeSet;
  * so a site asks for another round until one is short. It stops earlier if the next round would be
  * nearly as large as all earlier ones, or if the rounds stop getting shorter.
  *
- * <p>Neighbors run their rounds in lockstep, and all repeat if one asks to. Their last pins are
+ * <p>InSyncSites run their rounds in lockstep, and all repeat if one asks to. Their last pins are
  * then of the same age, and they admit them within one round trip of each other.
  */
 final class CatchUpRounds {
@@ -33,13 +33,13 @@ final class CatchUpRounds {
   /** An outage may cause one such round. More show that writes outpace the transfer. */
   private static final int MAX_NONCONVERGING_ROUND_COUNT = 1;
 
-  /** A neighbor that receives no rows for this long is ignored. */
-  private static final long NEIGHBOR_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
+  /** An in-sync site that receives no rows for this long is ignored. */
+  private static final long IN_SYNC_TIMEOUT_NANOS = Duration.ofSeconds(60).toNanos();
 
-  private record NeighborProgress(long byteCount, long sinceNanos) {}
+  private record SiteProgress(long byteCount, long sinceNanos) {}
 
   private final Clock clock;
-  private final Map<Integer, NeighborProgress> progressBySite = new TreeMap<>();
+  private final Map<Integer, SiteProgress> progressBySite = new TreeMap<>();
   private final Set<Integer> awaitedSites = new TreeSet<>();
   private TransferSize size = TransferSize.NONE;
   private int round;
@@ -73,13 +73,15 @@ final class CatchUpRounds {
   }
 
   /** Returns the step that follows the current round, which must be staged. */
-  Step chooseStep(Map<Integer, RoundStatus> neighborsBySite) {
-    Map<Integer, RoundStatus> active = new TreeMap<>(neighborsBySite);
-    active.entrySet().removeIf(neighbor -> !checkProgress(neighbor.getKey(), neighbor.getValue()));
+  Step chooseStep(Map<Integer, RoundStatus> progressBySite) {
+    Map<Integer, RoundStatus> active = new TreeMap<>(progressBySite);
+    active
+        .entrySet()
+        .removeIf(inSyncSite -> !checkProgress(inSyncSite.getKey(), inSyncSite.getValue()));
     for (int site : awaitedSites) {
       if (!active.containsKey(site)
-          && !neighborsBySite.getOrDefault(site, RoundStatus.IDLE).isAdmitted()) {
-        // The pin has aged, and the neighbor that delayed it will not ask for another round.
+          && !progressBySite.getOrDefault(site, RoundStatus.IDLE).isAdmitted()) {
+        // The pin has aged, and the in-sync site that delayed it will not ask for another round.
         evaluateRound();
       }
     }
@@ -130,11 +132,11 @@ final class CatchUpRounds {
       return false;
     }
     long nowNanos = clock.getMonotonicNanos();
-    NeighborProgress progress = progressBySite.get(site);
+    SiteProgress progress = progressBySite.get(site);
     if (progress == null || status.byteCount() > progress.byteCount()) {
-      progress = new NeighborProgress(status.byteCount(), nowNanos);
+      progress = new SiteProgress(status.byteCount(), nowNanos);
       progressBySite.put(site, progress);
     }
-    return nowNanos - progress.sinceNanos() < NEIGHBOR_TIMEOUT_NANOS;
+    return nowNanos - progress.sinceNanos() < IN_SYNC_TIMEOUT_NANOS;
   }
 }

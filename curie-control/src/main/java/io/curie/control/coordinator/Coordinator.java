@@ -50,7 +50,7 @@ public final class Coordinator {
   private final ControlState state;
   private final LeadershipTerm term = new LeadershipTerm();
   private final List<SiteLink> links = new ArrayList<>();
-  private final Neighbors neighbors;
+  private final InSyncSites inSyncSites;
   private final ProgressTable progress;
   private final LoadHistory loadHistory;
   private final NodeTracker nodes;
@@ -85,7 +85,7 @@ public final class Coordinator {
         links.add(new SiteLink(environment, site));
       }
     }
-    neighbors = new Neighbors(environment.clock(), links);
+    inSyncSites = new InSyncSites(environment.clock(), links);
     var received = new ReceivedHistory();
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
     loadHistory = new LoadHistory(environment.clock(), environment.cluster().partitionCount());
@@ -93,7 +93,7 @@ public final class Coordinator {
     exchange = new HistoryExchange(environment, state, received, links);
     backups = new BackupOperations(environment, state, progress);
     catchUpPlanner =
-        new CatchUpPlanner(environment, state, progress, exchange, backups, links, neighbors);
+        new CatchUpPlanner(environment, state, progress, exchange, backups, links, inSyncSites);
 
     SiteLayout layout =
         Objects.requireNonNullElse(state.findLayout(), services.directory().getLayout());
@@ -111,7 +111,7 @@ public final class Coordinator {
             backups,
             retirements,
             links,
-            neighbors);
+            inSyncSites);
     adminHandler =
         new AdminHandler(
             environment,
@@ -189,7 +189,7 @@ public final class Coordinator {
       return;
     }
     tickCount++;
-    neighbors.updateLags(state.getEpoch());
+    inSyncSites.updateLags(state.getEpoch());
     if (catchUpPlanner.updateRequest() || peerUpdateSender.isDue()) {
       peerUpdateTrigger.run();
     }
@@ -349,7 +349,7 @@ public final class Coordinator {
     }
 
     PeerUpdate previous = link.findLiveUpdate();
-    boolean wasHeard = link.isHeard();
+    boolean wasHeard = link.isInboundLinkUp();
     boolean hadDiverged = link.hasDiverged();
     boolean hasOtherBranch =
         !exchange.listDivergedActors(update).isEmpty() || progress.hasDiverged(update.actor());

@@ -23,7 +23,7 @@ final class EpochPlanner {
   private final BackupOperations backups;
   private final Retirements retirements;
   private final List<SiteLink> links;
-  private final Neighbors neighbors;
+  private final InSyncSites inSyncSites;
   private final int termId;
 
   EpochPlanner(
@@ -36,7 +36,7 @@ final class EpochPlanner {
       BackupOperations backups,
       Retirements retirements,
       List<SiteLink> links,
-      Neighbors neighbors) {
+      InSyncSites inSyncSites) {
     this.environment = environment;
     this.state = state;
     this.progress = progress;
@@ -46,7 +46,7 @@ final class EpochPlanner {
     this.backups = backups;
     this.retirements = retirements;
     this.links = links;
-    this.neighbors = neighbors;
+    this.inSyncSites = inSyncSites;
     termId = environment.random().nextInt(1, Integer.MAX_VALUE);
   }
 
@@ -89,7 +89,7 @@ final class EpochPlanner {
       staged = staged.with(actor, 0);
     }
     return received.getClosedVector(
-        current.vector(), neighbors.limitReplay(current, staged), current.actor());
+        current.vector(), inSyncSites.limitReplay(current, staged), current.actor());
   }
 
   private List<Pin> planPins(Epoch current) {

@@ -56,7 +56,7 @@ final class FirstSync {
   private boolean isClusterNew() {
     for (SiteLink link : links) {
       PeerUpdate update = link.findLastUpdate();
-      if (update == null || !link.isHeard() || update.isOpen()) {
+      if (update == null || !link.isInboundLinkUp() || update.isOpen()) {
         return false;
       }
     }

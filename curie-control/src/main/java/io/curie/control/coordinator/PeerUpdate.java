@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence orders the updates of one epoch: the Raft term in the high half, and a count in
  *     the low half
- * @param hearsRecipient whether the sender has recently received an update from the recipient
+ * @param isInboundLinkUp whether the sender has recently received an update from the recipient
  * @param seesDivergence whether the recipient's last update had another term id for some epoch
  * @param isOpen whether the sender serves clients
  * @param vector the vector of the sender's last committed epoch
@@ -31,7 +31,7 @@ public record PeerUpdate(
     int actor,
     int coordinatorNode,
     long sequence,
-    boolean hearsRecipient,
+    boolean isInboundLinkUp,
     boolean isRolledBack,
     boolean seesDivergence,
     boolean isOpen,
@@ -137,7 +137,7 @@ public record PeerUpdate(
     writer.writeByte(TAG).writeInt(actor).writeVarInt(coordinatorNode).writeVarLong(sequence);
     vector.encode(
         writer
-            .writeBoolean(hearsRecipient)
+            .writeBoolean(isInboundLinkUp)
             .writeBoolean(isRolledBack)
             .writeBoolean(seesDivergence)
             .writeBoolean(isOpen));

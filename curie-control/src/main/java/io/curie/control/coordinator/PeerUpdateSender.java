@@ -69,7 +69,7 @@ final class PeerUpdateSender {
             .toList();
     for (SiteLink link : links) {
       int site = link.getSite();
-      PeerUpdate last = link.isHeard() ? link.findLastUpdate() : null;
+      PeerUpdate last = link.isInboundLinkUp() ? link.findLastUpdate() : null;
       int knownNodesHash = last == null ? configuredNodes.hashCode() : last.knownNodesHash();
       Pin pin = PinPlanner.findPin(epoch, site);
       var update =
@@ -77,7 +77,7 @@ final class PeerUpdateSender {
               epoch.actor(),
               environment.address().node(),
               ++sequence,
-              link.isHeard(),
+              link.isInboundLinkUp(),
               state.isRolledBack(),
               link.seesDivergence(),
               layout.isOpen(),

@@ -129,7 +129,8 @@ final class Retirements {
   Consumer<LayoutEditor> retire(AdminArguments arguments) {
     List<Integer> actors = arguments.getIds("actors");
     int site = arguments.contains("name") ? getSiteIndex(arguments) : -1;
-    if (site >= 0 && links.stream().noneMatch(link -> link.getSite() == site && !link.isHeard())) {
+    if (site >= 0
+        && links.stream().noneMatch(link -> link.getSite() == site && !link.isInboundLinkUp())) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
           "site " + arguments.getString("name") + " is running; stop it first");
@@ -176,7 +177,7 @@ final class Retirements {
   private boolean isRunning(int actor) {
     return actor == state.getEpoch().actor()
         || links.stream()
-            .filter(SiteLink::isHeard)
+            .filter(SiteLink::isInboundLinkUp)
             .map(SiteLink::findLastUpdate)
             .anyMatch(update -> update != null && update.actor() == actor);
   }

@@ -4,7 +4,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 
 /**
- * What a site tells its neighbors about the catch-up that it receives.
+ * What a site tells its in-sync sites about the catch-up that it receives.
  *
  * @param stagedRound the number of the last round that it has staged, or 0 without a catch-up
  * @param targetRound the number of the round that it intends to admit, or 0 if none is to come

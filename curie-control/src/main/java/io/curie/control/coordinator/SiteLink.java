@@ -44,11 +44,11 @@ final class SiteLink {
    * @param hasOtherTerms whether it has another term id than this site for some epoch
    */
   boolean recordUpdate(PeerUpdate update, boolean hasOtherTerms) {
-    if (lastUpdate != null && isHeard() && update.precedes(lastUpdate)) {
+    if (lastUpdate != null && isInboundLinkUp() && update.precedes(lastUpdate)) {
       return false;
     }
     boolean wasCutOff = isDisconnectedFor(CUT_DURATION);
-    boolean wasHeard = isHeard();
+    boolean wasHeard = isInboundLinkUp();
     boolean wasLive = findLiveUpdate() != null;
     lastUpdate = update;
     seesDivergence = hasOtherTerms;
@@ -78,8 +78,8 @@ final class SiteLink {
   @Nullable PeerUpdate findLiveUpdate() {
     PeerUpdate update = lastUpdate;
     return update != null
-            && isHeard()
-            && update.hearsRecipient()
+            && isInboundLinkUp()
+            && update.isInboundLinkUp()
             && !update.isRolledBack()
             && !hasDiverged()
         ? update
@@ -88,20 +88,24 @@ final class SiteLink {
 
   /** Only the site that has more of an actor can compare its terms, so it tells the other. */
   boolean seesDivergence() {
-    return isHeard() && seesDivergence;
+    return isInboundLinkUp() && seesDivergence;
   }
 
   boolean hasDiverged() {
-    return lastUpdate != null && isHeard() && (seesDivergence || lastUpdate.seesDivergence());
+    return lastUpdate != null
+        && isInboundLinkUp()
+        && (seesDivergence || lastUpdate.seesDivergence());
   }
 
-  boolean isHeard() {
+  boolean isInboundLinkUp() {
     return lastUpdate != null && getNowNanos() - lastUpdateNanos < TIMEOUT_NANOS;
   }
 
   /** Returns whether a cut ended, in one direction or in both, within {@code duration}. */
   boolean hasReturnedWithin(Duration duration) {
-    return followsCut && isHeard() && getNowNanos() - reconnectionNanos < duration.toNanos();
+    return followsCut
+        && isInboundLinkUp()
+        && getNowNanos() - reconnectionNanos < duration.toNanos();
   }
 
   boolean isConnectedFor(Duration duration) {
@@ -117,7 +121,8 @@ final class SiteLink {
    * nodeIds}.
    */
   void send(PeerUpdate update, List<Integer> nodeIds) {
-    int coordinatorNode = lastUpdate != null && isHeard() ? lastUpdate.coordinatorNode() : -1;
+    int coordinatorNode =
+        lastUpdate != null && isInboundLinkUp() ? lastUpdate.coordinatorNode() : -1;
     if (coordinatorNode >= 0) {
       environment.network().send(new Address(site, coordinatorNode, 0), update);
     }

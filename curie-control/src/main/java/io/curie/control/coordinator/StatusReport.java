@@ -180,7 +180,7 @@ final class StatusReport {
             : Math.max(0, epoch.number() - update.vector().get(epoch.actor())));
     description.put(
         "down_nodes",
-        link != null && link.isHeard() && update != null ? update.downNodeIds() : null);
+        link != null && link.isInboundLinkUp() && update != null ? update.downNodeIds() : null);
     description.put("sending_catch_up", epoch != null && PinPlanner.findPin(epoch, site) != null);
     CatchUp catchUp = epoch == null ? null : epoch.catchUp();
     description.put(
@@ -191,7 +191,7 @@ final class StatusReport {
 
   private static String getLinkState(SiteLink link) {
     PeerUpdate update = link.findLastUpdate();
-    if (update == null || !link.isHeard()) {
+    if (update == null || !link.isInboundLinkUp()) {
       return "down";
     }
     if (update.isRolledBack()) {
@@ -200,7 +200,7 @@ final class StatusReport {
     if (link.hasDiverged()) {
       return "diverged";
     }
-    return update.hearsRecipient() ? "up" : "one_way";
+    return update.isInboundLinkUp() ? "up" : "one_way";
   }
 
   private Map<String, @Nullable Object> describeCatchUp(CatchUp catchUp) {

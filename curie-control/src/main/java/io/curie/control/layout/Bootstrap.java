@@ -2,7 +2,7 @@ package io.curie.control.layout;
 
 import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.SiteLayout;
-import io.curie.control.layout.LayoutMessage.FoundingProposal;
+import io.curie.control.layout.LayoutMessage.BootstrapProposal;
 import io.curie.control.layout.LayoutMessage.LayoutReply;
 import io.curie.control.layout.LayoutMessage.LayoutRequest;
 import io.curie.crdt.Actor;
@@ -89,7 +89,7 @@ public final class Bootstrap {
     }
     if (message instanceof LayoutRequest request && isProposer() && isConfigured(source.node())) {
       recordRequest(source, request);
-    } else if (message instanceof FoundingProposal proposal && proposal.nonce() == nonce) {
+    } else if (message instanceof BootstrapProposal proposal && proposal.nonce() == nonce) {
       acceptProposal(proposal.actor());
     } else if (message instanceof LayoutReply reply && reply.nonce() == nonce) {
       finish(reply.layout());
@@ -121,14 +121,14 @@ public final class Bootstrap {
         finish(Placement.createLayout(environment.cluster(), current.actor()));
       }
     } else if (current != null && proposedNonce != null && proposedNonce == request.nonce()) {
-      environment.network().send(source, new FoundingProposal(proposedNonce, current.actor()));
+      environment.network().send(source, new BootstrapProposal(proposedNonce, current.actor()));
     } else if ((current == null || proposedNonce != null)
         && requestNonces.size() == getConfiguredShardCount()) {
       int actor = Actor.create(environment.address().site(), environment.random());
       attempt = new Attempt(actor, new LinkedHashMap<>(requestNonces));
       requestNonces.forEach(
           (shard, shardNonce) ->
-              environment.network().send(shard, new FoundingProposal(shardNonce, actor)));
+              environment.network().send(shard, new BootstrapProposal(shardNonce, actor)));
       // The next attempt waits for requests that are likely to postdate these proposals.
       requestNonces.clear();
     }

@@ -10,7 +10,7 @@ public sealed interface LayoutMessage extends ControlMessage {
   /**
    * Sent by a shard that has no layout.
    *
-   * @param nonce changes when the shard restarts or accepts a {@link FoundingProposal}
+   * @param nonce changes when the shard restarts or accepts a {@link BootstrapProposal}
    * @param preparedActor the actor of the last proposal that it durably accepted, or -1
    */
   record LayoutRequest(long nonce, int preparedActor) implements LayoutMessage {
@@ -27,7 +27,7 @@ public sealed interface LayoutMessage extends ControlMessage {
   }
 
   /** Invites the shard that sent {@code nonce} to found the incarnation {@code actor}. */
-  record FoundingProposal(long nonce, int actor) implements LayoutMessage {
+  record BootstrapProposal(long nonce, int actor) implements LayoutMessage {
     public static final int TAG = 4;
 
     @Override
@@ -35,8 +35,8 @@ public sealed interface LayoutMessage extends ControlMessage {
       writer.writeByte(TAG).writeLong(nonce).writeInt(actor);
     }
 
-    public static FoundingProposal decode(ByteReader reader) {
-      return new FoundingProposal(reader.readLong(), reader.readInt());
+    public static BootstrapProposal decode(ByteReader reader) {
+      return new BootstrapProposal(reader.readLong(), reader.readInt());
     }
   }
 

@@ -71,9 +71,9 @@ public final class LocalDirectory implements SiteDirectory {
   }
 
   @Override
-  public boolean mayStreamWith(int actor, boolean isFlowing) {
+  public boolean mayStreamWith(int actor, boolean isStreamActive) {
     int site = Actor.getSite(actor);
-    return (isFlowing ? !divergedSites.contains(site) : connectedSites.contains(site))
+    return (isStreamActive ? !divergedSites.contains(site) : connectedSites.contains(site))
         && !getLayout().endedActors().isFenced(actor);
   }
 

@@ -141,7 +141,7 @@ public final class StagedRows implements StagedRowsView {
    * Starts to receive {@code pinId} of the catch-up {@code id}, or nothing if they are 0, and
    * aborts any other catch-up.
    */
-  public void expect(long id, long pinId) {
+  public void startTransfer(long id, long pinId) {
     if (id != catchUpId) {
       if (isAdmitted) {
         throw new IllegalStateException("catchUpId=" + catchUpId + " ended before it was applied");

@@ -94,7 +94,7 @@ public final class Purger {
   }
 
   private void startPurge() {
-    boolean isSettled = checkSettled();
+    boolean isSettled = pollMoveQuiescence();
     List<Integer> partitions = queue.startBatch(partition -> isReady(partition, isSettled));
     if (partitions.isEmpty()) {
       start();
@@ -127,7 +127,7 @@ public final class Purger {
   }
 
   /** A purge rewrites all of the shard's indexes, so one should serve a whole series of moves. */
-  private boolean checkSettled() {
+  private boolean pollMoveQuiescence() {
     long nowNanos = getNowNanos();
     if (directory.hasLayout() && !directory.getLayout().moves().isEmpty()) {
       lastMoveNanos = nowNanos;

@@ -414,7 +414,7 @@ public final class PartitionState implements PartitionView {
         // Rows of format version 1 are never joined, so they may name an erased key.
         listener.onErasedData();
       }
-      rows.expect(id, listed == null ? 0 : listed.pinId());
+      rows.startTransfer(id, listed == null ? 0 : listed.pinId());
     }
     newPins.stream().filter(pin -> pin.epoch() >= admittedEpoch).forEach(this::advanceToPin);
     startAdmission(next.vector());

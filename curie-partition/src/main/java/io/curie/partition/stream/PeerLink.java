@@ -46,7 +46,7 @@ public final class PeerLink {
   /** Sends {@code message} to the site's leader, or to one of its nodes if that is unknown. */
   public void send(PartitionMessage message) {
     Address destination;
-    if (status != null && isHeard()) {
+    if (status != null && isInboundLinkUp()) {
       destination = status.sender();
     } else {
       List<Integer> nodeIds = directory.getNodeIds(site);
@@ -63,7 +63,8 @@ public final class PeerLink {
 
   /** Returns whether the sender does not know this leader yet, so that it needs a prompt reply. */
   boolean recordStatus(Status newStatus) {
-    boolean isNew = !isHeard() || status == null || !status.sender().equals(newStatus.sender());
+    boolean isNew =
+        !isInboundLinkUp() || status == null || !status.sender().equals(newStatus.sender());
     status = newStatus;
     lastHeardNanos = environment.clock().getMonotonicNanos();
     return isNew;
@@ -75,21 +76,21 @@ public final class PeerLink {
     }
   }
 
-  boolean isHeard() {
+  boolean isInboundLinkUp() {
     return status != null && getSilenceNanos() < LINK_TIMEOUT_NANOS;
   }
 
   /** Returns whether messages pass in both directions. */
   boolean isUsable() {
-    return status != null && status.isHearing() && isHeard();
+    return status != null && status.isInboundLinkUp() && isInboundLinkUp();
   }
 
   boolean isRetired() {
-    return !isHeard() && directory.getLayout().isRetired(site);
+    return !isInboundLinkUp() && directory.getLayout().isRetired(site);
   }
 
   /** Returns whether {@code actor} sent the last status, and the site is not cut off. */
-  boolean isFlowing(int actor) {
+  boolean isStreamActive(int actor) {
     return status != null && status.actor() == actor && !isDisconnected();
   }
 

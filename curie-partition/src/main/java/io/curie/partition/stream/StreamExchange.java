@@ -77,7 +77,7 @@ public final class StreamExchange {
       case Status status -> {
         if (verifier.verifyStatus(status)
             && directory.mayStreamWith(
-                status.actor(), getLink(status.sender().site()).isFlowing(status.actor()))) {
+                status.actor(), getLink(status.sender().site()).isStreamActive(status.actor()))) {
           receiveStatus(status);
         }
       }
@@ -234,7 +234,7 @@ public final class StreamExchange {
             environment.address(),
             0,
             localActor,
-            link.isHeard(),
+            link.isInboundLinkUp(),
             isRestartAcknowledged(),
             deltas.getAppliedSequences(),
             receivedSequences,

@@ -43,7 +43,7 @@ public sealed interface StreamMessage extends PartitionMessage {
    * A leader's heartbeat, acknowledgment and subscription. A node that does not lead the partition
    * forwards it, which is how leaders in different sites find each other.
    *
-   * @param isHearing whether the sender has recently heard from the destination's site
+   * @param isInboundLinkUp whether the sender has recently heard from the destination's site
    * @param isRestartAcknowledged see {@link StreamExchange#isRestartAcknowledged}
    * @param sealedEpochs per actor, the last epoch whose deltas the sender holds completely
    * @param subscriptions for each actor whose deltas the destination shall send, a generation. A
@@ -54,7 +54,7 @@ public sealed interface StreamMessage extends PartitionMessage {
       Address sender,
       int hopCount,
       int actor,
-      boolean isHearing,
+      boolean isInboundLinkUp,
       boolean isRestartAcknowledged,
       VersionVector appliedSequences,
       VersionVector receivedSequences,
@@ -72,7 +72,7 @@ public sealed interface StreamMessage extends PartitionMessage {
           sender,
           hopCount + 1,
           actor,
-          isHearing,
+          isInboundLinkUp,
           isRestartAcknowledged,
           appliedSequences,
           receivedSequences,
@@ -88,7 +88,7 @@ public sealed interface StreamMessage extends PartitionMessage {
       writer
           .writeVarInt(hopCount)
           .writeInt(actor)
-          .writeBoolean(isHearing)
+          .writeBoolean(isInboundLinkUp)
           .writeBoolean(isRestartAcknowledged);
       appliedSequences.encode(writer);
       receivedSequences.encode(writer);

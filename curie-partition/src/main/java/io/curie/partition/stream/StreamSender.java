@@ -74,7 +74,7 @@ final class StreamSender {
 
   /** Sends each subscription its next deltas, if {@code sealedEpochs} is news to the receiver. */
   void sendBatches(VersionVector sealedEpochs) {
-    if (link.isHeard()) {
+    if (link.isInboundLinkUp()) {
       subscriptions.forEach(
           (actor, subscription) -> sendBatches(actor, subscription, sealedEpochs.get(actor)));
     }

@@ -2,7 +2,6 @@ package io.curie.server.peer;
 
 import io.curie.runtime.Message;
 import io.curie.runtime.memory.MemoryLimit;
-import io.curie.server.net.ShardLoop.Output;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

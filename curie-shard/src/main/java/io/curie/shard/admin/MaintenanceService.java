@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 public record MaintenanceService(SiteClient siteClient, SiteDirectory directory) {
   private static final Duration PURGE_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
-  public static boolean serves(String operation) {
+  public static boolean supportsOperation(String operation) {
     return operation.equals("backup.read")
         || operation.equals("backup.write")
         || operation.startsWith("salvage.")

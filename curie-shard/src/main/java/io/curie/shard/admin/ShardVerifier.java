@@ -13,9 +13,9 @@ import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.replica.ReadBatcher;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
-import io.curie.shard.rpc.ShardReport;
-import io.curie.shard.rpc.ShardReport.IndexMismatch;
-import io.curie.shard.rpc.ShardReport.ReplicaDigest;
+import io.curie.shard.rpc.VerificationReport;
+import io.curie.shard.rpc.VerificationReport.IndexMismatch;
+import io.curie.shard.rpc.VerificationReport.ReplicaDigest;
 import io.curie.storage.Store;
 import io.curie.storage.StoreSnapshot;
 import java.util.ArrayDeque;
@@ -64,7 +64,7 @@ public final class ShardVerifier {
 
   private void start(
       BitSet partitions, ReadBatcher.Replicas replicas, Consumer<ReplicaReply> callback) {
-    var report = new ShardReport(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    var report = new VerificationReport(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     StoreSnapshot snapshot = store.openSnapshot();
     for (int partition : partitions.stream().toArray()) {
       Partition replica = replicas.get(partition);

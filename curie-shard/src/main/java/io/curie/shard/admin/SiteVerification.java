@@ -7,10 +7,10 @@ import io.curie.protocol.Value;
 import io.curie.runtime.Address;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
-import io.curie.shard.rpc.ShardReport;
-import io.curie.shard.rpc.ShardReport.IndexMismatch;
-import io.curie.shard.rpc.ShardReport.ReplicaDigest;
 import io.curie.shard.rpc.SiteClient;
+import io.curie.shard.rpc.VerificationReport;
+import io.curie.shard.rpc.VerificationReport.IndexMismatch;
+import io.curie.shard.rpc.VerificationReport.ReplicaDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,7 +47,7 @@ public final class SiteVerification {
     Set<Object> buildingIndexes = new LinkedHashSet<>();
     replies.forEach(
         (shard, reply) -> {
-          if (reply instanceof ShardReport report) {
+          if (reply instanceof VerificationReport report) {
             report.digests().forEach(each -> digestsByPartition.get(each.partition()).add(each));
             report.mismatches().forEach(each -> indexMismatches.add(describe(shard, each)));
             report

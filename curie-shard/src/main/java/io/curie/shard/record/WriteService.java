@@ -40,11 +40,11 @@ public final class WriteService {
       Catalog.Table table,
       Request.RecordWrite request,
       Consumer<? super Response.WriteResult> callback) {
-    writeOperation(table, request, identify(request, 1), 0, callback);
+    writeOperation(table, request, assignWriteIds(request, 1), 0, callback);
   }
 
   public void writeBulk(Catalog.Table table, Request.Bulk bulk, Consumer<Response> callback) {
-    WriteIds ids = identify(bulk, bulk.operations().size());
+    WriteIds ids = assignWriteIds(bulk, bulk.operations().size());
     BulkWrite.OperationWriter writer =
         (index, onResult) ->
             writeOperation(table, bulk.operations().get(index), ids, index, onResult);
@@ -71,7 +71,7 @@ public final class WriteService {
   }
 
   /** A request without a key gets one here, because this service retries it too. */
-  private WriteIds identify(Request.Write request, int operationCount) {
+  private WriteIds assignWriteIds(Request.Write request, int operationCount) {
     return switch (request.idempotencyKey()) {
       case IdempotencyKey.Named named -> {
         long bodyDigest = new ByteReader(request.computeDigest()).readLong();

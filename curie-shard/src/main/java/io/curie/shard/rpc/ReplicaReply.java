@@ -68,7 +68,7 @@ public interface ReplicaReply {
               reader.readLong());
       case 13 -> new Definitions(reader.readNullable(Value::decode));
       case 14 -> new CatalogSynced(reader.readList(IndexDefinition::decode));
-      case 15 -> ShardReport.decode(reader);
+      case 15 -> VerificationReport.decode(reader);
       case 16 ->
           new SiteCounts(
               Counts.decodeFields(reader),

@@ -238,7 +238,7 @@ public sealed interface ReplicaRequest {
     }
   }
 
-  /** Checks the shard's replicas of {@code partitions}; {@link ShardReport}. */
+  /** Checks the shard's replicas of {@code partitions}; {@link VerificationReport}. */
   record VerifyShard(BitSet partitions) implements ReplicaRequest {
     @Override
     public void encode(ByteWriter writer) {

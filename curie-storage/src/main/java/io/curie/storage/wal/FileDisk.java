@@ -44,11 +44,11 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   // Confined to the writer thread, after the start.
   private final EndMarkFiles endMarkFiles;
-  private final SegmentWriter frameWriter = new SegmentWriter();
+  private final LogSegmentWriter frameWriter = new LogSegmentWriter();
   private String openName = "";
 
   // Confined to the allocator thread.
-  private final SegmentWriter zeroWriter = new SegmentWriter();
+  private final LogSegmentWriter zeroWriter = new LogSegmentWriter();
   private boolean hasAllocationFailed;
 
   /**

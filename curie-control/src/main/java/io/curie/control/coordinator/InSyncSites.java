@@ -15,14 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sites that admit this site's epochs promptly, as those on its side of a split do. A local
- * write depends on all that this site has admitted, so it is invisible to a neighbor that has
- * admitted less. Hence a site that heals must not run ahead of its neighbors.
+ * write depends on all that this site has admitted, so it is invisible to an in-sync site that has
+ * admitted less. Hence a site that heals must not run ahead of its in-sync sites.
  */
-final class Neighbors {
-  /** A site becomes a neighbor below this lag. */
+final class InSyncSites {
+  /** A site becomes an in-sync site below this lag. */
   private static final long PROMPT_LAG_NANOS = Duration.ofMillis(2500).toNanos();
 
-  /** Beyond this lag a site ceases to be a neighbor, so a stalled one delays nobody for longer. */
+  /**
+   * Beyond this lag a site ceases to be an in-sync site, so a stalled one delays nobody for longer.
+   */
   private static final long MAX_LAG_NANOS = Duration.ofSeconds(15).toNanos();
 
   /** An actor with more epochs than this left to admit starts to be replayed; 5 s of writes. */
@@ -39,7 +41,7 @@ final class Neighbors {
     long awaitedEpoch;
     long awaitedSinceNanos;
     long lastLagNanos = MAX_LAG_NANOS;
-    boolean isNeighbor;
+    boolean isInSync;
 
     LagMeter(SiteLink link) {
       this.link = link;
@@ -53,7 +55,7 @@ final class Neighbors {
         awaitedEpoch = epoch.number();
         awaitedSinceNanos = clock.getMonotonicNanos();
       }
-      isNeighbor = getLagNanos() < (isNeighbor ? MAX_LAG_NANOS : PROMPT_LAG_NANOS);
+      isInSync = getLagNanos() < (isInSync ? MAX_LAG_NANOS : PROMPT_LAG_NANOS);
     }
 
     long getLagNanos() {
@@ -64,8 +66,8 @@ final class Neighbors {
       return clock.getMonotonicNanos() - awaitedSinceNanos;
     }
 
-    @Nullable PeerUpdate findNeighborUpdate() {
-      return isNeighbor ? link.findLiveUpdate() : null;
+    @Nullable PeerUpdate findInSyncSiteUpdate() {
+      return isInSync ? link.findLiveUpdate() : null;
     }
   }
 
@@ -73,7 +75,7 @@ final class Neighbors {
   private final List<LagMeter> meters;
   private final Set<Integer> replayedActors = new HashSet<>();
 
-  Neighbors(Clock clock, List<SiteLink> links) {
+  InSyncSites(Clock clock, List<SiteLink> links) {
     this.clock = clock;
     meters = links.stream().map(LagMeter::new).toList();
   }
@@ -83,16 +85,16 @@ final class Neighbors {
     meters.forEach(meter -> meter.update(epoch));
   }
 
-  /** Returns whether a neighbor has yet to admit a catch-up of its own. */
+  /** Returns whether an in-sync site has yet to admit a catch-up of its own. */
   boolean isAnyTransferring() {
     return getRoundStatuses().values().stream().anyMatch(RoundStatus::isTransferring);
   }
 
-  /** Returns the state of each neighbor's catch-up, by site index. */
+  /** Returns the state of each in-sync site's catch-up, by site index. */
   Map<Integer, RoundStatus> getRoundStatuses() {
     Map<Integer, RoundStatus> statusesBySite = new TreeMap<>();
     for (LagMeter meter : meters) {
-      PeerUpdate update = meter.findNeighborUpdate();
+      PeerUpdate update = meter.findInSyncSiteUpdate();
       if (update != null) {
         statusesBySite.put(meter.link.getSite(), update.catchUp().rounds());
       }
@@ -101,12 +103,12 @@ final class Neighbors {
   }
 
   /**
-   * Lowers {@code staged}, for the actors that are being replayed, to what each neighbor can admit
-   * at once. The streams of all other actors are not delayed.
+   * Lowers {@code staged}, for the actors that are being replayed, to what each in-sync site can
+   * admit at once. The streams of all other actors are not delayed.
    *
-   * <p>Before a catch-up, any site that is not being replayed itself counts as a neighbor. Messages
-   * that were queued at the cut may bring this site a few more epochs than that site can get, whose
-   * streams now continue only beyond the gap.
+   * <p>Before a catch-up, any site that is not being replayed itself counts as an in-sync site.
+   * Messages that were queued at the cut may bring this site a few more epochs than that site can
+   * get, whose streams now continue only beyond the gap.
    */
   VersionVector limitReplay(Epoch epoch, VersionVector staged) {
     VersionVector admitted = epoch.vector();
@@ -117,7 +119,7 @@ final class Neighbors {
     for (LagMeter meter : meters) {
       PeerUpdate peer = meter.link.findLiveUpdate();
       if (peer != null
-          && (meter.isNeighbor || (precedesCatchUp && !checkReplay(peer.actor(), admitted)))) {
+          && (meter.isInSync || (precedesCatchUp && !checkReplay(peer.actor(), admitted)))) {
         VersionVector admissible = peer.vector().max(peer.catchUp().stagedEpochs());
         for (int index = 0; index < staged.size(); index++) {
           int actor = staged.getActor(index);
@@ -131,10 +133,10 @@ final class Neighbors {
   }
 
   private boolean isAnyLinkSettling() {
-    return meters.stream().anyMatch(meter -> isSettling(meter.link));
+    return meters.stream().anyMatch(meter -> isInReconnectGracePeriod(meter.link));
   }
 
-  private static boolean isSettling(SiteLink link) {
+  private static boolean isInReconnectGracePeriod(SiteLink link) {
     return link.hasReturnedWithin(SETTLING_TIME);
   }
 
@@ -142,7 +144,7 @@ final class Neighbors {
   private boolean checkReplay(int actor, VersionVector admitted) {
     long newestEpoch = 0;
     for (LagMeter meter : meters) {
-      if (meter.link.getSite() == Actor.getSite(actor) && isSettling(meter.link)) {
+      if (meter.link.getSite() == Actor.getSite(actor) && isInReconnectGracePeriod(meter.link)) {
         // The first updates may have been queued since the cut, and so hide the lag.
         return true;
       }

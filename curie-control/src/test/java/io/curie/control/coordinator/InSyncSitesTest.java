@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** The local site replays {@link #REPLAYED}, of which its peer has admitted 100 epochs. */
-final class NeighborsTest implements Clock {
+final class InSyncSitesTest implements Clock {
   private static final int LOCAL = Actor.create(0, new SplittableRandom(1));
   private static final int REPLAYED = Actor.create(2, new SplittableRandom(1));
   private static final int CURRENT = Actor.create(1, new SplittableRandom(1));
@@ -28,31 +28,31 @@ final class NeighborsTest implements Clock {
       new Environment(null, null, null, this, null, new SplittableRandom(1), null);
   private final SiteLink peer = new SiteLink(environment, 1);
   private final SiteLink origin = new SiteLink(environment, 2);
-  private final Neighbors neighbors = new Neighbors(this, List.of(peer, origin));
+  private final InSyncSites inSyncSites = new InSyncSites(this, List.of(peer, origin));
 
   @Test
-  void neighborLimitsTheReplayToWhatItHasStaged() {
+  void inSyncSiteLimitsTheReplayToWhatItHasStaged() {
     stagedByPeer = createVector(0, 202, 500);
     runSeconds(10, true);
 
-    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 202, 504));
+    assertThat(inSyncSites.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 202, 504));
   }
 
   @Test
-  void promptNeighborDoesNotLimitTheReplay() {
+  void promptInSyncSiteDoesNotLimitTheReplay() {
     stagedByPeer = STAGED;
     runSeconds(10, true);
 
-    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(STAGED);
+    assertThat(inSyncSites.limitReplay(createEpoch(), STAGED)).isEqualTo(STAGED);
   }
 
   @Test
-  void transferringNeighborLimitsTheReplay() {
+  void transferringInSyncSiteLimitsTheReplay() {
     isTransferring = true;
     runSeconds(10, true);
 
-    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
-    assertThat(neighbors.isAnyTransferring()).isTrue();
+    assertThat(inSyncSites.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
+    assertThat(inSyncSites.isAnyTransferring()).isTrue();
   }
 
   @Test
@@ -61,7 +61,7 @@ final class NeighborsTest implements Clock {
     loseOrigin();
     runSeconds(2, true);
 
-    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
+    assertThat(inSyncSites.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
   }
 
   @Test
@@ -70,25 +70,25 @@ final class NeighborsTest implements Clock {
     loseOrigin();
     origin.recordUpdate(createUpdate(createVector(0, 204, 504)), false);
 
-    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
+    assertThat(inSyncSites.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
   }
 
   @Test
-  void laggingNeighborLimitsOnlyTheReplayedActor() {
+  void laggingInSyncSiteLimitsOnlyTheReplayedActor() {
     runSeconds(3, true);
     runSeconds(4, false);
 
-    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
+    assertThat(inSyncSites.limitReplay(createEpoch(), STAGED)).isEqualTo(createVector(0, 100, 504));
   }
 
   @Test
-  void stalledSiteCeasesToBeANeighbor() {
+  void stalledSiteCeasesToBeInSync() {
     isTransferring = true;
     runSeconds(3, true);
     runSeconds(16, false);
 
-    assertThat(neighbors.limitReplay(createEpoch(), STAGED)).isEqualTo(STAGED);
-    assertThat(neighbors.isAnyTransferring()).isFalse();
+    assertThat(inSyncSites.limitReplay(createEpoch(), STAGED)).isEqualTo(STAGED);
+    assertThat(inSyncSites.isAnyTransferring()).isFalse();
   }
 
   @Override
@@ -107,7 +107,7 @@ final class NeighborsTest implements Clock {
       peer.recordUpdate(createUpdate(createVector(peerAdmits ? epochNumber : 0, 100, 500)), false);
       origin.recordUpdate(createUpdate(createVector(0, 5000, 504)), false);
       epochNumber++;
-      neighbors.updateLags(createEpoch());
+      inSyncSites.updateLags(createEpoch());
     }
   }
 

@@ -8,7 +8,7 @@ import io.curie.records.IndexDefinition;
 import java.util.List;
 
 /** What one shard found when it checked its replicas. */
-public record ShardReport(
+public record VerificationReport(
     List<ReplicaDigest> digests,
     List<IndexMismatch> mismatches,
     List<IndexDefinition> buildingIndexes)
@@ -53,8 +53,8 @@ public record ShardReport(
         .writeList(buildingIndexes, IndexDefinition::encode);
   }
 
-  static ShardReport decode(ByteReader reader) {
-    return new ShardReport(
+  static VerificationReport decode(ByteReader reader) {
+    return new VerificationReport(
         reader.readList(ReplicaDigest::decode),
         reader.readList(IndexMismatch::decode),
         reader.readList(IndexDefinition::decode));

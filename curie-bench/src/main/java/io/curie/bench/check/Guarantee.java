@@ -1,7 +1,7 @@
 package io.curie.bench.check;
 
 /** A guarantee that a history can violate. */
-public enum Promise {
+public enum Guarantee {
   /** An acknowledged write is in every later read of its site, and finally in every site. */
   DURABILITY,
   /** A site without a majority acknowledges no write, and a refused write never appears. */
