@@ -37,8 +37,9 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [write-back-store](write-back-store.md) | A write buffer and checkpoints in front of RocksDB |
 | | [delta-chains](delta-chains.md) | Deltas behind the record, against blind appends, separate large values and RocksDB's settings |
 | | [paced-writes](paced-writes.md) | Flushes and compactions at the rate that just keeps up |
-| | [heap-and-collector](heap-and-collector.md) | Keeping long-lived data away from the garbage collector |
-| | [reads-from-disk](reads-from-disk.md) | Announcing reads a round trip early when the data exceeds the memory |
+| | [heap-and-collector](heap-and-collector.md) | Slabs, the collector, huge pages and inlining |
+| | [reads-from-disk](reads-from-disk.md) | Loading rows on other threads when the data exceeds the memory |
+| | [apply-cost](apply-cost.md) | Where the time of an applied write and a rendered read goes, and what did not reduce it |
 | | [memory-bounds](memory-bounds.md) | Bounding the memory of a shard, and the size of an update |
 | | [products-of-sizes](products-of-sizes.md) | Small requests that expanded, one memory budget, and overload |
 | | [purging-erased-data](purging-erased-data.md) | Removing erased bytes from every file |

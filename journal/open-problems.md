@@ -26,8 +26,6 @@
 
 - A row [costs](prepared-records.md#measurements) 183 to 235 µs of CPU and 2.2 to 3.3 KB of disk writes per replica on an overloaded
   machine. The targets are 50 µs and 2 KB.
-- Staging only announces its records when its entry is appended. It can still wait for the disk on the shard's thread, as can the
-  rewrite of a posting block.
 - A purge waits until its partition's catch-up is written back.
 
 ## Dashboard queries

@@ -19,6 +19,29 @@ of that is context switches, which are dear on virtual machines. Throughput rose
 minutes. Two attempts to alternate the builds on one data set failed. In the first, the memory limit left no page cache, because a node takes
 about 1 GB beyond its heap and block cache; nodes stalled for 50 s, and the kernel killed one. In the second, that node was still being refilled.
 
+## Loads that call back
+
+The hint had two faults. A request that came before its block still stopped the whole shard, and every row was read twice. `Store.load`
+now calls back, a read starts its barrier after that, and a group skips its turn while its next entry is loading.
+
+The staleness that had ruled this out disappears one level lower. `LoadedValues` keeps what *RocksDB* held, below the write buffers. A
+write goes to a buffer and overrides that value as it would override RocksDB's. Only the end of a checkpoint removes a buffer, so one
+counter invalidates all loaded values and loads in progress. Filling the record cache instead would have needed an invalidation in
+every write path, those of hidden versions included. The simulator needed no new event: in 30% of its seeds, loads are disk operations.
+
+One site of three nodes with 512 MiB of heap, 32 MiB of block cache, 300,000 records and uniform keys, at 4,000 operations/s for 40 s. The data
+files were dropped from the page cache every second. Both builds ran once, at the same time, on a busy machine.
+
+| p50; p99; p99.9, ms | Hint | Load |
+| --- | --- | --- |
+| Write | 6.9; 29.8; 60 | 5.6; 22.3; 39 |
+| Read | 3.7; 20.9; 53 | 3.4; 16.9; 32 |
+| Page | 4.9; 27.2; 74 | 3.6; 18.4; 38 |
+| Count | 5.0; 29.3; 64 | 3.6; 18.0; 35 |
+| CPU per operation, µs | 688 | 680 |
+
+Pages and counts gain most, since they had waited for other requests' records. The run with data at four times the memory was not repeated.
+
 ## When to prefetch
 
 A hand-off costs more than a cached read, so it must be off for cached data.
@@ -26,7 +49,7 @@ A hand-off costs more than a cached read, so it must be off for cached data.
 | Signal | Result |
 | --- | --- |
 | An eighth of the reads take over 60 µs | Wrong. The duration includes preemption, so a saturated node with cached data switched it on, lost 18% of its CPU, and stayed saturated. |
-| **A quarter of the sampled reads change `read_bytes` in `/proc/thread-self/io`** | Kept. One read in 32 is sampled. The quarter is an estimate of the break-even point, not a measured one. |
+| **A quarter of the sampled reads raise the thread's count of disk reads** | Kept. One read in 32 is sampled, with `getrusage`; reading `/proc/thread-self/io` [cost 9% of a load](apply-cost.md). The quarter is an estimate of the break-even point, not a measured one. |
 
 ## The periodic flush of indexes
 
@@ -36,8 +59,8 @@ has its own pass, so it now rewrites 80 blocks a second. All block rewrites toge
 
 ## What is left
 
-The gap to 8,000 operations/s per core is not the disk: with cached data, similar machines needed 226 µs per operation against 276 here. Scans, index builds and
-block rewrites still read on the shard's thread.
+The gap to 8,000 operations/s per core is not the disk: with cached data, similar machines needed 226 µs per operation against 276 here. Scans and a query's
+inner blocks still read on the shard's thread.
 
 The first set-up tried to shrink the machines' memory by filling a tmpfs. The nodes' processes did not survive that, so the limit is a control group.
 Cassandra first loaded 4,200 records/s. Skipping its commit log and batching the lookup rows gave 11,477/s.

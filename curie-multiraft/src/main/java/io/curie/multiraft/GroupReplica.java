@@ -2,6 +2,7 @@ package io.curie.multiraft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.curie.multiraft.ShardState.StoredReplica;
 import io.curie.raft.Entry;
 import io.curie.raft.Leader;
@@ -19,6 +20,7 @@ import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -49,6 +51,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   private final LongSupplier shardUnappliedBytes;
   private final Consumer<GroupReplica<?>> changeListener;
   private final Deque<Proposal<R>> proposals = new ArrayDeque<>();
+  private final Set<Entry> loadingEntries = Sets.newIdentityHashSet();
   private final Clock clock;
   private final BackgroundCredit<R> credit = new BackgroundCredit<>();
   private final CreditGrantor grantor;
@@ -110,7 +113,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   /** Applies one committed entry, or a part of a large one, and continues while {@code hasTime}. */
   void applyEntries(BooleanSupplier hasTime) {
-    while (hasUnappliedEntries()) {
+    while (canApplyEntry()) {
       long startNanos = clock.getMonotonicNanos();
       WorkClass workClass = unfinishedClass;
       if (workClass == null || mayNextEntryOvertake()) {
@@ -130,8 +133,11 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     }
   }
 
+  /** An entry that waits for the disk does not count, so that other groups do not wait too. */
   private boolean hasNextEntry() {
-    return stored.appliedIndex < raft.getCommitIndex();
+    return stored.appliedIndex < raft.getCommitIndex()
+        && (loadingEntries.isEmpty()
+            || !loadingEntries.contains(raft.getLog().getEntry(stored.appliedIndex + 1)));
   }
 
   private boolean mayNextEntryOvertake() {
@@ -144,6 +150,10 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   boolean isInsideEntry() {
     return hasState() && unfinishedClass != null;
+  }
+
+  boolean canApplyEntry() {
+    return hasState() && (unfinishedClass != null || hasNextEntry());
   }
 
   boolean hasUnappliedEntries() {
@@ -404,7 +414,8 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   public long persist(LogUpdate update) {
     for (Entry entry : update.entries()) {
       if (stateMachine != null && entry.type() == Entry.Type.COMMAND) {
-        stateMachine.prefetch(entry.data());
+        loadingEntries.add(entry);
+        stateMachine.load(entry.data(), () -> finishLoad(entry));
       }
     }
     return log.appendUpdate(id, update);
@@ -418,6 +429,14 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   @Override
   public long getReadTag() {
     return leadership == null ? 0 : getStateMachine().getReadTag();
+  }
+
+  private void finishLoad(Entry entry) {
+    boolean wasWaiting = !canApplyEntry();
+    loadingEntries.remove(entry);
+    if (wasWaiting && canApplyEntry()) {
+      changeListener.accept(this);
+    }
   }
 
   private boolean startChange(Predicate<Leader> change) {

@@ -178,7 +178,7 @@ final class ReplicaDriver {
   }
 
   private void queueApply(GroupReplica<?> replica) {
-    if (!replica.isApplyQueued && replica.hasUnappliedEntries()) {
+    if (!replica.isApplyQueued && replica.canApplyEntry()) {
       replica.isApplyQueued = true;
       applyQueue.add(replica);
     }

@@ -10,8 +10,13 @@ import java.util.function.BooleanSupplier;
  * @param <R> the result of a command
  */
 public interface StateMachine<R> {
-  /** Announces a command that will probably be applied soon. It must not change the state. */
-  default void prefetch(byte[] command) {}
+  /**
+   * Loads what {@code command} will read from the disk, without changing the state. The command is
+   * not applied before {@code onLoaded} has run, which may be during this call.
+   */
+  default void load(byte[] command, Runnable onLoaded) {
+    onLoaded.run();
+  }
 
   /** Returns the class that the time to apply {@code command} is charged to. */
   default WorkClass getWorkClass(byte[] command) {

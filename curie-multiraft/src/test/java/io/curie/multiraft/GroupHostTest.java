@@ -81,6 +81,23 @@ final class GroupHostTest {
   }
 
   @Test
+  void commandThatWaitsForTheDiskDelaysOnlyItsOwnGroup() {
+    int otherGroup = GROUP + 1;
+    cluster.createGroup(otherGroup, List.of(0, 1, 2));
+    cluster.runUntil(1_000, cluster::isConverged);
+    List<Runnable> pendingLoads = new ArrayList<>();
+    first.stateMachines.get(GROUP).loadExecutor = pendingLoads::add;
+
+    TestCluster.Outcome waiting = cluster.propose(first, GROUP);
+    cluster.runFor(100);
+
+    assertThat(cluster.awaitSuccess(cluster.propose(first, otherGroup))).isTrue();
+    assertThat(waiting.isDone).isFalse();
+    first.runNow(() -> pendingLoads.forEach(Runnable::run));
+    assertThat(waiting.isSuccess).isTrue();
+  }
+
+  @Test
   void reportsAnApplyBacklogUntilItIsApplied() {
     assertThat(first.host.hasApplyBacklog()).isFalse();
     for (int index = 0; index < 12_000; index++) {

@@ -7,6 +7,7 @@ import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.Gatherers;
 
 /** A list of commands, one store row each. The row count is written back only on request. */
@@ -20,6 +21,9 @@ final class ListStateMachine implements StateMachine<Integer> {
   private final History history;
   private int rowCount;
   int installCount;
+
+  /** Receives the completion of each command's load. */
+  Executor loadExecutor = Runnable::run;
 
   ListStateMachine(Group<?> group, int node, Store store, History history) {
     this.group = group;
@@ -40,6 +44,11 @@ final class ListStateMachine implements StateMachine<Integer> {
       rows.add(new ByteReader(row).readLong());
     }
     return rows;
+  }
+
+  @Override
+  public void load(byte[] command, Runnable onLoaded) {
+    loadExecutor.execute(onLoaded);
   }
 
   @Override

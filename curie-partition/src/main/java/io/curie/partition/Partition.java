@@ -60,9 +60,6 @@ public interface Partition {
   /** Returns the holds of the current leadership, or null if this replica does not lead. */
   @Nullable WriteHolds findWriteHolds();
 
-  /** Announces a {@link #getRecord}, so that the disk can serve it meanwhile. */
-  default void prefetchRecord(RecordKey key) {}
-
   /** Returns the record with all admitted changes, which is empty if nothing is stored. */
   CrdtRecord getRecord(RecordKey key);
 

@@ -140,10 +140,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
-  public void prefetch(byte[] command) {
-    if (services.records().isReadSlow()) {
-      Command.listReadKeys(command).forEach(this::prefetchRecord);
-    }
+  public void load(byte[] command, Runnable onLoaded) {
+    boolean isReadSlow = services.records().isReadSlow();
+    services
+        .records()
+        .load(partition, isReadSlow ? Command.listReadKeys(command) : List.of(), onLoaded);
   }
 
   @Override
@@ -294,11 +295,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     if (leader != null) {
       leader.recordRead();
     }
-    prefetchRecord(key);
-    readGate.await(
-        key,
-        CURRENT_EPOCH,
-        measureDelay(freshness -> callback.accept(freshness == Freshness.CURRENT)));
+    Consumer<Freshness> onReadable =
+        measureDelay(freshness -> callback.accept(freshness == Freshness.CURRENT));
+    services
+        .records()
+        .load(partition, List.of(key), () -> readGate.await(key, CURRENT_EPOCH, onReadable));
   }
 
   @Override
@@ -314,11 +315,6 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   @Override
   public @Nullable WriteHolds findWriteHolds() {
     return leader == null ? null : leader.getWriteHolds();
-  }
-
-  @Override
-  public void prefetchRecord(RecordKey key) {
-    services.records().prefetch(partition, key);
   }
 
   @Override

@@ -156,20 +156,23 @@ public final class IndexStore {
     return getReadyWriter(prefix.index()).scanTerms(prefix, position, consumer);
   }
 
-  /** Announces a {@link #createQuery}; see {@link Store#prefetch}. It accepts any arguments. */
-  public void prefetch(IndexDefinition definition, Where where) {
+  /** Prepares a {@link #createQuery}; see {@link Store#load}. It accepts any arguments. */
+  public void load(IndexDefinition definition, Where where, Runnable onLoaded) {
     IndexWriter writer =
         store.isReadSlow(StoreTable.POSTING_BLOCKS) ? findWriter(definition) : null;
     if (writer == null) {
+      onLoaded.run();
       return;
     }
+    List<byte[]> blockKeys = new ArrayList<>();
     try {
       writer.getLayout().getTerms().createQuery(where).getRanges().stream()
           .limit(MAX_PREFETCHED_RANGE_COUNT)
-          .forEach(writer.getTree()::prefetch);
+          .forEach(range -> writer.getTree().collectUncachedBlocks(range, blockKeys));
     } catch (CurieException e) {
       // The query itself reports that the index cannot serve the filter.
     }
+    store.load(StoreTable.POSTING_BLOCKS, blockKeys, onLoaded);
   }
 
   /**

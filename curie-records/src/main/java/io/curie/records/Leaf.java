@@ -136,11 +136,11 @@ final class Leaf {
     return copy;
   }
 
-  void addChange(Posting change, long position) {
+  /** {@code entry} is the encoding of {@code change}. */
+  void addChange(Posting change, byte[] entry, long position) {
     if (firstChangePosition == NO_POSITION) {
       firstChangePosition = position;
     }
-    byte[] entry = change.encode();
     if (entry.length > unsortedChanges.length - unsortedBytes) {
       unsortedChanges = Arrays.copyOf(unsortedChanges, 2 * (unsortedBytes + entry.length) + 64);
     }

@@ -51,8 +51,9 @@ final class PostingLog {
     return openChunkPosition + openChunk.size();
   }
 
-  void append(Posting change) {
-    openChunk.writeRaw(change.encode());
+  /** Appends the result of {@link Posting#encode}. */
+  void append(byte[] entry) {
+    openChunk.writeRaw(entry);
     if (openChunk.size() >= CHUNK_BYTES) {
       flush();
     }

@@ -10,6 +10,7 @@ import io.curie.storage.ValueCache;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Queue;
 
 /**
@@ -32,6 +33,7 @@ final class PostingTree {
   private static final int MAX_EXPIRED_LEAVES_PER_CHANGE = 2;
 
   private static final int FLUSHED_LEAVES_PER_STEP = 4;
+  private static final int READ_AHEAD_LEAF_COUNT = 64;
 
   /** Obsolete once the leaf at {@code lowerBound} has been rewritten. */
   private record ChangedLeaf(byte[] lowerBound, long firstChangePosition) {}
@@ -46,6 +48,9 @@ final class PostingTree {
 
   /** In log order. */
   private final Queue<ChangedLeaf> changedLeaves = new ArrayDeque<>();
+
+  /** The number of {@link #changedLeaves}, from the oldest, whose blocks were requested. */
+  private int loadedLeafCount;
 
   private long maxLogBytes;
   private long flushPosition;
@@ -77,7 +82,7 @@ final class PostingTree {
         (change, position) -> {
           int leafIndex = leaves.find(change.key());
           if (position >= leaves.get(leafIndex).getBlockPosition()) {
-            addToLeaf(leafIndex, change, position);
+            addToLeaf(leafIndex, change, change.encode(), position);
           }
         });
   }
@@ -103,20 +108,21 @@ final class PostingTree {
         (BitSet) view.publishedPartitions().clone());
   }
 
-  /** Announces a read of the blocks at both ends of {@code range}; see {@link Store#prefetch}. */
-  void prefetch(TermRange range) {
+  /** Adds the keys of the uncached blocks at both ends of {@code range} to {@code blockKeys}. */
+  void collectUncachedBlocks(TermRange range, List<byte[]> blockKeys) {
     int firstIndex = leaves.find(range.from());
-    prefetchBlock(firstIndex);
+    collectIfUncached(firstIndex, blockKeys);
     if (leaves.startsBelow(firstIndex + 1, range.toExclusive())) {
-      prefetchBlock(leaves.find(range.toExclusive()));
+      collectIfUncached(leaves.find(range.toExclusive()), blockKeys);
     }
   }
 
   /** Adds a posting that is absent, or applies the removal of one that is present. */
   void applyChange(Posting change) {
     int leafIndex = leaves.find(change.key());
-    Leaf leaf = addToLeaf(leafIndex, change, log.getEndPosition());
-    log.append(change);
+    byte[] entry = change.encode();
+    Leaf leaf = addToLeaf(leafIndex, change, entry, log.getEndPosition());
+    log.append(entry);
     // Relative to the block's size, so that removals cannot leave a long run of emptied leaves.
     if (leaf.getSortedBytes() > Math.max(leaf.getBlockBytes(), maxBlockBytes / 4) / 2) {
       rewriteLeaf(leafIndex);
@@ -166,10 +172,10 @@ final class PostingTree {
     store.deletePrefix(StoreTable.POSTINGS, view.idPrefix());
   }
 
-  private void prefetchBlock(int leafIndex) {
+  private void collectIfUncached(int leafIndex, List<byte[]> blockKeys) {
     byte[] key = view.encodeBlockKey(leaves.getLowerBound(leafIndex));
     if (!blockCache.contains(key)) {
-      store.prefetch(StoreTable.POSTING_BLOCKS, key);
+      blockKeys.add(key);
     }
   }
 
@@ -186,13 +192,13 @@ final class PostingTree {
     }
   }
 
-  private Leaf addToLeaf(int leafIndex, Posting change, long position) {
+  private Leaf addToLeaf(int leafIndex, Posting change, byte[] entry, long position) {
     Leaf current = leaves.get(leafIndex);
     Leaf leaf = current.toWritable(generation);
     if (!leaf.equals(current)) {
       leaves.set(leafIndex, leaf);
     }
-    leaf.addChange(change, position);
+    leaf.addChange(change, entry, position);
     leaves.addPartition(change.getPartition());
     if (leaf.getFirstChangePosition() == position) {
       changedLeaves.add(new ChangedLeaf(leaves.getLowerBound(leafIndex), position));
@@ -206,7 +212,7 @@ final class PostingTree {
   /** Rewrites up to {@code maxLeafCount} leaves with changes below {@code position}. */
   private void truncateLog(long position, int maxLeafCount) {
     for (int leafCount = 0; leafCount < maxLeafCount && hasChangeBelow(position); leafCount++) {
-      ChangedLeaf oldest = changedLeaves.remove();
+      ChangedLeaf oldest = removeOldestChange();
       int leafIndex = leaves.find(oldest.lowerBound());
       if (leaves.get(leafIndex).getFirstChangePosition() == oldest.firstChangePosition()) {
         rewriteLeaf(leafIndex);
@@ -214,6 +220,24 @@ final class PostingTree {
     }
     ChangedLeaf next = changedLeaves.peek();
     log.truncate(next == null ? log.getEndPosition() : next.firstChangePosition());
+  }
+
+  /** Also loads the blocks that will expire next, so that no write waits for the disk. */
+  private ChangedLeaf removeOldestChange() {
+    ChangedLeaf oldest = changedLeaves.remove();
+    loadedLeafCount = Math.max(0, loadedLeafCount - 1);
+    if (loadedLeafCount < READ_AHEAD_LEAF_COUNT / 2
+        && store.isReadSlow(StoreTable.POSTING_BLOCKS)) {
+      List<byte[]> blockKeys =
+          changedLeaves.stream()
+              .limit(READ_AHEAD_LEAF_COUNT)
+              .skip(loadedLeafCount)
+              .map(leaf -> view.encodeBlockKey(leaf.lowerBound()))
+              .toList();
+      loadedLeafCount += blockKeys.size();
+      store.load(StoreTable.POSTING_BLOCKS, blockKeys, () -> {});
+    }
+    return oldest;
   }
 
   private boolean hasChangeBelow(long position) {

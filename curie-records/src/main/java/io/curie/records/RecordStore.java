@@ -72,29 +72,23 @@ public final class RecordStore {
     return writeBack;
   }
 
-  /** Returns false if {@link #prefetch} would do nothing. */
+  /** Returns false if {@link #load} would do nothing. */
   public boolean isReadSlow() {
     return store.isReadSlow(StoreTable.RECORDS);
   }
 
-  /** Announces a {@link #get}; see {@link Store#prefetch}. */
-  public void prefetch(int partition, RecordKey key) {
-    if (isReadSlow() && !cache.contains(key)) {
-      store.prefetch(StoreTable.RECORDS, RecordKeys.encode(partition, key));
+  /** Prepares a {@link #get} of each of {@code keys}; see {@link Store#load}. */
+  public void load(int partition, List<RecordKey> keys, Runnable onLoaded) {
+    if (isReadSlow()) {
+      store.load(StoreTable.RECORDS, listUncachedKeys(partition, keys), onLoaded);
+    } else {
+      onLoaded.run();
     }
   }
 
-  /**
-   * Loads those of {@code keys} that are not cached, like {@link Store#prefetch(StoreTable, List,
-   * Runnable)}.
-   */
+  /** Like {@link #load(int, List, Runnable)}, for background work; see {@link Store#prefetch}. */
   public void prefetch(int partition, List<RecordKey> keys, Runnable onLoaded) {
-    List<byte[]> storeKeys =
-        keys.stream()
-            .filter(key -> !cache.contains(key))
-            .map(key -> RecordKeys.encode(partition, key))
-            .toList();
-    store.prefetch(StoreTable.RECORDS, storeKeys, onLoaded);
+    store.prefetch(StoreTable.RECORDS, listUncachedKeys(partition, keys), onLoaded);
   }
 
   /** Returns the record, or {@link CrdtRecord#EMPTY}. */
@@ -240,5 +234,12 @@ public final class RecordStore {
       generations.remove(partition);
     }
     return !budget.isExhausted();
+  }
+
+  private List<byte[]> listUncachedKeys(int partition, List<RecordKey> keys) {
+    return keys.stream()
+        .filter(key -> !cache.contains(key))
+        .map(key -> RecordKeys.encode(partition, key))
+        .toList();
   }
 }

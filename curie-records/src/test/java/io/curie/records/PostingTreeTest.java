@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +59,29 @@ final class PostingTreeTest {
       }
     }
     assertThat(tree.getView().leaves().size()).isLessThan(maxLeafCount / 2);
+  }
+
+  @Test
+  void rewritesOfExpiredLeavesRarelyWaitForTheDisk() {
+    maxTermLength = 12;
+    openTree(4096, 2000);
+    for (int step = 0; step < 40_000; step++) {
+      applyRandomChange(100);
+    }
+
+    long unloadedReadCount = countReadsAfterCheckpoint();
+    storage.setReadSlow(true);
+
+    assertThat(countReadsAfterCheckpoint()).isLessThan(unloadedReadCount / 10);
+  }
+
+  private long countReadsAfterCheckpoint() {
+    store.checkpoint(() -> {});
+    long startRowCount = storage.getReadRowCount();
+    for (int step = 0; step < 500; step++) {
+      applyRandomChange(50);
+    }
+    return storage.getReadRowCount() - startRowCount;
   }
 
   private void openTree(int blockBytes, int logBytes) {

@@ -28,7 +28,8 @@ final class RecordStoreTest {
   private static final int RECORD_COUNT = 10_000;
   private static final RecordKey KEY = RecordKey.of(TABLE, "case-7");
 
-  private final Store store = new MemoryStorage().openStore(Runnable::run);
+  private final MemoryStorage storage = new MemoryStorage();
+  private final Store store = storage.openStore(Runnable::run);
   private final RecordStore records = new RecordStore(store, 1 << 20);
   private final RecordWriter writer = new RecordWriter(4);
 
@@ -75,6 +76,29 @@ final class RecordStoreTest {
       assertThat(count.getTotal()).isEqualTo(RECORD_COUNT);
       assertThat(count.getGroups()).hasSize(RECORD_COUNT);
     }
+  }
+
+  @Test
+  void loadedRecordsAndBlocksAreNotReadAgainOnTheShardThread() {
+    var restarted = new RecordStore(store, 1 << 20);
+    var absentKey = RecordKey.of(TABLE, "absent");
+    long expectedDigest = records.get(writer.getPartition(KEY), KEY).getDigest();
+    storage.setReadSlow(true);
+    long expectedRowCount = storage.getReadRowCount();
+
+    for (RecordKey key : List.of(KEY, absentKey)) {
+      restarted.load(writer.getPartition(key), List.of(key), () -> {});
+    }
+    restarted.getIndexes().load(INDEX, Where.ALL, () -> {});
+
+    assertThat(restarted.get(writer.getPartition(KEY), KEY).getDigest()).isEqualTo(expectedDigest);
+    assertThat(restarted.get(writer.getPartition(absentKey), absentKey).isEmpty()).isTrue();
+    IndexQuery query =
+        restarted.getIndexes().createQuery(INDEX, Where.ALL, writer.getAllPartitions());
+    try (IndexCount count = query.startCount(List.of())) {
+      assertThat(count.getTotal()).isEqualTo(RECORD_COUNT);
+    }
+    assertThat(storage.getReadRowCount()).isEqualTo(expectedRowCount);
   }
 
   @Test

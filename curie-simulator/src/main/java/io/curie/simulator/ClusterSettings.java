@@ -13,6 +13,7 @@ import java.util.List;
  * @param localDelayNanos the least one-way delay within a site; the greatest is twice that
  * @param remoteDelayNanos the least one-way delay between sites
  * @param syncNanos the greatest duration of an operation on a healthy disk
+ * @param hasUncachedData whether requests load their records from the disk in the background
  */
 record ClusterSettings(
     int siteCount,
@@ -23,7 +24,8 @@ record ClusterSettings(
     long localDelayNanos,
     long remoteDelayNanos,
     long syncNanos,
-    CostModel costs) {
+    CostModel costs,
+    boolean hasUncachedData) {
 
   /** Returns settings with 80 ms round trips between sites and fast disks. */
   static ClusterSettings of(
@@ -37,7 +39,8 @@ record ClusterSettings(
         100_000,
         40_000_000,
         1_500_000,
-        CostModel.FREE);
+        CostModel.FREE,
+        /* hasUncachedData= */ false);
   }
 
   ClusterSettings withCosts(CostModel newCosts) {
@@ -50,7 +53,8 @@ record ClusterSettings(
         localDelayNanos,
         remoteDelayNanos,
         syncNanos,
-        newCosts);
+        newCosts,
+        hasUncachedData);
   }
 
   /** Returns random settings. Small clusters are likelier, because they are cheaper to run. */
@@ -76,7 +80,8 @@ record ClusterSettings(
         random.nextLogUniform(50_000, 2_000_000),
         random.nextLogUniform(2_000_000, 80_000_000),
         random.nextLogUniform(500_000, 15_000_000),
-        random.nextBoolean(0.5) ? CostModel.of(random.nextLogUniform(2, 20)) : CostModel.FREE);
+        random.nextBoolean(0.5) ? CostModel.of(random.nextLogUniform(2, 20)) : CostModel.FREE,
+        /* hasUncachedData= */ random.nextBoolean(0.3));
   }
 
   /** A simulation may add one site. */

@@ -64,6 +64,7 @@ final class ShardProcess implements Clock, Network {
     events = cluster.getEvents();
     random = cluster.splitRandom();
     startNanos = events.getNowNanos();
+    storage.setReadSlow(cluster.getSettings().hasUncachedData());
     store = storage.openStore(this::completeDiskOperation);
     this.storage = storage;
     costs = cluster.getSettings().costs();

@@ -21,8 +21,11 @@ interface Engine extends StoreReader, AutoCloseable {
     return false;
   }
 
-  /** May start to load {@code key} into the engine's cache. */
-  default void prefetch(StoreTable table, byte[] key) {}
+  /**
+   * Reads {@code keys} on a thread that serves no bulk read, and passes the values of a prefix of
+   * them to {@code onLoaded}. An overloaded engine passes none, during this call.
+   */
+  void load(StoreTable table, List<byte[]> keys, Consumer<List<byte @Nullable []>> onLoaded);
 
   /** See {@link Store#readInBackground}. {@code read} may also read this engine. */
   <T> void readInBackground(Supplier<T> read, Consumer<T> onRead);

@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ public final class MemoryStorage {
   private MemoryTables tables = new MemoryTables();
   private @Nullable MemoryEngine openEngine;
   private boolean isFull;
+  private boolean isReadSlow;
   private long readRowCount;
 
   /**
@@ -49,6 +51,11 @@ public final class MemoryStorage {
     if (!isFull && openEngine != null) {
       openEngine.retryWrite();
     }
+  }
+
+  /** Simulates data beyond the memory; see {@link Store#isReadSlow}. */
+  public void setReadSlow(boolean isReadSlow) {
+    this.isReadSlow = isReadSlow;
   }
 
   private final class CountingCursor implements StoreCursor {
@@ -111,6 +118,19 @@ public final class MemoryStorage {
               executeUnlessCrashed(onDurable);
             }
           });
+    }
+
+    @Override
+    public boolean isReadSlow(StoreTable table) {
+      return isReadSlow;
+    }
+
+    @Override
+    public void load(
+        StoreTable table, List<byte[]> keys, Consumer<List<byte @Nullable []>> onLoaded) {
+      List<byte @Nullable []> values = new ArrayList<>();
+      keys.forEach(key -> values.add(tables.get(table, key)));
+      executeUnlessCrashed(() -> onLoaded.accept(values));
     }
 
     @Override

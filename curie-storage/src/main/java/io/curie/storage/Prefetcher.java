@@ -1,10 +1,5 @@
 package io.curie.storage;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -15,23 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs an engine's reads ahead of time on other threads, so that they wait for the disk
- * concurrently and leave their blocks in the cache. A hand-off costs more than a cached read, so
- * this is enabled for a table only while many of its reads reach the disk. Their duration does not
- * show that, because it includes preemption. Thread-safe.
+ * concurrently. A hand-off costs more than a cached read, so this is enabled for a table only while
+ * many of its reads reach the disk. Their duration does not show that, because it includes
+ * preemption. Thread-safe.
  */
 @SuppressWarnings("EnumOrdinal") // The ordinal only indexes an array in memory.
 final class Prefetcher implements AutoCloseable {
-  private static final int THREAD_COUNT = 8;
+  static final int THREAD_COUNT = 8;
   private static final int MAX_QUEUED_READ_COUNT = 1024;
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 30;
 
-  /** A sample reads a file of the kernel twice, which takes about as long as one cached read. */
+  /** A sample costs two system calls. */
   private static final int READS_PER_SAMPLE = 32;
-
-  /** Without this file of Linux, nothing is prefetched. */
-  private static final Path THREAD_IO_FILE = Path.of("/proc/thread-self/io");
-
-  private static final boolean HAS_IO_ACCOUNTING = Files.isReadable(THREAD_IO_FILE);
 
   private static final int SHARE_SCALE = 1 << 16;
   private static final int MIN_DISK_SHARE = SHARE_SCALE / 4;
@@ -63,16 +53,14 @@ final class Prefetcher implements AutoCloseable {
     return isEnabled(table) ? read.get() : readAndSample(table, read);
   }
 
-  /** Queues {@code read}, or drops it if too many are queued. */
-  void prefetch(StoreTable table, Supplier<? extends @Nullable Object> read) {
-    executor.execute(
-        () -> {
-          try {
-            readAndSample(table, read);
-          } catch (StoreException e) {
-            // The read that needs the value fails in the same way, on the store's thread.
-          }
-        });
+  /** Queues {@code task}; returns false, without any effect, if too many are queued. */
+  boolean trySubmit(Runnable task) {
+    // Only the store's thread adds tasks.
+    boolean hasCapacity = executor.getQueue().remainingCapacity() > 0;
+    if (hasCapacity) {
+      executor.execute(task);
+    }
+    return hasCapacity;
   }
 
   /** Drops the queued reads, and waits for the running ones. */
@@ -88,25 +76,13 @@ final class Prefetcher implements AutoCloseable {
     diskShares.setOpaque(table.ordinal(), share + (sample - share) / AVERAGED_SAMPLE_COUNT);
   }
 
-  private <T extends @Nullable Object> T readAndSample(StoreTable table, Supplier<T> read) {
-    if (!HAS_IO_ACCOUNTING || ThreadLocalRandom.current().nextInt(READS_PER_SAMPLE) != 0) {
+  <T extends @Nullable Object> T readAndSample(StoreTable table, Supplier<T> read) {
+    if (ThreadLocalRandom.current().nextInt(READS_PER_SAMPLE) != 0) {
       return read.get();
     }
-    String before = readDiskCounter();
+    long blockCount = ThreadIoCounter.getReadBlockCount();
     T result = read.get();
-    recordSample(table, !readDiskCounter().equals(before));
+    recordSample(table, ThreadIoCounter.getReadBlockCount() != blockCount);
     return result;
-  }
-
-  /** Returns a text that changes whenever this thread reads from a disk. */
-  private static String readDiskCounter() {
-    try {
-      String counters = Files.readString(THREAD_IO_FILE, US_ASCII);
-      int start = counters.indexOf("read_bytes");
-      return start < 0 ? "" : counters.substring(start, counters.indexOf('\n', start));
-    } catch (IOException e) {
-      // For example, the process has no file descriptor left. The store does not depend on this.
-      return "";
-    }
   }
 }

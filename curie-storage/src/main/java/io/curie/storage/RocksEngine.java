@@ -48,6 +48,9 @@ final class RocksEngine implements Engine {
 
   private static final int READER_THREAD_COUNT = 4;
 
+  /** Bounds the heap of one load. Further values only reach the block cache. */
+  private static final int MAX_LOADED_BYTES = 128 << 10;
+
   private final RocksDB database;
 
   /** The default family, which holds only the format version, then one family per table. */
@@ -122,8 +125,28 @@ final class RocksEngine implements Engine {
   }
 
   @Override
-  public void prefetch(StoreTable table, byte[] key) {
-    prefetcher.prefetch(table, () -> getWithOptions(liveOptions, table, key));
+  public void load(
+      StoreTable table, List<byte[]> keys, Consumer<List<byte @Nullable []>> onLoaded) {
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    RocksTask read =
+        () -> {
+          long byteCount = 0;
+          for (byte[] key : keys) {
+            byte[] value =
+                prefetcher.readAndSample(table, () -> getWithOptions(liveOptions, table, key));
+            byteCount += value == null ? 0 : value.length;
+            if (byteCount <= MAX_LOADED_BYTES) {
+              values.add(value);
+            }
+          }
+        };
+    Executor executor =
+        task -> {
+          if (!prefetcher.trySubmit(task)) {
+            onLoaded.accept(values);
+          }
+        };
+    runInBackground(executor, "load keys", read, () -> onLoaded.accept(values));
   }
 
   @Override

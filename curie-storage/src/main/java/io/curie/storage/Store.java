@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ public final class Store implements StoreReader, AutoCloseable {
   private static final int KEYS_PER_PREFETCH_TASK = 32;
 
   private final Engine engine;
+  private final LoadedValues loadedValues;
 
   /** Oldest first. The last one is {@link #activeBuffer}; the others are frozen. */
   private final List<WriteBuffer> buffers = new ArrayList<>();
@@ -49,8 +52,9 @@ public final class Store implements StoreReader, AutoCloseable {
 
   Store(Engine engine) {
     this.engine = engine;
+    loadedValues = new LoadedValues(engine);
     buffers.add(activeBuffer);
-    reader = new OverlayReader(List.copyOf(buffers), engine);
+    reader = new OverlayReader(List.copyOf(buffers), loadedValues);
   }
 
   @Override
@@ -64,14 +68,20 @@ public final class Store implements StoreReader, AutoCloseable {
     return reader.openCursor(table, from, toExclusive, reverse);
   }
 
-  /** Returns whether reads of {@code table} wait for the disk often enough to {@link #prefetch}. */
+  /** Returns whether reads of {@code table} wait for the disk often enough to {@link #load}. */
   public boolean isReadSlow(StoreTable table) {
     return engine.isReadSlow(table);
   }
 
-  /** Announces a {@link #get}, so that the disk can serve it meanwhile. No result depends on it. */
-  public void prefetch(StoreTable table, byte[] key) {
-    engine.prefetch(table, key);
+  /**
+   * Reads {@code keys} concurrently on other threads, for a request that waits, and then runs
+   * {@code onLoaded} on the store's thread, possibly during this call. A {@link #get} of them then
+   * usually reads only memory. No result depends on it.
+   */
+  public void load(StoreTable table, List<byte[]> keys, Runnable onLoaded) {
+    int keysPerTask = Math.clamp(keys.size() / Prefetcher.THREAD_COUNT, 1, KEYS_PER_PREFETCH_TASK);
+    runInParts(
+        keys, keysPerTask, (part, onPart) -> loadedValues.load(table, part, onPart), onLoaded);
   }
 
   /**
@@ -84,29 +94,21 @@ public final class Store implements StoreReader, AutoCloseable {
   }
 
   /**
-   * Loads {@code keys} from the disk on other threads, and then runs {@code onLoaded} on the
-   * store's thread, possibly during this call. Reads of them, also from a snapshot, are then
-   * unlikely to wait. No result depends on it.
+   * Like {@link #load}, for background work. It only fills the engine's cache, which also serves
+   * snapshots.
    */
   public void prefetch(StoreTable table, List<byte[]> keys, Runnable onLoaded) {
-    if (keys.isEmpty()) {
-      onLoaded.run();
-    }
-    var remainingCount = new AtomicInteger(keys.size());
-    for (int start = 0; start < keys.size(); start += KEYS_PER_PREFETCH_TASK) {
-      List<byte[]> part =
-          List.copyOf(keys.subList(start, Math.min(keys.size(), start + KEYS_PER_PREFETCH_TASK)));
-      readInBackground(
-          () -> {
-            part.forEach(key -> engine.get(table, key));
-            return part.size();
-          },
-          keyCount -> {
-            if (remainingCount.addAndGet(-keyCount) == 0) {
-              onLoaded.run();
-            }
-          });
-    }
+    runInParts(
+        keys,
+        KEYS_PER_PREFETCH_TASK,
+        (part, onPart) ->
+            readInBackground(
+                () -> {
+                  part.forEach(key -> engine.get(table, key));
+                  return onPart;
+                },
+                Runnable::run),
+        onLoaded);
   }
 
   /**
@@ -298,6 +300,21 @@ public final class Store implements StoreReader, AutoCloseable {
     engine.close();
   }
 
+  /** Starts {@code task} for each part of {@code keys}, and runs {@code onDone} after the last. */
+  private static void runInParts(
+      List<byte[]> keys, int partSize, BiConsumer<List<byte[]>, Runnable> task, Runnable onDone) {
+    List<List<byte[]>> parts = Lists.partition(List.copyOf(keys), partSize);
+    var remainingCount = new AtomicInteger(parts.size() + 1);
+    Runnable countDown =
+        () -> {
+          if (remainingCount.decrementAndGet() == 0) {
+            onDone.run();
+          }
+        };
+    parts.forEach(part -> task.accept(part, countDown));
+    countDown.run();
+  }
+
   private TableBuffer countWrite(StoreTable table) {
     writeCount++;
     return activeBuffer.getTable(table);
@@ -309,7 +326,7 @@ public final class Store implements StoreReader, AutoCloseable {
       frozenBytes += activeBytes;
       activeBuffer = new WriteBuffer();
       buffers.add(activeBuffer);
-      reader = new OverlayReader(List.copyOf(buffers), engine);
+      reader = new OverlayReader(List.copyOf(buffers), loadedValues);
     }
   }
 
@@ -331,7 +348,8 @@ public final class Store implements StoreReader, AutoCloseable {
     buffers.subList(0, written.size()).clear();
     requestedBufferCount -= written.size();
     updateRetainedBytes();
-    reader = new OverlayReader(List.copyOf(buffers), engine);
+    loadedValues.invalidate();
+    reader = new OverlayReader(List.copyOf(buffers), loadedValues);
     callbacks.forEach(Runnable::run);
     isWriting = false;
     startWrite();

@@ -46,13 +46,12 @@ final class PrefetcherTest {
     var finishedCount = new AtomicInteger();
     try (var prefetcher = new Prefetcher()) {
       for (int index = 0; index < 5000; index++) {
-        prefetcher.prefetch(
-            StoreTable.RECORDS,
+        prefetcher.trySubmit(
             () -> {
               startedCount.incrementAndGet();
               started.countDown();
               permits.acquireUninterruptibly();
-              return finishedCount.incrementAndGet();
+              finishedCount.incrementAndGet();
             });
       }
       started.await();

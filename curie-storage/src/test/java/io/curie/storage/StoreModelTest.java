@@ -68,6 +68,8 @@ final class StoreModelTest {
           writeRandomly();
         } else if (choice < 360) {
           verifyReads(store, model);
+          store.load(
+              TABLES.get(choice % TABLES.size()), List.of(createKey(), createKey()), () -> {});
           snapshots.forEach(snapshot -> verifyReads(snapshot.getKey(), snapshot.getValue()));
         } else if (choice < 376) {
           tasks.runNextTask();

@@ -166,7 +166,6 @@ public final class QueryExecutor {
       long minEpoch,
       Consumer<ReplicaReply> callback,
       Consumer<Replicas> action) {
-    indexes.prefetch(index, where);
     Consumer<Replicas> checkedAction =
         replicas -> {
           if (indexes.isReady(index)) {
@@ -180,7 +179,8 @@ public final class QueryExecutor {
           }
         };
     if (isDefined(index)) {
-      readBatcher.await(partitions, minEpoch, callback, checkedAction);
+      indexes.load(
+          index, where, () -> readBatcher.await(partitions, minEpoch, callback, checkedAction));
       return;
     }
     catalogs.refresh(
@@ -358,8 +358,9 @@ public final class QueryExecutor {
           page.getHits().stream()
               .filter(hit -> replicas.mayBeStale(hit.partition(), hit.key()))
               .toList();
-      if (readsRecords && (isDelayed || !uncertainHits.isEmpty())) {
-        // After a delay the records may have changed, and the replicas may be gone.
+      if (readsRecords && (isDelayed || !uncertainHits.isEmpty() || records.isReadSlow())) {
+        // After a delay the records may have changed, and the replicas may be gone. A get also
+        // waits for the disk without blocking the shard.
         uncertainHits = page.getHits();
       }
       List<PartitionKey> awaitedKeys =
@@ -377,9 +378,6 @@ public final class QueryExecutor {
     /** Adds the hits that still match, until this slice is full. */
     private ReplicaReply collectRows(
         IndexQuery query, IndexPage page, Set<PartitionKey> uncertainKeys, Replicas current) {
-      if (readsRecords) {
-        page.getHits().forEach(hit -> records.prefetch(hit.partition(), hit.key()));
-      }
       for (IndexHit hit : page.getHits()) {
         if (!readsRecords
             && !uncertainKeys.contains(new PartitionKey(hit.partition(), hit.key()))) {
