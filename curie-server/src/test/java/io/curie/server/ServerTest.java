@@ -186,7 +186,6 @@ final class ServerTest {
     Map<String, Integer> expectedStatuses =
         Map.of(
             "{'group_by': 'ward'}", 200,
-            "{'group_by': ['ward', 'patient']}", 403,
             "{'group_by': 'patient', 'include_conflicts': true}", 403,
             "{'filter': {'patient': 'patient-3'}}", 403,
             "{'where': {'ward': {'in': ['north']}, 'patient': {'lt': 'patient-3'}}}", 403,
@@ -200,6 +199,12 @@ final class ServerTest {
       HttpResponse<String> response = send(0, "count", "POST", path, body);
       assertThat(response.statusCode()).as(body).isEqualTo(entry.getValue());
       assertThat(response.body()).doesNotContain("patient-");
+    }
+    // Small groups of two fields need a token with both.
+    for (String fields : List.of("\"ward\", \"patient\"", "\"patient\", \"ward\"")) {
+      String body = "{\"group_by\": [" + fields + "]}";
+      assertThat(send(0, "count-patients", "POST", path, body).statusCode()).isEqualTo(403);
+      assertThat(send(0, "read", "POST", path, body).statusCode()).isEqualTo(200);
     }
   }
 
