@@ -68,3 +68,14 @@ wrote the 100,000 records, and its client still worked after the upgrade.
 | Count; page of 100, with 10,000 conflicts included | 40; 44. With 160 writes/s beside them, 137 each |
 
 While a heal turned 10,000 displayed values into hidden ones, all 28 counts that included conflicts were 10,000.
+
+`StorageBenchmark registry` timed plain reads before and after, on 100,000 records without its write mix. Six alternating runs varied by up to
+80%, and suggested that the last count was 20% slower. So three pairs ran side by side, each with 40 short rounds; the table has the best
+round's median, in µs. A lookup pays about 0.2 µs. A shortcut around the product for one range showed no gain in the noisy runs, and was reverted.
+
+| | Before | After |
+| --- | --- | --- |
+| Page by postcode | 4.7, 5.1, 4.9 | 5.0, 4.8, 6.8 |
+| Patient lookup | 2.1, 2.0, 2.2 | 2.3, 2.3, 2.7 |
+| Postcode's count by status | 4.5, 5.2, 5.3 | 4.9, 5.0, 6.1 |
+| Disease's count by status | 11.7, 12.0, 11.7 | 12.0, 11.8, 13.6 |

@@ -58,9 +58,26 @@ final class ExactnessProbe {
     assertThat(call(new Request.ListConflicts(TABLE, 10_000, null), Response.KeyPage.class).keys())
         .containsExactlyInAnyOrderElementsOf(
             Maps.filterValues(records, ExactnessProbe::hasConflict).keySet());
+    verifyConflictingValues(records);
     consumeFeed();
     assertThat(feedCopy).isEqualTo(records);
     return records;
+  }
+
+  private void verifyConflictingValues(Map<String, RecordBody> records) {
+    FieldPath field = FieldPath.of("status");
+    Map<Value, Long> expected = new LinkedHashMap<>();
+    for (RecordBody record : records.values()) {
+      expected.merge(record.fields().get("status"), 1L, Long::sum);
+      record.conflicts().getOrDefault(field, List.of()).stream()
+          .skip(1)
+          .forEach(hidden -> expected.merge(hidden.value(), 1L, Long::sum));
+    }
+    expected.remove(null);
+    var count = new Request.Count(TABLE, INDEX, Where.ALL.includeConflicts(), field);
+    assertThat(call(count, Response.Counts.class).groups())
+        .containsExactlyInAnyOrderElementsOf(
+            Maps.transformEntries(expected, Response.Group::new).values());
   }
 
   private List<String> queryKeys(Value status) {
