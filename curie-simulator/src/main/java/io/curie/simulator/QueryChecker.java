@@ -108,11 +108,16 @@ final class QueryChecker {
    * Returns the keys that match {@code term}, or that do not, since a second before {@code read}.
    */
   private List<String> listSettledKeys(History.Read read, Term term, boolean isMatch) {
+    return listSettledKeys(read, term, isMatch, INDEX_DELAY_NANOS);
+  }
+
+  private List<String> listSettledKeys(
+      History.Read read, Term term, boolean isMatch, long delayNanos) {
     List<String> settledKeys = new ArrayList<>();
     for (String key : keys) {
       History.SettledRead settled = history.findSettledRead(read.site(), key);
       if (settled != null
-          && settled.endNanos() <= read.startNanos() - INDEX_DELAY_NANOS
+          && settled.endNanos() <= read.startNanos() - delayNanos
           && term.value().equals(settled.findField(term.field())) == isMatch) {
         settledKeys.add(key);
       }
@@ -161,7 +166,7 @@ final class QueryChecker {
           throw createViolation(record.key(), "has a record that does not match");
         }
       }
-      for (String key : listSettledKeys(read, term, false)) {
+      for (String key : listSettledKeys(read, term, false, /* delayNanos= */ 0)) {
         if (hits.contains(key)) {
           throw createViolation(key, "does not match");
         }
