@@ -13,6 +13,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | Within a site | [own-raft](own-raft.md) | A Raft core of our own instead of a library |
 | | [evaluate-at-apply](evaluate-at-apply.md) | Each replica evaluates a write in log order |
 | | [read-barriers](read-barriers.md) | Linearizable reads without leases |
+| | [epoch-grants](epoch-grants.md) | Taking the epoch register and admissions off the request path, without a clock |
 | | [write-forwarding](write-forwarding.md) | When a forwarded write may be reported as not applied |
 | | [idempotency-records](idempotency-records.md) | Generated idempotency keys are numbers that share a row |
 | | [failover](failover.md) | Serving again within a second of a kill or a pause |

@@ -33,3 +33,8 @@
 - Each page with `include_conflicts` [reads all conflicts](dashboard-queries.md#conflicting-values) of its table, whatever their field.
 - A count with a `filter` reads every record that its `where` matches. It runs in slices, but has no limit.
 - Two conditions cannot be tied to one object of an array, and date buckets take no time zone.
+
+## Serial steps
+
+- Grants lower the median and the CPU time, but no gain in p99 is [established](epoch-grants.md#measurements) at 5 x 3 nodes.
+- Scans, the change feed, and any request during a catch-up's transfer still [wait for a whole admission](epoch-grants.md#what-remains).
