@@ -66,4 +66,5 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [benchmark-oracle](benchmark-oracle.md) | Checking answers while benchmarking |
 | | [cassandra-comparison](cassandra-comparison.md) | Comparing with Cassandra on equal terms |
 | | [baseline](baseline.md) | The first version that ran end to end, and its figures |
+| | [figures-0.1.0](figures-0.1.0.md) | All measurements of release 0.1.0 |
 | | [roofline](roofline.md) | The cost of each operation class against its lower bound |

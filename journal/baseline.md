@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `01f3781de85234a6835e49114f3877e7c9cc2b8b`, tagged `baseline`, is the first version that runs the
+Commit 01f3781 is the first version that runs the
 registry workload end to end. Nothing in it is tuned.
 
 ## First run with a million records
@@ -25,7 +25,7 @@ costs of the building blocks in isolation, where their data stays in the process
 ## On a quiet machine
 
 With 15 server cores, TLS, 3 GiB of heap and 100,000 records, the median of three runs of the tag was 33,627 operations/s at
-426 µs each. [docs/performance.md](../docs/performance.md#against-the-baseline) has all runs beside the current code's. So much of
+426 µs each. [figures-0.1.0.md](figures-0.1.0.md#against-the-baseline) has all runs beside those of 0.1.0. So much of
 the 988 µs above came from the shared machine, the small heap and the larger data set, and is no gain of later tuning.
 
 The heal above was not repeated on the tag. A later run with a million records, at three times the load and with

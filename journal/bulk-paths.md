@@ -3,7 +3,7 @@
 ## Problem
 
 These paths had never been timed. `curie bench --workload patterns` with 1 million records on three machines of 8 cores
-([set-up](../docs/performance.md#other-access-patterns)) showed the worst gap: a scan returned 12,155 records/s from an almost idle site, so an export took
+([set-up](figures-0.1.0.md#other-access-patterns)) showed the worst gap: a scan returned 12,155 records/s from an almost idle site, so an export took
 83 s and the final comparison 172 s. Figures are from one run unless several are given.
 
 ## Scans

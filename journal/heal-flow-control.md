@@ -56,7 +56,7 @@ was 27 s after a minute. The number of epochs now follows the duration of the la
 
 At three times the capacity for writes, throughput fell to 45% and stopped for seconds at a time. The servers shed correctly, but the
 Java client retried each refusal until its deadline: one node refused 20 million attempts, and the partitions of that slowest node
-soon held all of the clients' requests. A retry budget in the client ended it; [performance.md](../docs/performance.md#faults) has the
+soon held all of the clients' requests. A retry budget in the client ended it; [figures-0.1.0.md](figures-0.1.0.md#faults) has the
 result. A first budget of 1,000 retries failed 833 requests during one stall in a heal, so it is now 20,000.
 
 ## The second round of measurements

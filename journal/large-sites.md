@@ -58,7 +58,7 @@ Not built: fewer partitions on control members, and one register round per node 
 
 ## Five sites of 40 nodes
 
-The figures are in [performance.md](../docs/performance.md#scale). An earlier run, with the durable directory, 16 larger clients and 1.6 million
+The figures are in [figures-0.1.0.md](figures-0.1.0.md#scale). An earlier run, with the durable directory, 16 larger clients and 1.6 million
 active records, reached 318,000 operations a second at 760 µs each. This one reached 903,000 at 323 µs, with 40 clients that each drive one site. The
 clients probably limited the earlier run, so the ratio overstates the gain.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A shard is one thread, and it reads RocksDB synchronously. With 10 million records on nodes with 4 GiB
-([set-up](../docs/performance.md#data-beyond-the-memory)), the mix ran at about 20,000 operations/s. The busiest node's shards spent 30% of their
+([set-up](figures-0.1.0.md#data-beyond-the-memory)), the mix ran at about 20,000 operations/s. The busiest node's shards spent 30% of their
 wall time in `pread` and 6% waiting for events, while a quarter of its CPU was idle. `RocksDB.get` was 41% of a node's CPU.
 
 ## Options

@@ -14,7 +14,7 @@ Measured in isolation on an AMD EPYC virtual machine, in µs of CPU:
 ## Per class
 
 The roofline is an estimate with perfect batching: 5 µs for the request, TLS and the audit log, plus the storage step. It ignores read
-barriers and index maintenance. The measurements are those of [docs/performance.md](../docs/performance.md#against-cassandra).
+barriers and index maintenance. The measurements are those of [figures-0.1.0.md](figures-0.1.0.md#against-cassandra).
 
 | Class | Model | Roofline, µs | Distance |
 | --- | --- | --- | --- |
