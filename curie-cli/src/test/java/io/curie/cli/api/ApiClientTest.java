@@ -12,6 +12,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -67,6 +68,29 @@ final class ApiClientTest {
     assertThatExceptionOfType(ApiException.class)
         .isThrownBy(() -> client.send(ApiRequest.writeBulk("cases", List.of())))
         .satisfies(error -> assertThat(error.getStatus()).isEqualTo(expectedStatus));
+  }
+
+  @Test
+  void emptyPageDoesNotCountTowardTheLimit() throws IOException {
+    Iterator<String> keyLists = List.of("[]", "[\"a\"]", "[]", "[\"b\"]", "[\"c\"]").iterator();
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String page = "{\"keys\": " + keyLists.next() + ", \"cursor\": \"next\"}";
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(page.getBytes(UTF_8));
+          }
+        });
+    var client = new ApiClient(List.of(url), "token", null, ApiClient.DEFAULT_TIMEOUT);
+    List<String> keys = new ArrayList<>();
+
+    client.forEachPage(
+        ApiRequest.listConflicts("cases"),
+        2,
+        page -> page.path("keys").forEach(key -> keys.add(key.asText())));
+
+    assertThat(keys).containsExactly("a", "b");
   }
 
   @Test
