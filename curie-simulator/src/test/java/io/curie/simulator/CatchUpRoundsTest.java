@@ -63,6 +63,18 @@ final class CatchUpRoundsTest {
     assertThat(sites.awaitQuiescence()).hasSize(100 + writeCount);
   }
 
+  @Test
+  void roundsFollowIfManyWritesChangeFewKeys() {
+    RowObserver rows = splitAndWrite(2, 400);
+    ConcurrentClients clients = startClients(20, 10);
+    sites.heal();
+    rows.awaitAdmission();
+
+    assertThat(clients.stopClients()).isGreaterThan(3 * 400);
+    assertThat(rows.keys).contains("live-0");
+    assertThat(sites.awaitQuiescence()).hasSize(410);
+  }
+
   /** Site 1 loses acknowledgments, so its rounds end long after those of site 0. */
   @ParameterizedTest(name = "lossProbability={0}")
   @CsvSource({"0.45, 35", "0.8, 75"})
@@ -195,8 +207,12 @@ final class CatchUpRoundsTest {
     return new RowObserver(sites, 0);
   }
 
-  /** Each client creates almost ten records a second. */
   private ConcurrentClients startClients(int clientCount) {
+    return startClients(clientCount, Integer.MAX_VALUE);
+  }
+
+  /** Each client writes almost ten times a second. */
+  private ConcurrentClients startClients(int clientCount, int keyCount) {
     return new ConcurrentClients(
         sites.cluster,
         sourceSite,
@@ -204,7 +220,7 @@ final class CatchUpRoundsTest {
         index ->
             new Request.UpdateRecord(
                 ScriptedCluster.TABLE,
-                "live-" + index,
+                "live-" + index % keyCount,
                 Update.builder().set("note", NOTE).build(),
                 IdempotencyKey.of("w" + index)));
   }

@@ -9,10 +9,9 @@ import java.util.List;
  *
  * @param rowCount the rows received in all rounds
  * @param byteCount their size
- * @param laterDeltaCount the missing deltas that the source has applied since its pin; another
- *     round would have at most as many rows
+ * @param nextRowCount the estimated rows of another round
  */
-public record TransferSize(long rowCount, long byteCount, long laterDeltaCount) {
+public record TransferSize(long rowCount, long byteCount, long nextRowCount) {
   public static final TransferSize NONE = new TransferSize(0, 0, 0);
 
   /** Returns the size in the partitions that made {@code reports}. */
@@ -21,7 +20,7 @@ public record TransferSize(long rowCount, long byteCount, long laterDeltaCount) 
   }
 
   void encode(ByteWriter writer) {
-    writer.writeVarLong(rowCount).writeVarLong(byteCount).writeVarLong(laterDeltaCount);
+    writer.writeVarLong(rowCount).writeVarLong(byteCount).writeVarLong(nextRowCount);
   }
 
   static TransferSize decode(ByteReader reader) {
@@ -30,8 +29,6 @@ public record TransferSize(long rowCount, long byteCount, long laterDeltaCount) 
 
   private TransferSize add(TransferSize other) {
     return new TransferSize(
-        rowCount + other.rowCount,
-        byteCount + other.byteCount,
-        laterDeltaCount + other.laterDeltaCount);
+        rowCount + other.rowCount, byteCount + other.byteCount, nextRowCount + other.nextRowCount);
   }
 }

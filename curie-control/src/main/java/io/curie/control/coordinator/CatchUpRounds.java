@@ -102,7 +102,7 @@ final class CatchUpRounds {
   }
 
   private int getTargetRound() {
-    return size.laterDeltaCount() < CONVERGENCE_RATIO * size.rowCount() ? targetRound : round;
+    return size.nextRowCount() < CONVERGENCE_RATIO * size.rowCount() ? targetRound : round;
   }
 
   private void startRound(int number) {

@@ -18,16 +18,16 @@ final class CatchUpRoundsTest implements Clock {
       delimiter = '|',
       textBlock =
           """
-          # scenario           | milliseconds per round | later deltas | expected steps
+          # scenario           | milliseconds per round | next rows    | expected steps
           one short round      | 500                    | 10           | ADMIT
           converging           | 9000 3000 700          | 10           | REPEAT REPEAT ADMIT
           one outage           | 9000 30000 2000 700    | 10           | REPEAT REPEAT REPEAT ADMIT
           constant duration    | 9000 1500 1400 1400    | 10           | REPEAT REPEAT REPEAT ADMIT
           next round too large | 9000                   | 800          | ADMIT
           """)
-  void verifySteps(String scenario, String durations, int laterDeltaCount, String expectedSteps) {
+  void verifySteps(String scenario, String durations, int nextRowCount, String expectedSteps) {
     var rounds = new CatchUpRounds(this, 1, 1);
-    var size = new TransferSize(1000, 0, laterDeltaCount);
+    var size = new TransferSize(1000, 0, nextRowCount);
     var steps = new StringJoiner(" ");
     int round = 0;
     for (String millis : durations.split(" ")) {

@@ -100,10 +100,12 @@ public final class CatchUpReceiver {
     Transfer transfer = rows.getTransfer();
     VersionVector known = deltas.getAppliedSequences().max(transfer.getSequences());
     Status status = source == null ? null : source.getStatus();
+    long laterDeltaCount =
+        status == null ? 0 : status.appliedSequences().max(known).getSum() - known.getSum();
     return new TransferSize(
         transfer.getRowCount(),
         transfer.getByteCount(),
-        status == null ? 0 : status.appliedSequences().max(known).getSum() - known.getSum());
+        Math.round(laterDeltaCount * deltas.estimateKeysPerEntry()));
   }
 
   /** Repeats the request, and restarts a transfer that has stalled. */

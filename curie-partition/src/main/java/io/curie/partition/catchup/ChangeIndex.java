@@ -2,11 +2,10 @@ package io.curie.partition.catchup;
 
 import static java.util.Objects.requireNonNull;
 
-import com.dynatrace.hash4j.distinctcount.UltraLogLog;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.DeltaLog;
+import io.curie.partition.stream.KeySketch;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Tuning;
@@ -29,9 +28,6 @@ public final class ChangeIndex {
   /** The backlog for connected sites, as a multiple of the bound for sites that are cut off. */
   private static final int CONNECTED_BACKLOG_FACTOR = 128;
 
-  /** 256 bytes, with a standard error of 5%. */
-  private static final int SKETCH_PRECISION = 8;
-
   /** Stands where format version 1 has the number of writes, which it ends with. */
   private static final long VERSION_2_MARKER = Long.MAX_VALUE;
 
@@ -50,7 +46,7 @@ public final class ChangeIndex {
   private VersionVector newestChange = VersionVector.EMPTY;
 
   /** Estimates the number of distinct keys, which an exact count would need reads for. */
-  private UltraLogLog keySketch = UltraLogLog.create(SKETCH_PRECISION);
+  private KeySketch keySketch = new KeySketch();
 
   private boolean isDropped;
 
@@ -67,11 +63,11 @@ public final class ChangeIndex {
       newestChange = VersionVector.decode(saved);
       long writeCount = saved.readVarLong();
       if (writeCount == VERSION_2_MARKER) {
-        keySketch = UltraLogLog.wrap(saved.readBytes());
+        keySketch = new KeySketch(saved.readBytes());
         isDropped = saved.readBoolean();
       } else if (writeCount > 0) {
         // The keys of version 1 count as one, so that they are deleted with the others.
-        keySketch.add(writeCount);
+        keySketch.add(RecordKey.of("", ""));
       }
     }
   }
@@ -80,12 +76,12 @@ public final class ChangeIndex {
     horizon.encode(writer);
     indexedSequences.encode(writer);
     newestChange.encode(writer);
-    writer.writeVarLong(VERSION_2_MARKER).writeBytes(keySketch.getState()).writeBoolean(isDropped);
+    writer.writeVarLong(VERSION_2_MARKER).writeBytes(keySketch.toBytes()).writeBoolean(isDropped);
   }
 
   /** Returns the estimated number of keys as a fraction of the bound. */
   public double getFillRatio() {
-    return isEmpty() ? 0 : keySketch.getDistinctCountEstimate() / tuning.changeIndexKeyCount();
+    return keySketch.estimateKeyCount() / tuning.changeIndexKeyCount();
   }
 
   /** Returns whether this index exceeded its bound, and some site still lacks what it held. */
@@ -185,15 +181,11 @@ public final class ChangeIndex {
   /** Gives up the changes that {@code sequences} covers. */
   private void raiseHorizon(VersionVector sequences) {
     horizon = horizon.max(sequences);
-    if (!isEmpty() && horizon.covers(newestChange)) {
+    if (!keySketch.isEmpty() && horizon.covers(newestChange)) {
       store.deletePrefix(StoreTable.CHANGES, StoreKeys.getPartitionPrefix(partition));
       newestChange = VersionVector.EMPTY;
-      keySketch.reset();
+      keySketch = new KeySketch();
     }
-  }
-
-  private boolean isEmpty() {
-    return keySketch.isEmpty();
   }
 
   private void indexBacklog(VersionVector through) {
@@ -213,7 +205,7 @@ public final class ChangeIndex {
     change.encode(value);
     store.put(StoreTable.CHANGES, row.toByteArray(), value.toByteArray());
     newestChange = newestChange.max(change);
-    keySketch.add(Hashing.komihash5_0().hashBytesToLong(key.toBytes()));
+    keySketch.add(key);
   }
 
   /** Writes 0x00 as 0x00 0x01 and ends with 0x00 0x00, so that a suffix cannot change the order. */

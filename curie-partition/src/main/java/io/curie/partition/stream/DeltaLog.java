@@ -40,6 +40,10 @@ public final class DeltaLog implements DeltaLogView {
   /** Unapplied entries per key hash. Only the entries beyond {@link #uncounted} are included. */
   private final int[] unappliedCounts = new int[KEY_BUCKET_COUNT];
 
+  /** A sample of the entries that follow {@link #gapEnd}. It is not saved. */
+  private KeySketch keysBeyondGap = new KeySketch();
+
+  private long entryCountBeyondGap;
   private long unappliedCount;
   private VersionVector uncounted = VersionVector.EMPTY;
 
@@ -85,8 +89,13 @@ public final class DeltaLog implements DeltaLogView {
     for (long index = skippedCount; index >= 0 && index < run.entries().size(); index++) {
       byte[] entry = run.entries().get((int) index);
       log.append(run.firstSequence() + index, entry);
-      unappliedCounts[getBucket(StreamEntry.readKey(new ByteReader(entry)))]++;
+      RecordKey key = StreamEntry.readKey(new ByteReader(entry));
+      unappliedCounts[getBucket(key)]++;
       unappliedCount++;
+      if (gapEnd.get(run.actor()) > appliedSequences.get(run.actor())) {
+        keysBeyondGap.add(key);
+        entryCountBeyondGap++;
+      }
     }
   }
 
@@ -174,6 +183,13 @@ public final class DeltaLog implements DeltaLogView {
   /** Continues each actor's stream after {@code sequences}, which a catch-up will supply. */
   public void openGap(VersionVector sequences) {
     gapEnd = sequences;
+    keysBeyondGap = new KeySketch();
+    entryCountBeyondGap = 0;
+  }
+
+  @Override
+  public double estimateKeysPerEntry() {
+    return entryCountBeyondGap == 0 ? 1 : keysBeyondGap.estimateKeyCount() / entryCountBeyondGap;
   }
 
   /** Counts {@code sequences} as applied, because the catch-up that supplies them is admitted. */

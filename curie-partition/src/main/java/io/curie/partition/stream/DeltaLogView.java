@@ -50,4 +50,7 @@ public interface DeltaLogView {
 
   /** Returns about {@code maxBytes} of applied or staged entries, or null if the first is gone. */
   @Nullable DeltaRun read(int actor, long firstSequence, long maxBytes);
+
+  /** Returns the ratio of distinct keys to entries, among those received after the first pin. */
+  double estimateKeysPerEntry();
 }
