@@ -36,6 +36,11 @@ in the restored site's control state does not reach the empty sites that copy fr
 written before the backup is admitted. It lists the incarnations in the backup's vector, and any of them that still runs deletes it. Causal
 order then puts that site's revocations before the confirmation.
 
+A site that is rolled back as a whole has the same gap, but merges nothing, so no site can confirm its tokens. Suspension records would
+also reach the healthy sites with its salvage, and lock their clients out. So the site's layout says that it is rolled back, which
+suspends every token, and `token enable` writes an approval that names the incarnation. Such a site also stops confirming the
+suspensions of others. Until it hears from a site with the lost branch, it cannot tell the rollback from a power failure during a split.
+
 ## Dropping a table
 
 A drop that removes a key range would also remove another site's concurrent writes, and a generation number in each key would change every

@@ -34,3 +34,20 @@ A large record keeps its oldest dots as a lower bound that an edit does not rais
 A site that has neither the deleted write nor its delete accepts the context. It holds nothing that the write could treat differently.
 
 A property test states the rule: if a site accepts a context, then merging the reader's record into it changes nothing.
+
+## Contexts across a rollback
+
+A site that is restored from disk images reuses dots. A context from the lost branch then covered writes of the new one, and the
+reverse in the other sites, so a delete, `unset` or `set` removed a value that nobody had read. The simulator hid this by forgetting its
+contexts at each rollback. It now keeps them, and uses them on both branches.
+
+| Option | Result |
+| --- | --- |
+| Compare the fingerprints of the observed values | Existed for `set` with safe writes. A delete or a projected read has none for the other fields. |
+| Refuse contexts from before the last restart of all replicas | Not built. A power failure would void every open form, and other sites see no restart. |
+| Name the branch of the partition's last dots | Not built. It refuses a context although its record is the same on both branches. |
+| **Name the [branch](ending-incarnations.md#finding-the-fork) of each dot of the frontier** | Chosen. 8 bytes and one lookup of a cached record per actor. |
+
+Equal branch ids prove that both copies have the same deltas up to that dot. A mismatch is `precondition_failed`, because unlike
+`site_behind` it never ends. Three things name no branch and are accepted: a context of 0.1.0, a dot that is older than its
+partition's last 128 leaders, and an entity tag without its context.

@@ -30,7 +30,7 @@ concurrent revocation of its name. An empty table that one site recreates is hid
 | The simulator's log segment | 32 to 256 KiB, after `FullDiskScenarioTest` failed | As strict: frames grew eightfold, so it holds 64 as before. The scenario fails with 8 blocks and passes with 12, 16 and 32; a real segment has 2,048. Under light load, reads lasted for all of 300 s even with 8, so a full node does not use up its segment over time. |
 | `IndexChecker`, `LookupChecker` | No exemption for `indexing`; may miss another site's last second | Looser by exactly the new query rule. Local writes, `Curie-After` and final reads stay exact. |
 | The simulator's `History` | A write on no surviving disk may be lost | Stricter: clients were paused before |
-| The simulator's rollback | Forgets contexts, and waits twice as long before the restart | Avoids a real gap, which is now an open problem |
+| The simulator's rollback | Forgets contexts, and waits twice as long before the restart | Avoided a real gap, which is [now closed](contexts.md#contexts-across-a-rollback) |
 | `FailoverTest` | A write of unknown outcome ends at the failover | New behavior. It still must not reach the second site. |
 | `CatalogTest`, `CompatibilityTest` | A restarted node and a restored token are refused at first | The old expectations were the faults |
 | `RecordPropertyTest` | Compares with the specification without value ids | As strict: ids are new |

@@ -4,9 +4,9 @@
 
 - If two sites [resolve one conflict](safe-writes.md#discarding-values) in opposite ways, one choice wins with no new conflict. Between a map
   and a counter, the map then also loses its counters and inner conflicts.
-- A context names no branch. After a whole site's rollback, a delete or `unset` with an earlier context can remove an unseen write that
-  reuses a dot, and so can `set` in a table without safe writes.
-- A rolled-back site accepts the tokens whose revocation it lost, until it rejoins or they are revoked there again.
+- An entity tag [names no branch](contexts.md#contexts-across-a-rollback). After a whole site's rollback, `If-Match` without a context
+  passes if both branches gave the record exactly the same dots.
+- A rolled-back site accepts the tokens whose revocation it lost until another site tells it of the rollback.
 
 ## Disks and misconfigured nodes
 

@@ -150,7 +150,8 @@ public final class CrdtRecord {
         getOldestSequences(),
         summary.idDigest(),
         removeOrphanFloors(counterEntries),
-        ObservedValues.ofRead(this, fields));
+        ObservedValues.ofRead(this, fields),
+        List.of());
   }
 
   /**

@@ -3,8 +3,11 @@ package io.curie.crdt;
 import com.google.common.collect.Lists;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +21,20 @@ import org.jspecify.annotations.Nullable;
  * <p>It carries the counter totals and floors, because a later increment replaces the total that a
  * remove with this context must subtract, and {@link ObservedValues}, to tell what a form changed.
  *
+ * <p>A rolled-back site reuses dots, so the context names the branch of each dot of the frontier.
+ *
  * <pre>
  * context = version vector(frontier) vector(partition's sequences) vector(oldest sequences)
  *           long(id digest) list(bytes(segment of counter entries)) observed values
+ *           list(long(branch id))
  * </pre>
  *
- * Version 1 has neither floors nor observed values.
+ * Version 1 has no floors, observed values or branch ids.
  */
 public final class ReadContext {
+  /** A dot of the frontier, with the id of the leadership that wrote it. */
+  public record ObservedBranch(Dot dot, long id) {}
+
   static final int VERSION = 2;
 
   private final VersionVector frontier;
@@ -35,30 +44,55 @@ public final class ReadContext {
   private final List<Entry> counterEntries;
   private final @Nullable ObservedValues values;
 
+  /** In the order of {@link #frontier}, or empty. */
+  private final List<Long> branchIds;
+
   ReadContext(
       VersionVector frontier,
       VersionVector sequences,
       VersionVector oldestSequences,
       long idDigest,
       List<Entry> counterEntries,
-      @Nullable ObservedValues values) {
+      @Nullable ObservedValues values,
+      List<Long> branchIds) {
     this.frontier = frontier;
     this.sequences = sequences;
     this.oldestSequences = oldestSequences;
     this.idDigest = idDigest;
     this.counterEntries = counterEntries;
     this.values = values;
+    this.branchIds = branchIds;
   }
 
   /** Returns a context that observes nothing, and only tells whether the record is unchanged. */
   static ReadContext ofIdDigest(long idDigest) {
     VersionVector empty = VersionVector.EMPTY;
-    return new ReadContext(empty, empty, empty, idDigest, List.of(), null);
+    return new ReadContext(empty, empty, empty, idDigest, List.of(), null, List.of());
   }
 
   /** Returns a smaller context for a mutation that compares no values. */
   public ReadContext withoutValues() {
-    return new ReadContext(frontier, sequences, oldestSequences, idDigest, counterEntries, null);
+    return new ReadContext(
+        frontier, sequences, oldestSequences, idDigest, counterEntries, null, branchIds);
+  }
+
+  public ReadContext withBranches(ToLongFunction<Dot> branchFinder) {
+    List<Long> ids = new ArrayList<>(frontier.size());
+    for (int index = 0; index < frontier.size(); index++) {
+      ids.add(branchFinder.applyAsLong(getFrontierDot(index)));
+    }
+    return new ReadContext(
+        frontier, sequences, oldestSequences, idDigest, counterEntries, values, ids);
+  }
+
+  public List<ObservedBranch> listBranches() {
+    return IntStream.range(0, branchIds.size())
+        .mapToObj(index -> new ObservedBranch(getFrontierDot(index), branchIds.get(index)))
+        .toList();
+  }
+
+  private Dot getFrontierDot(int index) {
+    return new Dot(frontier.getActor(index), frontier.getCounter(index));
   }
 
   public void encode(ByteWriter writer) {
@@ -67,6 +101,7 @@ public final class ReadContext {
     oldestSequences.encode(writer);
     Segments.encodeList(counterEntries, frontier, writer.writeLong(idDigest));
     writer.writeNullable(values, ObservedValues::encode);
+    writer.writeList(branchIds, (id, output) -> output.writeLong(id));
   }
 
   public static ReadContext decode(ByteReader reader) {
@@ -78,7 +113,8 @@ public final class ReadContext {
         VersionVector.decode(reader),
         reader.readLong(),
         Segments.decodeList(reader, frontier),
-        version == VERSION ? reader.readNullable(ObservedValues::decode) : null);
+        version == VERSION ? reader.readNullable(ObservedValues::decode) : null,
+        version == VERSION ? reader.readList(ByteReader::readLong) : List.of());
   }
 
   VersionVector getFrontier() {

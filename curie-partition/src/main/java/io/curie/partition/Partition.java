@@ -1,6 +1,7 @@
 package io.curie.partition;
 
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.leader.WriteHolds;
@@ -80,6 +81,9 @@ public interface Partition {
 
   /** Returns an id that differs if a rollback has put other changes up to {@code position}. */
   long getFeedBranchId(long position);
+
+  /** Returns an id that differs if a rollback has reused {@code dot}, which must be applied. */
+  long findBranchId(Dot dot);
 
   /**
    * Returns the key of each change that follows {@code position}, of all tables, or null if some

@@ -3,6 +3,7 @@ package io.curie.partition;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
@@ -345,6 +346,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   @Override
   public long getFeedBranchId(long position) {
     return state.getFeedBranchId(position);
+  }
+
+  @Override
+  public long findBranchId(Dot dot) {
+    return state.findBranchId(dot);
   }
 
   @Override

@@ -17,7 +17,7 @@ import io.curie.server.monitoring.ShardMetrics;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.peer.ShardNetwork;
 import io.curie.shard.Shard;
-import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.Credential;
 import io.curie.storage.wal.WriteAheadLog;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -85,8 +85,8 @@ final class ShardHost implements Backend {
   }
 
   @Override
-  public Catalog getCatalog() {
-    return shard.getCatalog();
+  public @Nullable Credential findCredential(String tokenHash, long nowMillis) {
+    return shard.findCredential(tokenHash, nowMillis);
   }
 
   @Override

@@ -14,7 +14,6 @@ import io.curie.server.http.PublicPages;
 import io.curie.server.net.Endpoint;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.Sockets;
-import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.Credential;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -119,8 +118,8 @@ final class FakeNode implements AutoCloseable {
     }
 
     @Override
-    public Catalog getCatalog() {
-      return Catalog.EMPTY;
+    public Credential findCredential(String tokenHash, long nowMillis) {
+      return null;
     }
 
     @Override

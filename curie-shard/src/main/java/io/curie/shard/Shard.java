@@ -28,12 +28,13 @@ import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
-import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.Credential;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All protocol logic of one shard, as a deterministic function of its inputs. The host confines it
@@ -142,11 +143,18 @@ public final class Shard {
     return control.isReady();
   }
 
-  public Catalog getCatalog() {
-    return router.getCatalog();
+  /** Returns the credential of {@code tokenHash}, unless it is suspended or has expired. */
+  public @Nullable Credential findCredential(String tokenHash, long nowMillis) {
+    SiteDirectory directory = control.getDirectory();
+    return directory.hasLayout()
+        ? router
+            .getCatalog()
+            .getCredentials()
+            .findValid(tokenHash, directory.getLayout(), nowMillis)
+        : null;
   }
 
-  /** Returns whether {@link #getCatalog} is recent enough to authorize a request. */
+  /** Returns whether the catalog is recent enough to authorize a request. */
   public boolean isCatalogFresh() {
     return router.isCatalogFresh();
   }

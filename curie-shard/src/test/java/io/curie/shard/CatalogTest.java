@@ -112,7 +112,7 @@ final class CatalogTest {
     return site.getRouter(node)
         .getCatalog()
         .getCredentials()
-        .findValid(Credential.hashToken(token), 0);
+        .findValid(Credential.hashToken(token), site.getLayout(), 0);
   }
 
   @Test

@@ -161,6 +161,11 @@ final class FakeGroup {
     }
 
     @Override
+    public long findBranchId(Dot dot) {
+      return 0;
+    }
+
+    @Override
     public long getFeedBranchId(long position) {
       return 0;
     }

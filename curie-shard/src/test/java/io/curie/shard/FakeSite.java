@@ -101,6 +101,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
             ACTOR,
             1,
             true,
+            false,
             List.of(nodes, nodes),
             List.of(),
             EndedActors.EMPTY,

@@ -40,7 +40,7 @@ final class Workload {
   private final double contextProbability;
   private long endNanos;
 
-  /** The sites whose versions and contexts mean something else in the others. */
+  /** The sites whose versions mean something else in the others. */
   private List<Integer> rolledBackSites = List.of();
 
   Workload(SimulatedCluster cluster, History history, FaultInjector faults) {
@@ -60,11 +60,10 @@ final class Workload {
     return keys;
   }
 
-  /** Keeps the clients of {@code sites} from exchanging versions and contexts. */
+  /** Keeps the clients of {@code sites} from exchanging versions. */
   void setRolledBackSites(List<Integer> sites) {
     rolledBackSites = sites;
-    // A version or a context may name writes that the rollback has lost.
-    contexts.clear();
+    // A version may name writes that the rollback has lost.
     acknowledgments.clear();
   }
 
@@ -138,9 +137,7 @@ final class Workload {
           if (response instanceof Response.Found(RecordData record)) {
             history.checkRecord(read, key, record);
             Write.Context context = history.createContext(record);
-            if (!rolledBackSites.contains(read.site())) {
-              addRecent(contexts.computeIfAbsent(key, _ -> new ArrayList<>()), context);
-            }
+            addRecent(contexts.computeIfAbsent(key, _ -> new ArrayList<>()), context);
           } else if (response instanceof Response.Failure failure
               && (failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.ERASED)) {
             history.checkRecord(read, key, null);
@@ -167,7 +164,7 @@ final class Workload {
 
   private void startWrite(SiteClient client, String key) {
     Acknowledgment after = drawAcknowledgment(client);
-    Write.Content content = drawContent(client, key);
+    Write.Content content = drawContent(key);
     Write write =
         history.startWrite(client.getSite(), content, after == null ? null : after.write());
     cluster.log(() -> "site" + write.site + " starts " + write + " " + content);
@@ -212,9 +209,8 @@ final class Workload {
         });
   }
 
-  private Write.Content drawContent(SiteClient client, String key) {
-    List<Write.Context> recent =
-        rolledBackSites.contains(client.getSite()) ? null : contexts.get(key);
+  private Write.Content drawContent(String key) {
+    List<Write.Context> recent = contexts.get(key);
     Write.Context context = null;
     if (recent != null && random.nextBoolean(contextProbability)) {
       context = random.nextBoolean() ? recent.getLast() : random.chooseElement(recent);

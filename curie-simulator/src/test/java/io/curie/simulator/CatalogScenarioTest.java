@@ -167,10 +167,7 @@ final class CatalogScenarioTest {
   }
 
   private List<String> listStates(int site) {
-    return listCredentials(site).stream()
-        .map(Value::asMap)
-        .map(members -> members.get("name").asString() + "=" + members.get("state").asString())
-        .toList();
+    return new SiteOperator(script, site).listTokenStates();
   }
 
   private static Request createToken(String name, String role, String token) {

@@ -32,6 +32,14 @@ record SiteOperator(ScriptedCluster sites, int site) {
     return value;
   }
 
+  /** Returns {@code name=state} for each token. */
+  List<String> listTokenStates() {
+    return execute("credential.list", Map.of()).get("credentials").asList().stream()
+        .map(Value::asMap)
+        .map(members -> members.get("name").asString() + "=" + members.get("state").asString())
+        .toList();
+  }
+
   /** Returns one member of each node's status. */
   List<Value> listNodeValues(String name) {
     return getStatus("nodes").asList().stream().map(node -> node.asMap().get(name)).toList();

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param actor the site's incarnation
  * @param version rises with each change within the incarnation
  * @param isOpen whether the incarnation has had its first sync, and so serves clients
+ * @param isRolledBack whether the incarnation knows that it was rolled back or retired
  * @param siteNodes per site index, its nodes; those of other sites are the last that they reported
  * @param retiredSites the sites for which nothing is retained, until a new incarnation is heard
  *     from
@@ -27,6 +28,7 @@ public record SiteLayout(
     int actor,
     long version,
     boolean isOpen,
+    boolean isRolledBack,
     List<List<Node>> siteNodes,
     List<Integer> retiredSites,
     EndedActors endedActors,
@@ -35,6 +37,8 @@ public record SiteLayout(
     List<List<Integer>> replicas,
     List<Move> moves,
     RegisterConfig register) {
+  private static final int OPEN_FLAG = 1;
+  private static final int ROLLED_BACK_FLAG = 2;
 
   /**
    * A membership change that the group's leader carries out.
@@ -109,7 +113,8 @@ public record SiteLayout(
   }
 
   public void encode(ByteWriter writer) {
-    writer.writeInt(actor).writeVarLong(version).writeBoolean(isOpen);
+    writer.writeInt(actor).writeVarLong(version);
+    writer.writeByte((isOpen ? OPEN_FLAG : 0) | (isRolledBack ? ROLLED_BACK_FLAG : 0));
     writer.writeList(siteNodes, ControlCodecs::writeNodes);
     ControlCodecs.writeIds(retiredSites, writer);
     endedActors.encode(writer);
@@ -120,10 +125,14 @@ public record SiteLayout(
   }
 
   public static SiteLayout decode(ByteReader reader) {
+    int actor = reader.readInt();
+    long version = reader.readVarLong();
+    int flags = reader.readByte();
     return new SiteLayout(
-        reader.readInt(),
-        reader.readVarLong(),
-        reader.readBoolean(),
+        actor,
+        version,
+        (flags & OPEN_FLAG) != 0,
+        (flags & ROLLED_BACK_FLAG) != 0,
         reader.readList(ControlCodecs::readNodes),
         ControlCodecs.readIds(reader),
         EndedActors.decode(reader),

@@ -201,6 +201,9 @@ public final class Coordinator {
       sendLayoutToDownShards();
       catchUpLogger.recordFullSyncs(FullSyncStatus.sum(progress.listCurrent()));
     }
+    if (state.isRolledBack()) {
+      layoutManager.editLayout(LayoutEditor::markRolledBack);
+    }
     proposeEpochIfDue();
     boolean isReleaseLate =
         getNowNanos() - announcementNanos >= ANNOUNCEMENT_RETRY_NANOS

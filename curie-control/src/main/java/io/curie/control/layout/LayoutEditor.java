@@ -27,6 +27,7 @@ public final class LayoutEditor {
   private RegisterConfig register;
   private EndedActors endedActors;
   private boolean isOpen;
+  private boolean isRolledBack;
 
   public LayoutEditor(SiteLayout base) {
     this.base = base;
@@ -38,6 +39,7 @@ public final class LayoutEditor {
     register = base.register();
     endedActors = base.endedActors();
     isOpen = base.isOpen();
+    isRolledBack = base.isRolledBack();
     base.moves().forEach(move -> moves.put(move.group(), move));
   }
 
@@ -73,6 +75,10 @@ public final class LayoutEditor {
 
   public void openSite() {
     isOpen = true;
+  }
+
+  public void markRolledBack() {
+    isRolledBack = true;
   }
 
   public void setRetired(int site, boolean isRetired) {
@@ -169,6 +175,7 @@ public final class LayoutEditor {
         base.actor(),
         version,
         isOpen,
+        isRolledBack,
         List.copyOf(siteNodes),
         List.copyOf(retiredSites),
         endedActors,

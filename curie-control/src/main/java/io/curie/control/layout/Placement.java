@@ -44,6 +44,7 @@ public final class Placement {
             actor,
             0,
             cluster.sites().size() == 1,
+            /* isRolledBack= */ false,
             cluster.sites().stream().map(Site::nodes).toList(),
             List.of(),
             EndedActors.EMPTY,

@@ -68,6 +68,7 @@ public final class PartitionState implements PartitionView {
   private final IdempotencyTable idempotency;
   private final ChangeFeed feed;
   private final FeedLineage feedLineage;
+  private final AppliedBranches branches;
   private final AdmittedDeltas admittedDeltas = new AdmittedDeltas(this::mergeDelta);
 
   /**
@@ -100,6 +101,7 @@ public final class PartitionState implements PartitionView {
             records, partition, tuning.chunkBytes(), deltas, changes, new RowEffects(), saved);
     idempotency = new IdempotencyTable(store, partition, saved);
     feedLineage = new FeedLineage(store, partition);
+    branches = new AppliedBranches(partition, partitionCount, this::getRecord);
     if (saved != null) {
       lastWriteEpoch = saved.readVarLong();
       restartSequence = saved.readVarLong();
@@ -211,6 +213,10 @@ public final class PartitionState implements PartitionView {
 
   public long getFeedBranchId(long position) {
     return feedLineage.getBranchId(position);
+  }
+
+  public long findBranchId(Dot dot) {
+    return branches.findBranchId(dot);
   }
 
   public boolean hasIdempotencyRecords() {
@@ -333,6 +339,12 @@ public final class PartitionState implements PartitionView {
         return WriteResult.reject(
             ErrorCode.SITE_BEHIND,
             "context has changes to this record that this site has not received");
+      }
+      if (context != null && branches.hasDivergedFrom(context)) {
+        purgeIfErased(before);
+        return WriteResult.reject(
+            ErrorCode.PRECONDITION_FAILED,
+            "context is from another branch of a rolled-back site; read the record again");
       }
       outcome =
           Outcome.of(

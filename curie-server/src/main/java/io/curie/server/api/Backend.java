@@ -2,17 +2,19 @@ package io.curie.server.api;
 
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
-import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.Credential;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link Gateway} needs from its shard. Calls and callbacks run on the shard's loop. */
 public interface Backend {
   /** Runs {@code callback} exactly once, possibly during this call. */
   void submit(Request request, Consumer<Response> callback);
 
-  Catalog getCatalog();
+  /** Returns null unless {@code tokenHash} belongs to a valid token. */
+  @Nullable Credential findCredential(String tokenHash, long nowMillis);
 
-  /** Returns whether {@link #getCatalog} is recent enough to authorize a request. */
+  /** Returns whether the catalog is recent enough to authorize a request. */
   boolean isCatalogFresh();
 
   /** Fetches the site's latest catalog, and tells {@code callback} whether that succeeded. */

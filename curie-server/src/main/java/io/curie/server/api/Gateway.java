@@ -151,10 +151,7 @@ public final class Gateway {
   private @Nullable Credential findCredential(Session session) {
     return isBootstrap(session)
         ? bootstrapCredential
-        : backend
-            .getCatalog()
-            .getCredentials()
-            .findValid(session.getTokenHash(), loop.getWallMillis());
+        : backend.findCredential(session.getTokenHash(), loop.getWallMillis());
   }
 
   private @Nullable Credential findFreshCredential(Session session) {

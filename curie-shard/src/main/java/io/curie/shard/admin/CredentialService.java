@@ -2,6 +2,7 @@ package io.curie.shard.admin;
 
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.SiteLayout;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -57,8 +58,7 @@ public final class CredentialService {
                 case "credential.rotate" -> planRotation(current, arguments);
                 case "credential.revoke" -> planDeletion(current, arguments, current::getKeys);
                 case "credential.suspend" -> planSuspension(arguments);
-                case "credential.enable" ->
-                    planDeletion(current, arguments, current::getSuspensionKeys);
+                case "credential.enable" -> planEnabling(current, arguments);
                 case "credential.list" -> new Plan(List.of(), describeAll(current));
                 default -> throw CurieException.invalidRequest("unknown operation " + operation);
               };
@@ -68,7 +68,7 @@ public final class CredentialService {
 
   /** Ends the suspensions of other sites' restores that this incarnation has outlived. */
   public void confirmSuspendedTokens(Credentials current) {
-    if (isConfirming || !directory.hasLayout()) {
+    if (isConfirming || !directory.hasLayout() || directory.getLayout().isRolledBack()) {
       return;
     }
     List<String> keys = current.getConfirmableSuspensionKeys(directory.getLayout().actor());
@@ -97,8 +97,8 @@ public final class CredentialService {
     }
     Value definition = Credentials.toDefinition(credential, getExpiryMillis(arguments));
     String key = Credentials.getCreationKey(credential.name());
-    return new Plan(
-        List.of(new CatalogChange(key, definition, Requirement.ABSENT)), describe(credential));
+    var creation = new CatalogChange(key, definition, Requirement.ABSENT);
+    return addApprovals(new Plan(List.of(creation), describe(credential)), List.of(credential));
   }
 
   /** The new token is written first, so a failure never leaves the name without a valid one. */
@@ -139,7 +139,7 @@ public final class CredentialService {
     if (expiredKeys.stream().noneMatch(liveKeys::contains)) {
       expiredKeys.stream().sorted().map(CatalogChange::delete).forEach(changes::add);
     }
-    return new Plan(changes, describe(successor));
+    return addApprovals(new Plan(changes, describe(successor)), List.of(successor));
   }
 
   /** Returns the predecessor that expires last, which no earlier rotation has replaced. */
@@ -174,6 +174,25 @@ public final class CredentialService {
         describe(named.getFirst()));
   }
 
+  private Plan planEnabling(Credentials current, AdminArguments arguments) {
+    return addApprovals(
+        planDeletion(current, arguments, current::getSuspensionKeys), getNamed(current, arguments));
+  }
+
+  /** Exempts {@code credentials} from the suspension of all tokens in a rolled-back site. */
+  private Plan addApprovals(Plan plan, List<Credential> credentials) {
+    SiteLayout layout = directory.getLayout();
+    if (!layout.isRolledBack()) {
+      return plan;
+    }
+    List<CatalogChange> changes = new ArrayList<>(plan.changes());
+    for (Credential credential : credentials) {
+      String key = Credentials.getApprovalKey(credential.tokenHash(), layout.actor());
+      changes.add(CatalogChange.put(key, Value.from(List.of(layout.actor()))));
+    }
+    return new Plan(changes, plan.result());
+  }
+
   private Plan planSuspension(AdminArguments arguments) {
     arguments.checkNames("vector", "token_hashes");
     VersionVector vector = arguments.decode("vector", VersionVector::decode);
@@ -197,7 +216,7 @@ public final class CredentialService {
           "state",
           hasExpired(current, hash)
               ? "expired"
-              : current.isSuspended(hash) ? "suspended" : "valid");
+              : current.isSuspended(hash, directory.getLayout()) ? "suspended" : "valid");
       if (current.getExpiryMillis(hash) != Long.MAX_VALUE) {
         description.put("expires", Instant.ofEpochMilli(current.getExpiryMillis(hash)).toString());
       }

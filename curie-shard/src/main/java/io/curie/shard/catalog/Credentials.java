@@ -2,6 +2,7 @@ package io.curie.shard.catalog;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.curie.control.api.SiteLayout;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
@@ -20,17 +21,22 @@ import org.jspecify.annotations.Nullable;
  * credential/NAME[/HASH]  [role, [table, ...], tokenHash, [field, ...], expiryMillis]
  * expiry/HASH             [expiryMillis]
  * suspension/HASH/BACKUP  [actor, ...]
+ * approval/HASH/ACTOR     [actor]
  * </pre>
  *
  * <p>A credential's record is never rewritten, because that would undo a concurrent revocation. So
  * a rotation's earlier expiry and a restore's suspension are records of their own. A suspension
  * lists the incarnations that existed at its backup: one that still runs knows the later
  * revocations, and deletes the suspension causally after them.
+ *
+ * <p>A rolled-back incarnation may have lost any revocation, and receives no more. It suspends each
+ * token that has no approval for its actor. Other incarnations ignore that approval.
  */
 public final class Credentials {
   private static final String CREDENTIAL = "credential";
   private static final String EXPIRY = "expiry";
   private static final String SUSPENSION = "suspension";
+  private static final String APPROVAL = "approval";
 
   /** Release 0.1.0 wrote neither fields nor an expiry. */
   private static final int MIN_ITEM_COUNT = 3;
@@ -58,6 +64,7 @@ public final class Credentials {
         suspensionKeysByHash.put(parts[1], key);
         items.forEach(actor -> suspensionKeysByActor.put((int) actor.asLong(), key));
       }
+      case APPROVAL -> keysByHash.put(parts[1], key);
       default -> {} // Written by a newer version during a rolling upgrade.
     }
   }
@@ -80,8 +87,8 @@ public final class Credentials {
   }
 
   /** Returns the credential of {@code tokenHash}, unless it is suspended or has expired. */
-  public @Nullable Credential findValid(String tokenHash, long nowMillis) {
-    return isSuspended(tokenHash) || nowMillis >= getExpiryMillis(tokenHash)
+  public @Nullable Credential findValid(String tokenHash, SiteLayout layout, long nowMillis) {
+    return isSuspended(tokenHash, layout) || nowMillis >= getExpiryMillis(tokenHash)
         ? null
         : credentialsByHash.get(tokenHash);
   }
@@ -105,8 +112,10 @@ public final class Credentials {
     return expiryMillis == null ? Long.MAX_VALUE : expiryMillis;
   }
 
-  public boolean isSuspended(String tokenHash) {
-    return suspensionKeysByHash.containsKey(tokenHash);
+  public boolean isSuspended(String tokenHash, SiteLayout layout) {
+    return suspensionKeysByHash.containsKey(tokenHash)
+        || (layout.isRolledBack()
+            && !keysByHash.containsEntry(tokenHash, getApprovalKey(tokenHash, layout.actor())));
   }
 
   /** Returns the keys of all records about a token: its credentials, then its restrictions. */
@@ -142,6 +151,10 @@ public final class Credentials {
 
   public static String getSuspensionKey(String tokenHash, String backupId) {
     return SUSPENSION + "/" + tokenHash + "/" + backupId;
+  }
+
+  public static String getApprovalKey(String tokenHash, int actor) {
+    return APPROVAL + "/" + tokenHash + "/" + Integer.toHexString(actor);
   }
 
   public static Value toDefinition(Credential credential, long expiryMillis) {

@@ -3,6 +3,7 @@ package io.curie.shard.replica;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
+import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.protocol.RecordData;
@@ -21,10 +22,11 @@ public record RecordRenderer(
     if (!record.isPresent()) {
       return null;
     }
+    ReadContext context = record.getContext(partition.getSequences(), projection);
     return new RecordData(
         key.getKey(),
         record.render(projection, siteNames),
-        contextAuthenticator.sign(key, record.getContext(partition.getSequences(), projection)),
+        contextAuthenticator.sign(key, context.withBranches(partition::findBranchId)),
         tokens.signVersion(partition.getVersion()));
   }
 }
