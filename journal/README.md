@@ -31,6 +31,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [catch-up](catch-up.md) | A heal whose cost follows the keys changed, not the writes |
 | | [prepared-records](prepared-records.md) | Exact queries during a heal |
 | | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |
+| | [work-scheduler](work-scheduler.md) | One scheduler for a shard's work, with credit from followers |
 | | [ending-incarnations](ending-incarnations.md) | Merging a damaged site's writes, and ending its incarnation |
 | | [peer-transport](peer-transport.md) | Noticing a silent cut, and its heal |
 | Storage | [shared-log](shared-log.md) | One write-ahead log for all groups of a shard |

@@ -38,3 +38,15 @@
 
 - Grants lower the median and the CPU time, but no gain in p99 is [established](epoch-grants.md#measurements) at 5 x 3 nodes.
 - Scans, the change feed, and any request during a catch-up's transfer still [wait for a whole admission](epoch-grants.md#what-remains).
+
+## Background work
+
+The [measurements](work-scheduler.md#real-processes) miss these targets:
+
+- A heal of half the keys at 60% of the capacity still fails 0.3% to 0.4% of the requests as `overloaded`. Its p99 is about 4x normal during the transfer,
+  and over a second around the admission, against 1.5x. The lag then needs another minute to recover.
+- A backup raises the p99 5x to 8x, and the refill of one of three nodes over 50x, against 2x.
+- An idle node takes about 3.5% of a core, against 2%.
+
+The scrub's index check, verification, long queries, index flushes and the listing of floors still read the disk on the shard's thread. Replaying a stream's
+backlog, and a new replica's log, is sliced but not limited by the background share.

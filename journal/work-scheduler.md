@@ -40,4 +40,40 @@ is not written back does that work itself, in the foreground, and applying rises
 
 ## Real processes
 
-EXPERIMENTS
+One otherwise idle AMD EPYC virtual machine ran all clusters of a run at once, on one disk. Each node had one shard, 2 cores and 1.5 GiB of heap.
+The load was the registry mix at 60% of the closed-loop capacity of `4f79e36`, from that release's generator. It found no wrong answer; its final
+comparison was skipped. Figures are the worst class's p99 in ms, per 10 s. **Later builds include all other changes of their time.**
+
+### Heal
+
+2 sites of 3 nodes, 150,000 of 300,000 records changed on both sides, 29,800 requests a second. The normal p99 is about 20.
+
+| Build | Seconds | Failed | p99 during the transfer | Worst p99 | Leaderships lost in site 0 |
+| --- | --- | --- | --- | --- | --- |
+| `4f79e36`, four runs | 42 to 44 | 27,652 to 46,730 | | 809 to 1,219 | Not measured |
+| `08ae775`, share fixed at 1 | 56 | 4,449 | 800 or more | 3,164 | 0 |
+| `08ae775`: +0.02, or x0.7 when late | Over 90 | 0 until then | 42 to 318 | | 0 |
+| `08ae775` with x1.1, or x0.85 when late | Over 90 | 0 until then | 38 to 124 | | 0 |
+| `41776fe`: a cut in proportion to the late requests | 50, 60 | **14,698; 11,782** | 61 to 101 | 1,132; 1,225 | **2; 2** |
+
+- Slices and credit alone are not enough: at a share of 1 the nodes are overloaded.
+- Both first controllers stayed near the least share, probably because late requests come in bursts even without background work.
+- In the last row, the worst windows are those around the admission. The simulator shows the same, but the cause here was not profiled, and the
+  counter of leaderships includes planned hand-overs. The lag took another 61 and 72 s to fall under a second; the smaller admissions may have slowed that.
+  A third run had not finished when it was stopped, 230 s after the cluster's start, and left no figures.
+
+### Other work
+
+1 site of 3 nodes, 200,000 records, 16,800 requests a second. No request failed. The target was twice the normal p99.
+
+| Worst p99 | `4f79e36`, one run | `41776fe`, three runs |
+| --- | --- | --- |
+| Normal, just before | 10 | 12, 9, 10 |
+| Index build | 32, in 5 s | 14, 22, 15, in 9 to 13 s; 27 just after the first |
+| The first 19 s of a backup | 387 | 56, 71, 76 |
+| Refill of a wiped node, on a cold JVM | 836 | 670, 960, 630 |
+
+The two other nodes carry 90% of their capacity during the refill. The second run lowered the priority of the reading threads, which gained nothing and was not kept.
+An earlier series was discarded, because its generator had 2 cores and saturated them.
+
+An idle node of 5 x 3 with TLS took 3.3% to 3.7% of a core, against 3.0% to 3.3% for `4f79e36` at the same time, on a busy machine. The target of 2% is missed.
