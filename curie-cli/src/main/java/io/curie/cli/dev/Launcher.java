@@ -26,7 +26,9 @@ record Launcher(DevDirectory directory) {
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=8",
           "-XX:MaxTenuringThreshold=1",
-          "-XX:G1HeapRegionSize=2m");
+          "-XX:G1HeapRegionSize=2m",
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:G1NewSizePercent=15");
 
   private static final List<String> PROXY_JVM_OPTIONS =
       List.of("-Xmx128m", "-Xmn16m", "-XX:MaxDirectMemorySize=2g", "-XX:+UseSerialGC");
