@@ -138,6 +138,31 @@ final class SiteRecoveryTest {
     assertThat(getCount(salvageAndRejoin(2), "counted")).isEqualTo(isAdmitted ? 321 : 301);
   }
 
+  /** Site 0 holds seals of the lost branch for the cause's partition, but not for the effect's. */
+  @Test
+  void sealsOfALostBranchDoNotAdmitAnEffectWithoutItsCause() {
+    SimulatedNode causeLeader = findLeader(0, "cause");
+    String effect = IntStream.range(0, 100).mapToObj(index -> "effect" + index).filter(key -> !findLeader(0, key).equals(causeLeader)).findFirst().orElseThrow();
+    sites.isolate(1);
+    dropStreams(findLeader(0, effect));
+    var image = cluster.copySite(2);
+    sites.runSeconds(10);
+    cluster.restoreSite(2, image);
+    sites.runSeconds(4);
+    sites.heal();
+    sites.isolate(1);
+    dropStreams(causeLeader);
+    assertThat(cluster.startNodes()).isTrue();
+
+    setStatus(2, "cause", "open");
+    setStatus(2, effect, "open");
+    sites.runSeconds(5);
+
+    assertThat(sites.scan(0)).isEmpty();
+    sites.heal();
+    waitUntilRolledBack(2);
+  }
+
   @Test
   void relayDoesNotExtendAStagedBranchWithAnother() {
     increment(2, "counted", 1);
@@ -379,6 +404,10 @@ final class SiteRecoveryTest {
     cluster
         .getNetwork()
         .addFault(new SimulatedNetwork.LinkFault(filter, GroupMessage.class, 1, 0, 0, 0));
+  }
+
+  private void dropStreams(SimulatedNode node) {
+    cluster.getNetwork().addFault(new SimulatedNetwork.LinkFault((from, to) -> node.hasAddress(from) || node.hasAddress(to), StreamMessage.class, 1, 0, 0, 0));
   }
 
   private void dropControlMessages(int site) {

@@ -303,9 +303,14 @@ public final class Coordinator {
             layout.version(),
             nodes.getLeaderHints(layout),
             List.copyOf(nodes.listDownNodes(layout)),
-            listSites(link -> link.findLiveUpdate() != null && !state.isRolledBack()),
+            listSites(this::mayStartStreams),
             listSites(SiteLink::hasDiverged));
     nodes.listShards(layout).forEach(shard -> environment.network().send(shard, announcement));
+  }
+
+  private boolean mayStartStreams(SiteLink link) {
+    PeerUpdate update = link.findLiveUpdate();
+    return update != null && !state.isRolledBack() && progress.isMatched(update.actor());
   }
 
   private List<Integer> listSites(Predicate<SiteLink> filter) {
@@ -326,6 +331,7 @@ public final class Coordinator {
     boolean hasWork = false;
     for (PartitionProgress partitionProgress : report.progress()) {
       progress.recordProgress(partitionProgress);
+      isAnnouncementDue |= progress.updateMatches(partitionProgress);
       hasWork |= partitionProgress.hasWork();
     }
     layoutManager.finishMoves(report);

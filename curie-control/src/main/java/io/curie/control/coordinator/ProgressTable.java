@@ -1,5 +1,7 @@
 package io.curie.control.coordinator;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.curie.control.api.PartitionProgress;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Clock;
@@ -21,6 +23,8 @@ final class ProgressTable {
 
   /** The maximum over all reports, since staged data is durable and never discarded. */
   private final VersionVector[] stagedEpochs;
+
+  private final Set<Integer> matchedActors = new HashSet<>();
 
   ProgressTable(Clock clock, int partitionCount) {
     this.clock = clock;
@@ -81,6 +85,26 @@ final class ProgressTable {
       }
     }
     return current;
+  }
+
+  /**
+   * Returns whether all partitions have at some time matched with {@code actor}'s site. Before that,
+   * one could stream a new branch to a site that holds another partition's lost one.
+   */
+  boolean isMatched(int actor) {
+    return matchedActors.contains(actor);
+  }
+
+  /** Returns whether the recorded {@code progress} completes the matching with some site. */
+  boolean updateMatches(PartitionProgress progress) {
+    boolean hasChanged = false;
+    for (int actor : progress.matchedActors()) {
+      if (!isMatched(actor) && allMatch(report -> report.matchedActors().contains(actor))) {
+        matchedActors.add(actor);
+        hasChanged = true;
+      }
+    }
+    return hasChanged;
   }
 
   boolean hasDiverged(int actor) {

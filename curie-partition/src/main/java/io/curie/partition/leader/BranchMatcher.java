@@ -1,5 +1,8 @@
 package io.curie.partition.leader;
 
+import java.util.function.LongSupplier;
+import java.util.TreeSet;
+import java.util.Set;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.BarrierListener;
@@ -30,6 +33,8 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   private final int localActor;
   private final PartitionView state;
   private final BranchIndex branches;
+  private final LongSupplier writeEpoch;
+  private final Set<Integer> matchedActors = new TreeSet<>();
 
   /** The time of the last mismatch, by the actor of the site that cannot be merged. */
   private final Map<Integer, Long> mismatchNanos = new TreeMap<>();
@@ -38,7 +43,8 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   private long missingSequence;
 
   BranchMatcher(
-      Clock clock, Group<?> group, int localActor, PartitionView state, BranchIndex branches) {
+      Clock clock, Group<?> group, int localActor, PartitionView state, BranchIndex branches, LongSupplier writeEpoch) {
+ this.writeEpoch = writeEpoch;
     this.clock = clock;
     this.group = group;
     this.localActor = localActor;
@@ -50,6 +56,11 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   List<Integer> listDivergedActors() {
     mismatchNanos.values().removeIf(nanos -> clock.getMonotonicNanos() - nanos > REPORT_NANOS);
     return List.copyOf(mismatchNanos.keySet());
+  }
+
+  /** Returns the actors of the sites that were found to hold nothing of a lost local branch. */
+  List<Integer> listMatchedActors() {
+    return List.copyOf(matchedActors);
   }
 
   @Override
@@ -86,6 +97,9 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
         mismatchNanos.put(isLocal ? localActor : status.actor(), clock.getMonotonicNanos());
         isValid = false;
       }
+    }
+    if (isValid && status.sealedEpochs().get(localActor) < writeEpoch.getAsLong()) {
+      matchedActors.add(status.actor());
     }
     return isValid;
   }
@@ -130,6 +144,9 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
     DeltaLogView deltas = state.getDeltas();
     int actor = tip.actor();
     long sealedEpoch = status.sealedEpochs().get(actor);
+    if (actor == localActor && state.hasRestartedWithin(tip.sequence(), sealedEpoch)) {
+      return hasEverySalvage(status);
+    }
     if (tip.sequence() < deltas.getAppliedSequences().get(actor)) {
       return state.getVersion().get(actor) <= sealedEpoch && hasEverySalvage(status);
     }

@@ -84,6 +84,9 @@ public final class PartitionState implements PartitionView {
    */
   private long restartSequence;
 
+  /** The epoch of {@link #restartSequence}, or 0 if format version 1 stored it. */
+  private long restartEpoch;
+
   /** Opens the state that {@code store} holds, which is empty if nothing was ever saved. */
   public PartitionState(
       RecordStore records, int partition, int partitionCount, Tuning tuning, Listener listener) {
@@ -111,6 +114,7 @@ public final class PartitionState implements PartitionView {
       }
     }
     feed = new ChangeFeed(store, partition, tuning, saved);
+    restartEpoch = saved != null && saved.hasRemaining() ? saved.readVarLong() : 0;
   }
 
   static byte[] getMetadataKey(int partition) {
@@ -126,6 +130,7 @@ public final class PartitionState implements PartitionView {
     writer.writeVarLong(lastWriteEpoch).writeVarLong(restartSequence);
     writer.writeNullable(epoch, Epoch::encode);
     feed.save(writer);
+    writer.writeVarLong(restartEpoch);
     store.put(StoreTable.METADATA, getMetadataKey(partition), writer.toByteArray());
   }
 
@@ -231,6 +236,11 @@ public final class PartitionState implements PartitionView {
   @Override
   public long getRestartSequence() {
     return restartSequence;
+  }
+
+  @Override
+  public boolean hasRestartedWithin(long sequence, long lastEpoch) {
+    return sequence < restartSequence && restartEpoch != 0 && restartEpoch <= lastEpoch;
   }
 
   @Override
@@ -371,6 +381,7 @@ public final class PartitionState implements PartitionView {
     evaluate(key, before, BranchHistory.fromRecord(before).append(branch), null, 0);
     if (start.mayFollowRollback()) {
       restartSequence = branch.firstSequence();
+      restartEpoch = getEpochNumber();
     }
   }
 

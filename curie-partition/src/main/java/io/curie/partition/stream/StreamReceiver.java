@@ -163,6 +163,10 @@ final class StreamReceiver {
     if (Objects.equals(selected, source)) {
       return false;
     }
+    if (selected != null) {
+      // After a rollback, the new source may fill the pending seal's sequences with other deltas.
+      pendingEpoch = getSealedEpoch();
+    }
     source = selected;
     unavailableSequence = 0;
     restart();
