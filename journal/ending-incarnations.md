@@ -104,6 +104,10 @@ The side with more deltas compares the id, and also rejects a seal that ends an 
 confirms that with a read barrier, since a deposed leader lacks them too. The first version reported a false divergence after every rejoin of two sites:
 a salvage brings deltas of the second site without their epochs. Seals are now compared only with a site that has every salvage.
 
+Rollbacks of under 300 ms then broke causality in 3 of 7,500 seeds with site operations. One partition streamed the new branch before another had found
+the lost one, and the other site admitted an epoch made of both. Dropping a partition's seals when its link fails would make a dead site's staged backlog
+inadmissible. Instead no partition starts to stream with a site until all have matched it once.
+
 ## What the simulator found
 
 A version from a salvaged incarnation at first counted as satisfied once the salvage was merged, to spare clients a permanent

@@ -142,7 +142,12 @@ final class SiteRecoveryTest {
   @Test
   void sealsOfALostBranchDoNotAdmitAnEffectWithoutItsCause() {
     SimulatedNode causeLeader = findLeader(0, "cause");
-    String effect = IntStream.range(0, 100).mapToObj(index -> "effect" + index).filter(key -> !findLeader(0, key).equals(causeLeader)).findFirst().orElseThrow();
+    String effect =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "effect" + index)
+            .filter(key -> !findLeader(0, key).equals(causeLeader))
+            .findFirst()
+            .orElseThrow();
     sites.isolate(1);
     dropStreams(findLeader(0, effect));
     var image = cluster.copySite(2);
@@ -407,7 +412,16 @@ final class SiteRecoveryTest {
   }
 
   private void dropStreams(SimulatedNode node) {
-    cluster.getNetwork().addFault(new SimulatedNetwork.LinkFault((from, to) -> node.hasAddress(from) || node.hasAddress(to), StreamMessage.class, 1, 0, 0, 0));
+    cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (from, to) -> node.hasAddress(from) || node.hasAddress(to),
+                StreamMessage.class,
+                1,
+                0,
+                0,
+                0));
   }
 
   private void dropControlMessages(int site) {

@@ -27,7 +27,8 @@ import java.util.List;
  * @param fullSync whether a full sync runs or approaches
  * @param divergedActors the actors of the sites that hold another branch of some actor's deltas;
  *     the local one if this site was rolled back
- * @param matchedActors the actors of the sites that this leader has found to hold no lost local branch
+ * @param matchedActors the actors of the sites that this leader has found to hold no lost local
+ *     branch
  */
 public record PartitionProgress(
     int partition,
@@ -45,7 +46,8 @@ public record PartitionProgress(
     double catchUpFraction,
     int requestRate,
     FullSyncStatus fullSync,
-    List<Integer> divergedActors, List<Integer> matchedActors) {
+    List<Integer> divergedActors,
+    List<Integer> matchedActors) {
   /**
    * {@code stagedEpochs} exceeds the last applied epoch by more than this only if the epochs in
    * between hold few deltas.
@@ -63,7 +65,7 @@ public record PartitionProgress(
     writer.writeVarInt((int) (catchUpFraction * FRACTION_SCALE)).writeVarInt(requestRate);
     fullSync.encode(writer);
     ControlCodecs.writeIds(divergedActors, writer);
-ControlCodecs.writeIds(matchedActors, writer);
+    ControlCodecs.writeIds(matchedActors, writer);
   }
 
   public static PartitionProgress decode(ByteReader reader) {
@@ -83,6 +85,7 @@ ControlCodecs.writeIds(matchedActors, writer);
         reader.readVarInt() / FRACTION_SCALE,
         reader.readVarInt(),
         FullSyncStatus.decode(reader),
-        ControlCodecs.readIds(reader), ControlCodecs.readIds(reader));
+        ControlCodecs.readIds(reader),
+        ControlCodecs.readIds(reader));
   }
 }

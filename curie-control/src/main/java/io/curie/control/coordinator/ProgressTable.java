@@ -1,14 +1,14 @@
 package io.curie.control.coordinator;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.curie.control.api.PartitionProgress;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -88,8 +88,8 @@ final class ProgressTable {
   }
 
   /**
-   * Returns whether all partitions have at some time matched with {@code actor}'s site. Before that,
-   * one could stream a new branch to a site that holds another partition's lost one.
+   * Returns whether all partitions have at some time matched with {@code actor}'s site. Before
+   * that, one could stream a new branch to a site that holds another partition's lost one.
    */
   boolean isMatched(int actor) {
     return matchedActors.contains(actor);

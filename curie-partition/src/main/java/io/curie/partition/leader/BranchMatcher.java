@@ -1,8 +1,5 @@
 package io.curie.partition.leader;
 
-import java.util.function.LongSupplier;
-import java.util.TreeSet;
-import java.util.Set;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.BarrierListener;
@@ -17,7 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -43,8 +43,13 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   private long missingSequence;
 
   BranchMatcher(
-      Clock clock, Group<?> group, int localActor, PartitionView state, BranchIndex branches, LongSupplier writeEpoch) {
- this.writeEpoch = writeEpoch;
+      Clock clock,
+      Group<?> group,
+      int localActor,
+      PartitionView state,
+      BranchIndex branches,
+      LongSupplier writeEpoch) {
+    this.writeEpoch = writeEpoch;
     this.clock = clock;
     this.group = group;
     this.localActor = localActor;

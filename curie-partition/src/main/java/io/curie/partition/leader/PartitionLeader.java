@@ -83,7 +83,12 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     floorPruner = new FloorPruner(services, group, state, floorArchive);
     branchMatcher =
         new BranchMatcher(
-            services.environment().clock(), group, latestEpoch.actor(), state, branches, () -> this.latestEpoch.number());
+            services.environment().clock(),
+            group,
+            latestEpoch.actor(),
+            state,
+            branches,
+            () -> this.latestEpoch.number());
     streams =
         new StreamExchange(
             services.environment(),
@@ -356,6 +361,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
         catchUp == null ? 0 : catchUp.getCompletedFraction(),
         requestMeter.getRate(),
         state.getFullSyncStatus(),
-        branchMatcher.listDivergedActors(), branchMatcher.listMatchedActors());
+        branchMatcher.listDivergedActors(),
+        branchMatcher.listMatchedActors());
   }
 }

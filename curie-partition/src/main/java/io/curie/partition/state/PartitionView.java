@@ -30,7 +30,10 @@ public interface PartitionView {
 
   long getRestartSequence();
 
-  /** Returns whether the restart's delta follows {@code sequence} and is in {@code lastEpoch} or before. */
+  /**
+   * Returns whether the restart's delta follows {@code sequence} and is in {@code lastEpoch} or
+   * before.
+   */
   boolean hasRestartedWithin(long sequence, long lastEpoch);
 
   /** Returns the sequence of the last local write. */
