@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
  * Coordinator} while it leads. The result of a command is always true.
  */
 public final class ControlReplica implements StateMachine<Boolean> {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ControlReplica.class);
   private static final Duration BARRIER_RETRY_INTERVAL = Duration.ofMillis(20);
 
   /**
@@ -78,7 +77,6 @@ public final class ControlReplica implements StateMachine<Boolean> {
       coordinator = null;
     }
     if (isLeader) {
-      LOGGER.info("{} is now the coordinator", services.environment().address());
       exportState();
       services.registerMember().setServing(true);
       coordinator = new Coordinator(services, group, state);
