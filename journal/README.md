@@ -52,6 +52,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [index-term-overflow](index-term-overflow.md) | An overflow list for records with too many terms |
 | | [term-routing](term-routing.md) | Directories for selective lookups, and shared counts |
 | | [large-sites](large-sites.md) | Packets, pacing and the control members at 40 and 100 nodes |
+| | [hot-partition](hot-partition.md) | A partition may exceed its share of the link while it uses it |
 | | [paged-reads](paged-reads.md) | Cursors that span partitions and resume on any node |
 | | [bulk-paths](bulk-paths.md) | Concurrent scans, and the cost of ordered pages, counts and loads |
 | Interfaces | [client-io](client-io.md) | The Java client's I/O and retries |

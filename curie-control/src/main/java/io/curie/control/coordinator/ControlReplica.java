@@ -19,8 +19,6 @@ import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One replica of the control group. It feeds the shard's register member, and runs a {@link
