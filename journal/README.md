@@ -29,6 +29,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [scrub](scrub.md) | Comparing replicas while they change |
 | Between sites | [epoch-exchange](epoch-exchange.md) | One level-triggered message for epochs and catch-ups |
 | | [catch-up](catch-up.md) | A heal whose cost follows the keys changed, not the writes |
+| | [catch-up-rounds](catch-up-rounds.md) | Ending a heal without a replay, a needless full sync or a restart |
 | | [prepared-records](prepared-records.md) | Exact queries during a heal |
 | | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |
 | | [work-scheduler](work-scheduler.md) | One scheduler for a shard's work, with credit from followers |

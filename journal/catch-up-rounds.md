@@ -25,7 +25,7 @@ and the join would delete them. Sending those keys again would repeat the whole 
 
 **Wrong guess: stop when rounds stop shrinking.** It terminates, but too late. In a simulated heal whose slow receiver got far fewer rows a second
 than the source wrote, the second round had not ended after 300 s. The source's status already says how many deltas it has applied since the pin, which bounds the next
-round. A site now asks for a round only while that is below three quarters of the rows so far. The rule on durations stays for rounds whose fixed
+round. A site now asks for a round only if it expects fewer than three quarters of the rows so far. The rule on durations stays for rounds whose fixed
 cost exceeds the target; it tolerates one long round, because an outage causes one.
 
 The stream starts at the first pin and never moves to a later one. It costs the link the same writes twice, but any round can then be the last.
@@ -55,3 +55,38 @@ replay with 60% loss to one neighbor showed it. Sites now publish what they have
 | Counting the keys of the change index | A read before each write; a periodic scan; RocksDB's size of the range, which includes replaced values until a compaction | An UltraLogLog sketch of 256 bytes. Writes stay blind, and 5% is exact enough for a bound. |
 | A straggler's window | A window for the whole link, which needs a protocol between the nodes | One per shard and receiving site, in equal shares, so a stalled partition cannot hold it. The last partition gets 4 MiB, 32 times as much. |
 | A lost pin | Serving it from a follower, which fails when all replicas have restarted; a new pin for one partition, which is no consistent cut | A new round. The receiver remembers each pin's range of keys, so it also works from another site. In the simulator, two restarts of all source nodes repeat fewer than 20 of 600 rows. |
+
+## On separate machines
+
+5 x 3 virtual machines of 8 cores, 4 shards, 48 partitions, 6 GiB of heap, 256 MiB of cache, TLS, 80 ms, and 75 Mbit/s across the split. All 2.25 million
+records of 2 KB changed on both sides, and fitted in the page cache. Each run is single, and each build also has unrelated changes. No checked answer was wrong.
+
+| Run | Load | Outcome |
+| --- | --- | --- |
+| 1 | 56,250 operations/s, which saturated the one client machine | 19% transferred after 140 s, at the least share on every shard. With the load stopped, 2.1% a second at 49 µs of shard time per row, near the link's limit. |
+| 2 | 25,000 operations/s, of which 11,250 are writes | Used for the fixed shares below. |
+| 3 | None | 117 s; 87 s for the smaller side. Sites equal. 10 leaderships lost, and a visibility of up to 6.4 s (p99 2.5 s). |
+| 4 | As 2 | First round 494 and 519 s, no failure, write p99 73 to 185 ms against 48. Then no round, but a replay: p99 0.5 to 1 s, later allocation stalls and 69,967 failures. Stopped at 662 s. |
+| 5 | None; 700,000 records of 848 bytes, beside run 3's final comparison | 37 s, no leadership lost, visibility at most 1.5 s. |
+
+In every run that logged it, neighbors admitted within 0.2 s of each other. In run 3 the same rows took one node 154 s of shard time and another of its site 327 s; that one lost a
+core to other guests. Runs 3 and 4 overlapped in time, on different machines. We did not find the cause of run 3's elections and visibility.
+
+**The share.** Late requests come in bursts even with no background work. Each burst cut the share by 30%, so it never left its minimum. The cut now follows the fraction
+of late requests, as in DCTCP. In the same commit, reads on other threads stopped pausing the other classes; they had taken a third of the share. Point reads from a pin also began to cache their blocks,
+since over half of the source's CPU had gone into loading and decompressing them. The separate gains are unknown. Run 2 tried each share for 30 s or more:
+
+| Share | MB of rows a second, in three sites | Write p99, ms (60 to 80 without a heal) |
+| --- | --- | --- |
+| Controlled, mostly 0.15 to 0.4 | 3.0 to 3.8 | 100 to 115 |
+| Fixed at 0.4 | 4.1 to 6.1 | 215 to 240 |
+| Fixed at 0.8 | 4.2 to 7.5 | 450 to 535 |
+
+The rows have 880 MB, so no share meets 120 s on these machines, and none that was tried meets 1.5x. Under load a row takes about 90 µs of the shard: 39% to read the record, 30% for postings
+and other derived data, 24% to decode and join. Three cores per node were idle, so the next step is to read and join on those.
+
+**Wrong guess: deltas predict the next round.** Run 4's first round left about 3.3 million deltas, more than its 2.25 million rows, so no round followed. But most writes go to a tenth of the keys.
+The estimate is now scaled by the ratio of distinct keys among the deltas that have arrived. That has run only on one machine: 2 sites, 50,000 records, 6,000 writes/s. Rounds took 27, 19, 12, 10 and 8 s,
+where they had stopped shrinking; the replay took 11 s, and no request failed.
+
+On that machine, 150,000 records healed in 14 s from the page cache, and in 39 s with it evicted twice a second.

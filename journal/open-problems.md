@@ -50,3 +50,12 @@ The [measurements](work-scheduler.md#real-processes) miss these targets:
 
 The scrub's index check, verification, long queries, index flushes and the listing of floors still read the disk on the shard's thread. Replaying a stream's
 backlog, and a new replica's log, is sliced but not limited by the background share.
+
+## Healing
+
+- The heal [misses its targets](catch-up-rounds.md#on-separate-machines) on 8 cores: 117 s against 60 with writes stopped, and 522 s for the first round alone at the peak write rate.
+  No loaded heal of that size has run to its end.
+- If the rounds do not converge, the stream replays the rest outside the background share. A replay of 520 s overloaded all sites.
+- One heal without load lost 10 leaderships, and delayed visibility between connected sites by 6.4 s. The cause is unknown.
+- Under a few requests a second, the last part of a round or write-back sometimes runs many times slower. We suspect the share of the shard that serves them.
+- A site that cannot reach the other side itself sees no new writes of its neighbors between their admission and its own catch-up from them.
