@@ -30,3 +30,70 @@ other direction: a write cannot have observed one from across a split, so both m
 thousand operations, and the skew would vanish; they are uniform. A status edit that redrew the status would often leave the index
 unchanged; it always changes it, with transition probabilities that keep 20% open. Random text over 16 symbols compresses 2:1 under zstd
 through entropy coding alone, which LZ4 lacks; the generator repeats phrases instead.
+
+## Members of the result
+
+`--json` writes `{"seed", "table", "site_count", "phases": [...]}`, also when the run fails.
+
+| Member of a phase | Meaning |
+| --- | --- |
+| `name`, `timed`, `seconds` | Phases that only prepare or verify are not timed. |
+| `operation_count`, `operations_per_second` | Successful requests, a 404 to a read included. A bulk counts as its writes. |
+| `server_cpu_seconds`, `server_cpu_micros_per_operation` | User and system time of all nodes, from the operating system or, on separate machines, from `/metrics`. It includes idle work and the probes, and excludes the link proxy. |
+| `p99_ms`, `latency_ms` | By class: `write`, `read`, `query`, `count`, `multi_get`, `bulk`. `latency_ms` has `count`, `p50`, `p90`, `p99`, `p999` and `max`. An open loop measures from the intended start. |
+| `windows` | Counts and `p99_ms` for each 10 s |
+| `remote_visibility_ms` | From a write's acknowledgment until another site shows it, between sites that were not cut off from each other. Sites that were count again once their lag is under 1 s, or in the phase after the heal. |
+| `error_count`, `error_count_by_code` | Failed requests. They have no latency, and do not fail the run. |
+| `wrong_result_count` | Answers that the checks rejected. The first 20 are printed. |
+
+For visibility, each site writes a marker about ten times a second and polls all markers every 20 ms, so a delay is overstated by up to
+one poll. A marker that is still on its way at the end of a phase counts with its age. Convergence is detected by the same
+markers.
+
+| Member of the phase `heal` | Meaning |
+| --- | --- |
+| `convergence_seconds`, `lag_recovery_seconds`, `write_back_seconds` | From the links' restoration until all sites show every earlier write, lag by under 1 s, and have no catch-up left |
+| `max_wrong_key_count`, `max_count_error` | The worst of `cohort_answer_count` pages and counts of 800 known cases, in every site twice a second. Anything but 0 fails the run. |
+| `error_count`, `lost_leadership_count` | Failed requests; replicas that stopped leading, the balancer's moves included |
+| `remote_visibility_ms` | Between sites that stayed connected |
+| `worst_p99_ratio` | With `--rate`: per class, the highest p99 of any 10 s over that of `steady` |
+| `cpu_micros_per_row`, `disk_bytes_per_row` | Without `--rate`: all CPU time and disk writes until the write-back ends, per changed key and replica |
+| `wire_bytes_ratio` | Without `--rate`: `wire_bytes_across_split` over each side's keys and last values under zstd level 3, once for each site of the other side |
+
+## Phases of the other workloads
+
+| `--workload` | What it does | Read from the result |
+| --- | --- | --- |
+| `classes` | The registry's mix, then each operation class alone. Each phase ends at convergence. | `mix`, `read`, `postcode_page`, `patient_page`, `count`, `write` |
+| `patterns` | The mix for `--duration`. Then, for `--pattern-duration` (10 s) each: the mix in an open loop at half of that throughput, uniform keys, bursts of 90% writes (2 s on, 3 s off), multi-gets, range pages, ordered pages and grouped counts. It also times a full scan and the build of a fourth index, in records a second. | `mix`, `half_rate`, `uniform`, `write_bursts`, `multi_get`, `scan`, `range_page`, `ordered_page`, `grouped_count`, `index_build` |
+| `heal` | Both sides of a 2\|3 split write about 300 bytes, `--writes-per-key` times, to the same `--changed-keys` cases. Each side then converges and waits for `--split` seconds, unless that is 0. `--rate` adds the registry's traffic to that wait and to the heal. | [Figures of a heal](../docs/benchmarks.md#figures-of-a-heal); `disk_bytes` of `load` and `changes` |
+| `failover` | Pauses, resumes, kills and restarts each node of site 0, and at last kills its coordinator, under the mix at `--rate`. The load runs for `--duration` before and after each fault, and for `--warmup` after a restart. | `pause-N`, `kill-N`: `affected_max_ms`, the longest request for a key that the node led; `query_max_ms`; `other_p99_ms_before`, `_during` (3 s) and `_after`, for all other keys; `error_count` |
+| `hot-term` | One term holds all `--records` small records. Creates in cold terms and in it, moves in and out on both sides of a split, then removal of 99%. | Throughput of `hot-writes` against `cold-writes`; p99 of `reads` and `reads-after-removal`, at 1,000 pages and counts a second |
+| `mass-delete` | Deletes 90% of the cases, and idles for `--duration` before and after. | `tombstone_count` and `disk_bytes` of `idle-after-delete`, the latter against `idle-after-load` in a new cluster with a tenth of the records |
+| `node-changes` | The registry mix at `--rate`, while a node of the first site is drained, replaces another, and that one is added again. That site needs four or more nodes. | p99 of `drain`, `replace` and `add` against `steady` |
+| `hot-record` | Edits with the usual skew, then with half of them on one case, from all sites | `hot` against `spread` |
+| `large-set` | Adds and removes single elements of a set of 10, then of `--elements` | `large-set` against `small-set` |
+
+`multi_get` reads 10 keys, `range_page` 30 days in ascending order, `ordered_page` a disease's latest open cases, and `grouped_count` all cases by
+disease. Every 20th access to the active set replaces one of its members. `--interface http` uses keep-alive connections to all nodes in turn,
+without pipelining or retries. The rate search runs at most 8 trials of at most 15 s.
+
+`patterns` compares each of its range pages,
+ordered pages and grouped counts exactly with its scan. A field that one record uses with two types, or
+both whole and by nested paths, is only compared between sites.
+
+The checks limit the size of a run. With 10 million records, 30 minutes of the mix used 11 GB of heap, and the final comparison ran in 24 GB
+and took 8 minutes. Set the heap with `CURIE_JAVA_OPTIONS=-Xmx24g`.
+
+## Several processes
+
+- `--records`, `--rate`, `--concurrency` and `--bulks-in-flight` are totals. If the process count is a multiple of the site count, each process uses one site.
+- Phases start together. The processes meet in the table `run1_barriers` of the first site, and fail if their options differ or one of them exits.
+- Each prints the joint result, from merged histograms. A window has the highest p99 of any process. Process 0 measures remote visibility.
+- All processes read and edit the 256 hottest cases, which do not drift and are never deleted. Every other case belongs to one process, which
+  [checks](../docs/benchmarks.md#checks) it during and after the run. Reads of the 256 are checked only for missing fields, and they are compared between sites.
+
+## Another store
+
+`io.curie.bench.driver.Driver` turns a `Request` into a `Response`. A `Testbed` combines it with a `CpuMeter`, a `ReplicaVerifier` and
+optionally a `FaultInjector`, and `Benchmark.execute` runs any workload on that. The checks assume Curie's merge rules and causal consistency.

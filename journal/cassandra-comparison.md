@@ -48,3 +48,67 @@ start, and compactions left by earlier workloads are charged to later ones, so t
 
 The benchmark's oracle assumes Curie's merge rules and causal consistency, so it would reject legal Cassandra answers, and its visibility probes
 would be charged to Cassandra. The Cassandra side shares the generator, the load loop and the measurements, and nothing else.
+
+## Variables and layouts
+
+| Variable | Default | Meaning |
+| --- | --- | --- |
+| `SYSTEMS` | `cassandra curie` | `compare` also prints the other system's earlier report in the directory. |
+| `SITE_COUNT`, `CPUS_PER_NODE` | 5, 1 | The load generator has the remaining cores if there are at least 8. |
+| `CASSANDRA_BENCH_OPTIONS` | `--warmup 300` | Also `--layouts` (default `counters,unindexed`), `--phases` and `--rounds` |
+| `CURIE_BENCH_OPTIONS`, `CURIE_DEV_OPTIONS` | See `peers/compare` and `peers/common.sh` | For `curie bench` and `curie dev up` |
+| `COMMITLOG_SYNC`, `ROW_CACHE_SIZE`, `HEAP_SIZE`, `MEMTABLE_SIZE`, `DISK_ACCESS_MODE` | `batch`, `0MiB`, `3g`, `768MiB`, `mmap` | For `peers/cassandra/cluster.sh`, whose nodes listen on `127.77.x.x` without authentication |
+| `RECORD_COUNT`, `THREAD_COUNT`, `WARMUP_SECONDS`, `DURATION_SECONDS` | 200,000, 512, 60, 30 | YCSB only |
+
+- Cassandra reads and writes at `LOCAL_QUORUM`.
+- Cassandra's load is not measured. It skips the commit log, and batches the lookup rows and counters.
+- Cassandra warms up on all cores until its JIT compilations take under 2% of the CPU time, or for `--warmup` seconds. Then each node is pinned.
+  Its timeouts are 60 s. A phase with an error, a hint or a dropped message is marked invalid.
+- YCSB's clients use the first site only, and verify every value. The other sites replicate.
+
+| Layout | Pages | Counts |
+| --- | --- | --- |
+| `counters` | Lookup tables that the client writes | Counters that the client writes |
+| `tables` | The same | Scan of a lookup table's partition |
+| `sai`, `views` | Storage-attached indexes or materialized views on composite columns | `count(*)` for each status |
+| `unindexed` | None | None. This is a lower bound on the cost of a write. |
+
+Concurrent edits leave the client-written counts wrong, which `count_error_sum` reports. `counters` cannot list cases by disease.
+
+## Separate machines
+
+`cluster.sh join` starts one node of a single data center. It opens CQL and JMX without authentication, so use a private network.
+For data beyond the memory, also set the disk's `read_ahead_kb` to 4.
+
+```sh
+# On machine N of 3:
+HEAP_SIZE=2g MEMTABLE_SIZE=384MiB DISK_ACCESS_MODE=mmap_index_only peers/cassandra/cluster.sh join /srv/cassandra N h1 h2 h3
+# On the client, after `mvn -Ppeers -pl peers -am package`:
+java -cp "peers/target/curie-peers.jar:$(<peers/target/classpath.txt)" io.curie.peers.cassandra.CassandraBench \
+  --hosts h1,h2,h3 --json cassandra.json --layouts counters --phases mix --records 10000000 --warmup 60 --duration 1800
+```
+
+[figures-0.1.0.md](figures-0.1.0.md#data-beyond-the-memory) has the result.
+
+## Cassandra's figures
+
+32-core AMD EPYC virtual machine, 15 server cores, 200,000 cached records. Median and range of three rounds of 5 s in one cluster, without
+errors, hints or dropped messages:
+
+```sh
+SYSTEMS=cassandra CASSANDRA_BENCH_OPTIONS="--warmup 40 --rounds 3" peers/compare /tmp/compare --duration 5
+```
+
+| Class | Layout | Server CPU µs per operation | Operations/s per core |
+| --- | --- | --- | --- |
+| Mix | `counters` | 1,687 (1,685 to 1,750) | 559 |
+| Read | `counters` | 346 (340 to 357) | 2,817 |
+| Postcode page | `counters` | 674 (436 to 674) | 1,453 |
+| Patient page | `counters` | 234 (197 to 275) | 4,222 |
+| Count | `counters` | 304 (289 to 348) | 3,244 |
+| Write | `counters` | 6,136 (5,466 to 8,172) | 152 |
+| Write | `sai`, one round on 20,000 records | 3,298 | 298 |
+| Write | `unindexed` | 1,793 (1,633 to 1,920) | 532 |
+
+The JIT compilers still used 7 to 14% of the CPU in the mix and the writes of `counters`, so a longer warm-up would lower those two figures.
+[figures-0.1.0.md](figures-0.1.0.md#against-cassandra) has Curie's figures and the ratios.

@@ -90,3 +90,12 @@ The estimate is now scaled by the ratio of distinct keys among the deltas that h
 where they had stopped shrinking; the replay took 11 s, and no request failed.
 
 On that machine, 150,000 records healed in 14 s from the page cache, and in 39 s with it evicted twice a second.
+
+## Thresholds
+
+A site is another's **neighbor** from when it admits that site's epochs within 2.5 s until it takes more than 15 s.
+
+An actor whose link has just returned, or that has fallen 50 epochs behind, is admitted no further than every neighbor has staged. All partitions of a
+shard wait while 3 MiB of large records are in flight to one site.
+
+A partition offers at most 16 epochs beyond those that it has applied, unless they hold few deltas, and none beyond the epoch that reaches 1 MiB. So a slow one slows the replay of a backlog.

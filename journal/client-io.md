@@ -54,3 +54,15 @@ timeout, and 548 and 0 failed. Its other requests fail over that much later.
   the interface has default methods. Error Prone reported it. They are classes with private constructors.
 - Callers in other modules did not see `@Nullable` on array components of records with compact constructors. Those constructors
   are written out.
+
+## Retry rules
+
+The client sends each keyed request to its partition's leader, and spreads the rest over all nodes.
+
+| Event | Reaction until the request timeout |
+| --- | --- |
+| Connection closed or refused, or node silent for `nodeTimeout` | Retry on another node, and avoid this one until it accepts a new connection |
+| `no_quorum`, `site_behind`, `outcome_unknown` | Refresh the topology and retry on another node |
+| `overloaded` | Retry a get on another node and a write on the leader, within a budget per client: 20,000 retries, refilled by 100 a second and one per ten successes |
+| One of those codes for part of a bulk | Resend the bulk and merge the results. Operations on one key stay in order, because the server attempts none after one that a retry could still apply. |
+| Unknown outcome of an administrative change | No retry |

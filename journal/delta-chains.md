@@ -92,3 +92,23 @@ changes of that time, among them ZGC and cheaper idempotency keys. Cells are ser
 
 The first row gained far less than the replica benchmark's 46 to 26 µs. Its records all fit the cache and hardly reach a compaction, and in similar
 runs the compiler still took 8% to 16% of each core. 2 million records were not measured.
+
+## Cost of the write mix
+
+One replica's storage under the registry workload, at a quarter of the target's size: 500,000 records
+of 2 KB, three indexes, 3.6 million writes from five sites, and 768 MiB of heap. RocksDB's level and
+file sizes were divided by 4 to match, which the commands below do not do. One run on a busy AMD EPYC
+virtual machine; the data fit the page cache.
+
+```sh
+bin/curie --version && mvn -q -pl curie-bench -am test-compile
+classes='curie-bench/target/test-classes:target/builds/current/lib/*'
+java -Xmx4g -cp "$classes" io.curie.bench.workload.DeltaTrace /tmp/trace 500000 3600000 skewed
+java --enable-native-access=ALL-UNNAMED -Xms768m -Xmx768m -XX:+UseTransparentHugePages -cp "$classes" \
+  io.curie.bench.workload.ReplicaBenchmark /tmp/trace 500000 /tmp/curie-replica 768
+```
+
+| Write | Shard thread, µs | Other threads, µs |
+| --- | --- | --- |
+| The mix, in its second and last third | 17.1, 18.0 | 9.9, 7.9 |
+| Create, during the load | 26 | 40, including compilation |

@@ -120,3 +120,24 @@ every split, and not only after a restart.
 
 `curie check --membership` then hung: a site whose first node had been replaced could not be rebuilt, because its configuration still
 named that node as a founder. `curie site rebuild` rewrites the list.
+
+## Steps of a rejoin and a retirement
+
+A rejoin:
+
+1. It waits for the first sync, and until all sites that are not retired agree on the old incarnation's last epoch.
+2. It takes a backup of the rebuilt site into the same directory, and finds in each partition the write at which the salvage
+   and the cluster diverge.
+3. It gives the later writes the dots of a new actor, and merges the changed records in one epoch. The other sites receive them by a
+   [catch-up](../docs/replication.md#catch-up).
+4. It retires the old incarnation.
+
+A retirement:
+
+| Step | Rule |
+| --- | --- |
+| Fence | No site listens to the incarnation any more. Sites learn this from each other. They still relay what one of them had admitted. |
+| Agreement | Its last epoch is final in a site once every other site that is not retired has fenced it, and none has more of it. |
+| Closure | The site drops the incarnation's remaining staged deltas, [purges](../docs/erasure.md) them, and prunes its floors. For a later rejoin it keeps each floor's amount, without key or field name: about 20 bytes, at most once per site. |
+
+To detect a rollback, each site keeps the ids of the last 64 coordinator terms per actor.

@@ -56,3 +56,31 @@ would discard a long transfer at each flap. So the timeout is 5 s only if anothe
 epochs. Requiring all of them would fail whenever the source was cut off just after its pin. That site must also have been
 connected for 5 s, because after a flap of all links the source may simply be the last to return. In `CatchUpSourceTest` the
 heal now ends within 12 s of the cut, and a flap of 3 s resumes the same transfer.
+
+## Rules of the exchange
+
+Any node forwards an
+update to its coordinator. An update states all that its sender needs and offers, so the next one
+repairs a loss. It carries the site's vector, epoch summaries (vector, wall time, term id), the state of
+catch-ups, and the site's node list if that has changed.
+
+The receiver requests each origin's summaries from the origin itself while that link works in both
+directions, and otherwise from the site that has admitted the most of them. A site keeps the summaries
+that it has admitted until every site has admitted them, and at most 100,000 per origin: 3 hours
+under load, or 27 hours when idle. A site that needs an older one starts a catch-up.
+
+## Rules of a catch-up
+
+| Step | Rule |
+| --- | --- |
+| Need | For 600 ms, a connected site has had deltas or summaries that no stream supplies. |
+| Source | Of the sites that have everything which that site had, one with at least 95% of the most unseen epochs. Receivers spread over such sites by their own index, and wait up to 2 s for further ones to connect. |
+| Pin | The source pins the end of its current epoch. A request for the next [round](../docs/replication.md#catch-up) replaces that pin. |
+| Transfer | The receiver's epochs list the catch-up. Streams are admitted as usual. |
+| Admission | Once all partitions and all [neighbors](../docs/replication.md#sites-that-stayed-connected) have staged the last round, in an epoch that admits nothing else. |
+| End | Once all partitions have applied it. |
+
+A transfer survives link flaps and coordinator failovers on both sides. It needs a new
+pin if the source has lost or dropped the pin, or the source is unreachable
+for 30 s. That timeout is 5 s if another site has been connected for as long, and has at least half as many
+unseen epochs as the transfer. A source drops a pin when the receiver no longer names it, or after 3 minutes without a link.

@@ -109,3 +109,18 @@ leader. Releases do not rely on it, since a `PartitionLeader` exists only after 
   while a catch-up is in transfer. A checkpoint finishes it in one step.
 - A partition without a majority keeps its site's pins from being dropped.
 - Staged keys are counted in 4,096 hash buckets, so a page sometimes checks a hit without a change.
+
+## Rules of the register and the announcement
+
+- A shard has one round in flight, which serves all calls made before it started.
+- A round asks only the majority that answered last time. Shard 0 of a member counts itself without a
+  message. After 10 to 20 ms plus twice its mean round without a reply it asks every member, and after 1 s it fails.
+- If the highest epoch among the replies is not yet on a majority, the round writes it back.
+- The register is in memory. A restarted member answers only after a read barrier on the control group.
+- Members change one at a time, and each request names the configuration that it assumes. The next
+  change waits until a majority has answered under the current one. A node leaves the register before
+  it leaves the control group, whose log carries the configurations.
+- A request names the site's incarnation, and members of another one ignore it.
+
+An epoch's announcement also lists the
+nodes that are down and the partitions whose leader is not the preferred one. It is repeated every 200 ms while a release is missing.

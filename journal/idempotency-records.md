@@ -39,3 +39,8 @@ holds 16, which is about 4 bytes each by calculation.
 
 What remains of the growth is obsolete versions of records, which compactions remove: the records table of one node moved between
 300 and 820 MB throughout the second run, for 86 MB of live data.
+
+## Expiry
+
+A record is dropped after one to two periods of 630 s, measured on monotonic clocks. A write with a key of the application takes about 45 bytes on
+each replica of its own site, and any other about 2.

@@ -76,3 +76,9 @@ Left unexplained:
   unordered page, which asks one shard. It now uses an ordered one.
 - Without `-XX:+AlwaysPreTouch`, first-touch page faults made a different node the slowest every few seconds, and 40 nodes ran at 65,000 operations
   a second for three minutes.
+
+## The pause between flushes
+
+If the least round trip inside the site is
+0.4 ms or more, a shard's loop pauses its output, for a third of that round trip per peer or pipelining client that the last flush wrote to.
+Pauses below 1 ms are skipped, and the longest is 26 ms.

@@ -40,3 +40,17 @@ the mean node. Five of the seeds:
 No seed changed the layout in more than 7 rounds, or returned to an earlier one. The price of equal counts is visible:
 the leader of the hottest partition still leads seven others. The thresholds are not tuned, and the effect on a real
 cluster's throughput is not measured.
+
+## Rules
+
+Each leader reports its writes and single-key reads per second, and the coordinator averages them over
+20 s windows. A node is **overloaded** if, in each of the last three windows, the partitions that prefer it
+had more than 1.25 times the mean node's rate, and more than 100 requests a second.
+
+Once per window, an overloaded node exchanges one partition that it leads for a less busy one. The exchange
+must lower the higher of the two nodes' rates by 5% of the mean in all three windows. If possible the nodes trade
+only leaderships, and otherwise the replicas too. Replica counts and leader counts stay the same.
+
+Exchanges wait while a node is down, a replica is moving, or the site holds a pin.
+
+Leadership returns to the preferred replica once that has caught up and applied its log, except while the site is the source of a catch-up.

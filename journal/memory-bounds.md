@@ -110,3 +110,18 @@ encoding the delta, in the first and the third round of one JVM on a busy machin
 
 The worst case halved, and the others are within the noise. Evaluation is a pure function of an immutable record, so it could run on another
 thread while only its partition waits. That was not built.
+
+## Division of the heap
+
+Each shard gets an equal part of the heap, and divides it:
+
+| Use | Share | When it is full |
+| --- | --- | --- |
+| Cached records and postings | 45% of what exceeds 128 MiB | Eviction |
+| Write buffers | Three of a tenth each, at most 192 MiB | A [checkpoint](../docs/storage.md#checkpoints) starts |
+| Requests as received | 1/64, from 24 to 256 MiB | `overloaded` above 8 KiB |
+| Decoded and expanded requests | 1/20, at least 20 MiB | The same |
+| Replies that reads collect; hits and groups on replicas | One [response](../docs/http-api.md#limits); half of one. Two reads may each reach a whole response. | `overloaded` above 32 KiB |
+| Writes that are not yet applied | 1/32 | `overloaded` above 64 KiB per partition |
+| Responses that clients have not read, in direct memory | 1/16, at least 32 MiB | `overloaded` above 16 KiB. Connections that made no progress for a second are closed. |
+| Messages to the node's other shards; to other nodes, in direct memory | 1/32, from 16 to 64 MiB; 64 MiB | They are dropped and sent again. |

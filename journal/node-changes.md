@@ -1,7 +1,7 @@
 # Changing nodes under load
 
 The node operations had passed the simulator's checks, which look at answers and not at latency. These are the
-findings of their first runs on real processes; [membership.md](../docs/membership.md#latency-during-changes) has the current figures.
+findings of their first runs on real processes; [the last section](#latency-during-changes) has the latest figures.
 
 ## `ok-to-stop` answered from old reports
 
@@ -63,3 +63,28 @@ node, so it was reverted.
 The first change costs 2,100 to 2,300 µs per operation, and the later ones 1,250 to 1,450. The likely cause is the compilers, which redo
 the shard's hot methods when it first takes new branches; the drain also has four receivers at once. Neither was isolated. Why index
 pages suffer more than reads was not found.
+
+## Latency during changes
+
+The target is a p99 within twice the normal one. Writes and reads meet it while a node is replaced or added. Index pages, and the
+first change after the nodes have started, **miss it**. The cells are the range of three runs, in ms and as a multiple of the same
+run's steady phase.
+
+| Phase | Duration | Write | Read | Index page |
+| --- | --- | --- | --- | --- |
+| Steady, five nodes | 15 s | 39 to 47 | 21 to 34 | 48 to 55 |
+| Drain, the first change | 11 to 13 s | 95 to 98, 2.1 to 2.5x | 54 to 61, 1.8 to 2.8x | 156 to 172, 2.8 to 3.6x |
+| Replace | 34 to 37 s | 62 to 66, 1.4 to 1.6x | 38 to 41, 1.2 to 1.8x | 120 to 135, 2.2 to 2.6x |
+| Add | 31 to 32 s | 51 to 60, 1.2 to 1.3x | 27 to 36, 1.1 to 1.3x | 88 to 97, 1.7 to 2.0x |
+
+```sh
+curie init -d site --partitions 64 --shards 2 --site a=n1,n2,n3,n4,n5
+curie bench -d site --workload node-changes --records 100000 --rate 4000 --warmup 45 --duration 15
+```
+
+Five virtual machines of 4 AMD EPYC cores with TLS, whose network takes about 2 ms and much CPU, and one client machine. No request failed
+and no answer was wrong; the runs were stopped before the final scan. The added node's process was already warm. With 2 cores a node
+and one shard, the drain's write p99 was 13 times the steady one. A rolling restart is checked for errors, but its latency is not
+measured.
+
+A node receives at most two replicas at a time.

@@ -72,3 +72,16 @@ Each rule below was removed in turn, and 200 seeds were run.
 | A recovering replica's acknowledgment does not count | 0 |
 
 Random faults are weak on the last three, so `RaftTest` asserts each message by message.
+
+## Bounds of replication
+
+The leader sends an entry to its followers while it syncs it. The entry commits when 2 of the 3
+replicas have synced it. Followers learn the commit index with the next append or read barrier, or
+within 50 ms. At most 1 MiB is in flight to each follower of a group.
+
+Entries stay in memory until every member has them. Once a shard's applied entries exceed half the write buffer's size, a
+lagging member needs a snapshot. A shard sends up to 8 snapshots at a time, and spools the
+entries after each to its store until the member has caught up. A crash during the installation restarts it.
+
+The leader cannot be removed. It transfers leadership first, after its
+pending writes have committed. A leader with a full disk hands over if the other two have space.

@@ -30,8 +30,8 @@ not enough: a deleted record leaves no tombstone, so a key that is created and d
 unchanged. An absent key is therefore checked against its partition's change feed. Comparing only the feed's position
 would be simpler, but fails whenever any key of the partition is written.
 
-After two unstable attempts the leaders read at the end of an epoch two ahead. That is not the first choice because it
-takes 40 ms or more, and two seconds if the site goes idle.
+After two unstable attempts the leaders at first read at the end of an epoch two ahead, which took 40 ms or more, and two
+seconds if the site went idle. They now [hold writes](epoch-grants.md#decisions) to the keys for a third attempt, so a multi-get takes two to six rounds of reads.
 
 ## Lagging replicas
 

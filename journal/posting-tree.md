@@ -68,3 +68,48 @@ rows took none.
 - **That decoding entries faster would matter.** A reader that parsed one-byte headers inline and remembered which byte
   decided its last comparison gave, as the best of 1,000 rounds in three runs, 7.5 to 7.6 µs per page instead of 7.9 to
   8.6, and 16.6 to 18.5 per count instead of 15.1 to 27.1. That did not pay for its code, and was dropped.
+
+## Operations
+
+- **A change** reads nothing. It is appended to its leaf, and to a log that checkpoints persist and a
+  restart replays. A block is rewritten when its changes reach half its size, when the log is full,
+  and otherwise by a background pass, five minutes after the last, at 80 blocks a second. Until then the store still has the terms that were removed;
+  see [erasure.md](../docs/erasure.md).
+- **A page** reads one block per few hundred postings. An ordered page seeks once per partition of a
+  term.
+- **A count** decodes the leaves at the ends of each group, and sums the summaries of those between.
+  It reads a record only for a range or an `in` on a field in which that record has several values.
+  More than 100,000 groups fail with `too_large`.
+- **A long page or count** continues on a snapshot, in steps of about a millisecond.
+- **A build** walks the records in steps of at most 128. Writes behind its position are indexed at
+  once. The position is checkpointed, so a build resumes after a crash. A drop is two range deletions.
+- **A check** compares checksums of the index and of a full scan, on a snapshot. If they differ, it
+  names the keys with missing or stale postings.
+
+## Cost of queries
+
+One shard with 24 partitions, 256 MiB of RocksDB memory, a 256 MiB heap cache and checkpoints at
+32 MiB. One run on a 32-core AMD EPYC virtual machine that was fully loaded; the data fit
+the page cache. Times are microseconds of CPU on the shard thread.
+
+```sh
+mvn -q -pl curie-records -am test-compile
+java --enable-native-access=ALL-UNNAMED -XX:+UseParallelGC -XX:ParallelGCThreads=2 -Xms3g -Xmx3g \
+  -cp "$(printf '%s:' curie-{protocol,testing,crdt,storage,records}/target/classes curie-records/target/test-classes \
+        ~/.m2/repository/{org/rocksdb/rocksdbjni/11.14.0,com/google/guava/guava/33.8.0-jre}/*.jar)" \
+  io.curie.records.StorageBenchmark registry /tmp/curie-storage 2000000
+```
+
+| Workload | Operation | Mean | p99 |
+| --- | --- | --- | --- |
+| `registry`: 2 million records of 1.9 KB, 3 indexes | First 100 open cases of a postcode | 11 to 13 | 47 |
+| | Patient lookup | 6 to 8 | 33 |
+| | Count of a postcode by status | 15 to 20 | 57 |
+| | Count of a disease by status | 40 to 55 | 132 |
+| `hot-term`: 3 million keys under one term | First page of 100 | 12 | 52 |
+| | First ordered page of 100 | 182 | 2,708 |
+| | Count | 64 | 254 |
+| | First page just after 99% were removed | 13 | 45 |
+
+Removing 99% of the `hot-term` records shrank the files from 76 MB to 20 MB without a manual
+compaction.

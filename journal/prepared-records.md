@@ -71,3 +71,12 @@ postings that neither version changes (three alternating runs, in memory).
 - A read that misses the cache repeats the join until the record's next write.
 - A catch-up that release 0.1.0 staged is finished that release's way, and its partition refuses queries and scans while the rows are
   joined. Converting the rows at the start would give replicas with different checkpoints different feed positions.
+
+## Steps
+
+| Step | Record's row | Postings and list entries |
+| --- | --- | --- |
+| Stage a row | Read once; the join is appended, marked with the partition's **generation** | Those that only one version has get a tag. Leaves count each tag separately. |
+| Write to the key | The delta applies to both versions | Updated for both |
+| Admit or abort | Unchanged. One row per partition tells readers which generation and which tag to skip. | Unchanged |
+| Write back | Unchanged, unless it is aborted, deleted, erased, reindexed by a write, large, twice its record's size or has three joins | The tags are removed |

@@ -31,3 +31,21 @@ arrives after the purge, a catch-up row, a snapshot, and a refused write, whose 
 The first test searched the files for the marker as written. Index terms store each byte plus one, so it was blind to the indexes. Its
 check that the marker is found before the erasure revealed that. The tests now search for both forms, with markers that block compression
 cannot shorten.
+
+## Steps of a purge
+
+Each shard purges by itself, for all erasures since its last purge at once. Pending purges survive restarts.
+
+1. It waits until the other sites and replicas have the older deltas and Raft entries. After 15 s it drops them anyway, and
+   whoever lacks them gets a [catch-up](../docs/replication.md#catch-up) or a snapshot.
+2. It rewrites the index blocks that have pending changes, or whose bound comes from a removed posting.
+3. It moves the write-ahead log to new segments, checkpoints, and deletes the old ones, recycled segments included.
+4. It waits for the readers of older states: backups, catch-ups, replica moves and `verify`.
+5. It compacts the partition's records, backlog and staged rows and **all** of the shard's indexes, and starts a new RocksDB manifest.
+
+It then pauses for four times the duration of step 5, so frequent erasures keep one compaction thread per shard busy a fifth of the
+time at most. A node that gives up a replica purges it too, since it would miss later erasures. That purge waits until no replica has moved
+for 5 s, or for 10 minutes.
+
+With 100,000 records of 2 KB on `curie dev up --sites 2` (32 cores, oversubscribed), one `erase --wait` took 4.8 s, of which step 5 took
+1.1 s. That step grows with the size of the shard's indexes; larger shards are not measured.

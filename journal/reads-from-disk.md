@@ -64,3 +64,14 @@ inner blocks still read on the shard's thread.
 
 The first set-up tried to shrink the machines' memory by filling a tmpfs. The nodes' processes did not survive that, so the limit is a control group.
 Cassandra first loaded 4,200 records/s. Skipping its commit log and batching the lookup rows gave 11,477/s.
+
+## What is loaded
+
+Each shard has eight loading threads. Idempotency keys are read on the shard's own.
+
+| Loaded | What waits |
+| --- | --- |
+| The records of a get, a multi-get or a page | That request |
+| The first and last block of a query's ranges | That query |
+| The records of a write or of remote changes, during their commit | That log entry, and the later ones of its partition |
+| The next 64 blocks that must leave an index's log | Nothing |

@@ -114,3 +114,28 @@ order, and one copy per value during evaluation.
 
 A point read copies plain entries straight from the stored bytes, now also in segmented records. In a profile of one node, rendering and
 signing took about 4 µs per read.
+
+## Costs
+
+For a case record of 24 fields that five sites edit, on one core of a shared AMD EPYC machine, best of 41 rounds
+(medians were up to 2.1 times as high):
+
+| | New record | After 30 edits |
+| --- | --- | --- |
+| Stored size | 2,137 B | 2,483 B |
+| Causal metadata in it, without timestamps | 27 B | 171 B |
+| Delta of an edit of 1 to 3 fields | 95 B | 100 B |
+| Diff after a 300-byte field changed, uncompressed | 347 B | 421 B |
+| Evaluate an edit | 0.8 µs | 1.1 µs |
+| Decode and apply a delta | 1.5 µs | 2.2 µs |
+| Render and sign a context | 3.1 µs | 4.6 µs |
+| Extract one index's terms | 0.6 µs | 1.0 µs |
+
+Evaluating and applying an `add` takes 3.7 µs on a set of 1,000 elements and 5.5 µs on one of 100,000.
+
+```sh
+mvn -q -pl curie-crdt -am test-compile
+java -Xms512m -Xmx512m -XX:+AlwaysPreTouch \
+  -cp "curie-crdt/target/classes:curie-crdt/target/test-classes:curie-protocol/target/classes:$(ls ~/.m2/repository/com/google/guava/guava/33.8.0-jre/*.jar)" \
+  io.curie.crdt.RecordBenchmark
+```

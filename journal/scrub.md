@@ -41,3 +41,12 @@ The 32-core machine had a load average of 70 to 90 from other jobs, and each pai
 
 The guess was a few tenths of a millisecond per step; the CPU figures imply about 0.9 ms. Each shard runs four steps per interval, three
 for replicas and one for an index, so 100 ms occupied over 3% of its thread, which can reach p99. At 500 ms it is below 1%.
+
+## Steps
+
+Every 500 ms,
+a shard starts one step in a partition that it leads, and one in an index. A step reads about 32 rows of case size, and holds no
+snapshot. In a day, a shard can thus compare about 5 million records of the partitions that it leads, and check about 5 million
+rows of indexes, where each record counts about twice per index. More data makes a pass longer, not heavier.
+
+A running pass adds about 0.6% of a core per shard.

@@ -46,3 +46,17 @@ the dirty blocks.
 
 The log has since moved to `O_DIRECT`, which has no folios and saves about 9 of 63 µs of CPU per sync. The writer keeps the last partial
 block and writes it again with the next frame, as the page cache did.
+
+## Records of the log
+
+| Tag | Record | Fields |
+| --- | --- | --- |
+| 0 | Replica update | Group; term, vote, incarnation and recovering flag if changed; first index; entries; commit index |
+| 1 | Replica creation | Group; initial state |
+| 2 | Replica destruction | Group |
+| 3 | Generation start | Generation; position at which the previous one ended; whether data was lost |
+| 4 | Peer mark | Node; the highest generation and position seen from it |
+
+The checkpoint is the value of key `g` in the store's metadata table, and has its own version byte.
+
+Every message between shards carries both sides' marks. Idle peers exchange them every 500 ms, and persist them every second.

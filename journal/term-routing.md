@@ -62,3 +62,23 @@ design (155 and 93 µs, 1 shard). The node sizes differ, so this is not a contro
 The last row. Each key of a page must match during the request, so a page whose keys lie on 28 shards needs 28 barriers, whatever
 finds the keys. A cache would have to be invalidated before each write is visible, which needs leases or lets a dead cache block writes.
 The directory could skip the shards without a match, which helps only below about one match per shard.
+
+## Routing rules
+
+| Request | Shards asked | May miss |
+| --- | --- | --- |
+| First page or count of a selective term, such as a patient id | One for the term's directory, then one per partition with a match | Matches that are less than 0.9 s old |
+| Any other count | None if the node has a recent result, or else the one shard that shares it. That shard asks a third of the site once per 0.9 s. | Changes of the last 0.9 s |
+| Unordered page of a frequent term | None: the node's own partitions fill it | Nothing |
+| Unordered page of a term with about as many matches as `limit`, or fewer | Up to a third of the site | Nothing |
+| Ordered page | A third of the site | Nothing |
+
+A request with a `Curie-After` header (`Request.After` in Java), with any version, uses neither the directory nor a shared count. One with
+`include_conflicts` does not use the directory. `as_of` is that of the
+oldest information in the answer.
+
+A node treats the fields that a `where` fixes as selective while most of its recent results for them had few matches: at most three, or a
+ninth of the site's shard count if that is more. The directory is a Bloom filter per partition, divided among the shards by the hash of
+the term. It takes up to 48 MiB of heap per shard and holds no field values. It is not stored: lookups fill it from the indexes, using at
+most a sixth of each shard's time. Until then, and for partitions that it has not heard from for 0.9 s, lookups ask the replicas.
+Only lookups refresh it, so below about ten lookups per shard and second, some of them ask a third of the site.

@@ -77,3 +77,23 @@ The two other nodes carry 90% of their capacity during the refill. The second ru
 An earlier series was discarded, because its generator had 2 cores and saturated them.
 
 An idle node of 5 x 3 with TLS took 3.3% to 3.7% of a core, against 3.0% to 3.3% for `4f79e36` at the same time, on a busy machine. The target of 2% is missed.
+
+## Classes
+
+Classes that have work divide the share by weight. They load their data from the disk on other threads.
+
+| Class | Weight | Work |
+| --- | --- | --- |
+| `log_apply`, `remote_apply` | Foreground | Local writes; changes that other sites stream |
+| `long_request` | 16 | The later steps of a scan, a large count or a verification |
+| `catch_up_receive`, `catch_up_send` | 16, 8 | A heal, first sync or restore |
+| `snapshot_install`, `snapshot_send` | 16, 16 | Moving or refilling a replica |
+| `index_build` | 8 | |
+| `backup` | 4 | |
+| `write_back` | 2 | Storing the rows of an admitted catch-up |
+| `cleanup` | 2 | Floor pruning, purges, index flushes, clearing removed replicas |
+| `scrub` | 1 | |
+
+A backlog of streamed changes is admitted about twice as fast as it was written.
+
+On Linux, checkpoints, compactions, the audit log, G1's marking and, after the warm-up, the JIT compiler run at a nice value 10 above the shards'.

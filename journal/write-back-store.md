@@ -67,3 +67,30 @@ library is extracted to the temporary directory. Opening read-only would need a 
 keeps a reserve file and deletes it to start; without one, it waits for space. `FullDiskTest` fills a tmpfs, which needs root.
 That test also showed that a leader counted a follower that was down as having space. With the other one full, it accepted
 writes that could not commit, so they ended as `outcome_unknown` instead of `disk_full`.
+
+## Memory and snapshots
+
+| Memory | Bound |
+| --- | --- |
+| RocksDB blocks, filters and file indexes | One native budget for all shards of a node |
+| RocksDB batch and memtables | Native, each the size of one checkpoint |
+| Cached records; buffered index changes; cached posting blocks | One heap budget per shard, split 6:1:1 |
+| Index leaves | On the heap: an estimated 150 bytes per block of a few hundred postings, with 12 partitions per shard |
+| Write buffers | A checkpoint starts at `Tuning.checkpointBytes`, and applying waits at three times that |
+| Buffers that snapshots retain | Deducted from the write buffers' budget, which keeps at least an eighth of its size |
+
+A snapshot is the frozen buffers plus a RocksDB snapshot. It copies nothing, but keeps those buffers
+in memory and overwritten data on disk until it is closed.
+
+## Keys
+
+| Table | Key | Value |
+| --- | --- | --- |
+| `records` | partition, table, key | The merged record, then its latest deltas and joins |
+| `posting_blocks` | index id, lower bound | Up to 4 KiB of sorted postings |
+| `postings` | index id, `h`, lower bound | The block's header: counts per partition, and a position in the log |
+| `postings` | index id, `l`, position | A chunk of the index's log of changes |
+| `postings` | list id, partition, table, key | Empty: the lists of conflicts and of orphan counter floors |
+| `staging` | partition, table, key | What the write-back of a [prepared record](prepared-records.md) must do |
+
+A file is compacted at once if 75% of 2,048 consecutive entries are deletions. A purge adds 128 MiB/s to the [write rate](paced-writes.md).
