@@ -66,7 +66,7 @@ markers.
 | --- | --- | --- |
 | `classes` | The registry's mix, then each operation class alone. Each phase ends at convergence. | `mix`, `read`, `postcode_page`, `patient_page`, `count`, `write` |
 | `patterns` | The mix for `--duration`. Then, for `--pattern-duration` (10 s) each: the mix in an open loop at half of that throughput, uniform keys, bursts of 90% writes (2 s on, 3 s off), multi-gets, range pages, ordered pages and grouped counts. It also times a full scan and the build of a fourth index, in records a second. | `mix`, `half_rate`, `uniform`, `write_bursts`, `multi_get`, `scan`, `range_page`, `ordered_page`, `grouped_count`, `index_build` |
-| `heal` | Both sides of a 2\|3 split write about 300 bytes, `--writes-per-key` times, to the same `--changed-keys` cases. Each side then converges and waits for `--split` seconds, unless that is 0. `--rate` adds the registry's traffic to that wait and to the heal. | [Figures of a heal](../docs/benchmarks.md#figures-of-a-heal); `disk_bytes` of `load` and `changes` |
+| `heal` | Both sides of a 2\|3 split write about 300 bytes, `--writes-per-key` times, to the same `--changed-keys` cases. Each side then converges and waits for `--split` seconds, unless that is 0. `--rate` adds the registry's traffic to that wait and to the heal. | [Figures of a heal](#members-of-the-result); `disk_bytes` of `load` and `changes` |
 | `failover` | Pauses, resumes, kills and restarts each node of site 0, and at last kills its coordinator, under the mix at `--rate`. The load runs for `--duration` before and after each fault, and for `--warmup` after a restart. | `pause-N`, `kill-N`: `affected_max_ms`, the longest request for a key that the node led; `query_max_ms`; `other_p99_ms_before`, `_during` (3 s) and `_after`, for all other keys; `error_count` |
 | `hot-term` | One term holds all `--records` small records. Creates in cold terms and in it, moves in and out on both sides of a split, then removal of 99%. | Throughput of `hot-writes` against `cold-writes`; p99 of `reads` and `reads-after-removal`, at 1,000 pages and counts a second |
 | `mass-delete` | Deletes 90% of the cases, and idles for `--duration` before and after. | `tombstone_count` and `disk_bytes` of `idle-after-delete`, the latter against `idle-after-load` in a new cluster with a tenth of the records |
