@@ -192,13 +192,14 @@ final class IndexChecker {
         candidates.remove();
       } else if (candidate.phase() == phase
           && sighting != null
-          && sighting.endMicros()
-              < staleness.getHorizonMicros(query, writes.getOrDefault(candidate, sighting))
           && (nextWrite == null || !nextWrite.mayAffect(query))) {
         int hitCount = hitCounts.getOrDefault(candidate.key(), 0);
+        boolean mayBeMissed =
+            sighting.endMicros()
+                >= staleness.getHorizonMicros(query, writes.getOrDefault(candidate, sighting));
         findings.check(
             Guarantee.PAGING,
-            hitCount == 1,
+            hitCount == 1 || (hitCount == 0 && mayBeMissed),
             () ->
                 "key "
                     + candidate.key()
