@@ -20,7 +20,7 @@ The causes come from reading the code and from `FailoverScenarioTest`; the first
 
 ## Measurements
 
-Longest request in ms, as the range over the trials of one run. [guarantees.md](../docs/guarantees.md#failover) describes both setups.
+Longest request in ms, as the range over the trials of one run. Both setups are described [below](#release-010).
 The builds also differ by unrelated speed work.
 
 | Build | Five machines, pause | Kill | Longest write after a restart | One machine, pause | Kill |
@@ -45,3 +45,33 @@ The first two runs on five machines were stopped after four nodes.
 
 - A shorter election timeout. G1 paused for up to 240 ms in these runs, and once for 818 ms.
 - Hedged reads. A query needs every partition, so it waits for the election whichever replica it asks.
+
+## Release 0.1.0
+
+The targets, with one node killed or paused at 70% load: its partitions serve again within 1 s, requests to other partitions keep their
+p99, and the Java client reports no error. The first was met for kills, and for most pauses. The second was missed: p99 rose up to
+twofold for a few seconds, while the waiting requests drained. The third was met unless the remaining nodes were short of CPU.
+
+```sh
+bin/curie bench -d DIRECTORY --workload failover --records 50000 --rate 7000 --warmup 40 --duration 4 --clients-per-site 2 --fault-program FILE
+```
+
+One site of 5 nodes with 1 shard each, 128 partitions and TLS, on AMD EPYC virtual machines. Cells are in ms, one value for each node in
+turn, from one run. A star marks the coordinator.
+
+| Setup | Fault | Longest request for a key that the node led | Longest query | p99 of other keys, before → during |
+| --- | --- | --- | --- | --- |
+| Five machines | Kill | 780, 776, 643, 592, 753 | 830, 785, 722, 681, 989 | 40 → 83, 43 → 74, 47 → 65, 30 → 37, 125 → 175 |
+| | Pause | 981\*, 777, 952\*, 824, 1,090 | 1,060, 943, 985, 870, 1,138 | 52 → 110, 67 → 74, 63 → 117, 52 → 40, 311 → 233 |
+| One machine | Kill | 456, 372, 458, 510, 931 | 488, 371, 516, 547, 2,748 | 24 → 18, 14 → 13, 260 → 42, 89 → 100, 766 → 295 |
+| | Pause | 596\*, 564, 953, 6,242\*, 1,388 | 867, 780, 1,279, 7,328, 1,421 | 19 → 33, 16 → 32, 133 → 370, 158 → 4,061, 214 → 711 |
+
+- **Five machines** of 2 cores, about 5 ms apart, at 7,000 requests a second. They sustained 10,600 in an open loop, but not 14,300. No request failed.
+- **One machine**, whose 6 cores the nodes share, at 2,060 a second: 70% of the highest rate with a p99 of 20 ms. Nodes that were restarted earlier in the
+  run are still compiling, which explains the later baselines. In the fourth pause, 5,386 requests failed with `overloaded` and 23 with `outcome_unknown`.
+
+These runs killed no coordinator. With 3 nodes on 4 shared cores at 500 requests a second, that kill took 294 ms, three other kills 223 to 342 ms,
+and three pauses 528 to 542 ms.
+
+No answer was wrong. A pause costs the [election timeout](../docs/local-replication.md#timeouts); a kill is noticed once the kernel closes the process's sockets.
+`curie check --faults kill,pause` also reports failover times, for a bulk of 128 keys sent to a surviving node.

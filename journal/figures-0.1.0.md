@@ -210,10 +210,10 @@ A power loss drops buffered writes that were not synced. It keeps direct writes,
 | 2 x 7 machines of 2 cores, `--seed 812 --clients 12` | Power loss of two single nodes, of a site that was cut off, and of all nodes during a split; pauses of a node and a site; clocks at -10 min; a one-way cut and a cut inside a site; two emptied disks | 384,503 | 1 | 0 |
 
 The violation is of `PAGING`, 5 s into the load and before any fault: an unordered query missed a write that was 209 ms old. A
-[large site](../docs/queries.md#large-sites) may do that, but [this check](../docs/guarantees.md) does not allow for it. Of that run's 37,916 lookups and counts, 1,853 missed a
+[large site](../docs/queries.md#large-sites) may do that, but [this check](../docs/checker.md#limits) does not allow for it. Of that run's 37,916 lookups and counts, 1,853 missed a
 patient or phone term that their site had acknowledged. None of those had `Curie-After`, and none missed one that was older than 1 s.
 
-The operations include those that failed during a fault, and the final reads. These runs do not check availability; [guarantees.md](../docs/guarantees.md#failover) has the failover times.
+The operations include those that failed during a fault, and the final reads. These runs do not check availability; [failover.md](failover.md#release-010) has the failover times.
 
 For overload, six client machines ran `curie bench --workload registry --mix write=1 --records 5000 --clients-per-site 2` against
 one site of 3 machines, each with one shard and 2 GiB of heap. The target at three times the capacity is 80% of it.

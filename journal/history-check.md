@@ -58,3 +58,20 @@ On 2 x 7 separate machines, an unordered query of 23 keys missed a write that wa
 later had the key. This was 5 s into the load, and three of the site's first four results had at most two matches. The receiving node had probably
 still classified the index as selective, and asked the directory; the history does not name the node, so this is an inference. The wrong guess was
 that the check's terms are always frequent. The answer is within the documented second. The check is unchanged, and the run was not repeated.
+
+## Review of two changed checks
+
+**A query may miss another site's write for a second** (`d8b5d1da`). Accepted, with one correction. The requirement allows an index to miss
+very recent changes, and the change follows a [design decision](epoch-grants.md) that the changelog lists. The second starts when a query in
+that site first returned the key. The site's own writes, requests with `Curie-After`, final reads and the validity of each hit get no allowance,
+and `histories.txt` rejects a late miss, a local one and one with `Curie-After`.
+
+- `IndexChecker` skipped its whole assertion during that second, so it also accepted a **duplicate** hit. It now permits only a miss.
+- The check cannot tell a catch-up from a stream, so it no longer tests that queries miss nothing of a catch-up during its first second. The
+  `heal` workload's cohort does.
+
+**`QueryModelTest` tracks the writes** ([why](dashboard-queries.md#conflicting-values)). Accepted. The model failed first and was then changed,
+so the question was whether it now copies the server. It does not: it adds the values of the test's own plain writes that no later write to that path
+or above it replaced, which is the documented merge rule. It still demands equal keys, counts and groups, and queries without
+`include_conflicts` are compared with a get as before. Two limits remain. Sets and counters still come from the server's get. And a record can
+match `include_conflicts` by a value that its get does not list.
