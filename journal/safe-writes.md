@@ -99,3 +99,9 @@ now ends at the failover. After a cut and a kill, writing resumed in 8.9 s: the 
 
 A write with the application's own idempotency key still goes only to the first site. It may repeat a write of another process, which
 no other site would recognize.
+
+## In the simulator
+
+The random runs at first used only a table without safe writes. Now half of them have safe writes. There, 70% of the writes without a
+context send `overwrite`, and the checker lets the others remove nothing but an equal value. 104 seeds found no fault. With the check for
+`context_required` removed, 5 of 10 seeds fail. `curie check` still uses no table with safe writes.

@@ -119,7 +119,7 @@ final class FieldChecker {
     for (Removal removal : removalsByPath.computeIfAbsent(path, this::listRemovals)) {
       if (!removal.write().equals(write)
           && observes.test(removal.write(), write)
-          && removes(removal.edit(), value)) {
+          && removes(removal, value)) {
         return true;
       }
     }
@@ -146,9 +146,10 @@ final class FieldChecker {
         && (hasDeletes || requireNonNull(later.commonTrace).get(earlier.id));
   }
 
-  private static boolean removes(FieldEdit edit, Value value) {
-    return switch (edit) {
-      case FieldEdit.SetValue _, FieldEdit.Unset _ -> true;
+  private static boolean removes(Removal removal, Value value) {
+    return switch (removal.edit()) {
+      case FieldEdit.SetValue set -> removal.write().mayReplace() || set.value().equals(value);
+      case FieldEdit.Unset _ -> removal.write().mayReplace();
       case FieldEdit.EditElements elements -> elements.removed().contains(value);
       case FieldEdit.Increment _ -> false;
       case FieldEdit.Put put -> !put.isConcurrent();

@@ -121,8 +121,9 @@ final class History {
     return read;
   }
 
-  Write startWrite(int site, Write.Content content, @Nullable Write after) {
-    var write = new Write(writes.size(), site, content, startRead(site, after).visible(), cluster);
+  Write startWrite(int site, Write.Content content, Write.Safety safety, @Nullable Write after) {
+    var write =
+        new Write(writes.size(), site, content, safety, startRead(site, after).visible(), cluster);
     KeyHistory key = getKey(write.key);
     if (write.context != null) {
       write.context.trace().forEach(write.causes::addApplied);
@@ -166,6 +167,9 @@ final class History {
     }
     if (code == ErrorCode.PRECONDITION_FAILED && write.requirement == Requirement.EXISTS) {
       checkTrace(new Read(write.site, write.causes.copy(), write.startNanos), write.key, Set.of());
+    }
+    if (code == ErrorCode.CONTEXT_REQUIRED && write.mayReplace()) {
+      throw new Violation("availability", write + " needs no context, but failed with " + code);
     }
     if (code == ErrorCode.ERASED
         && getKey(write.key).deletes.stream().noneMatch(other -> other.kind == Write.Kind.ERASE)) {
@@ -220,7 +224,10 @@ final class History {
     return key.deletes.stream()
         .anyMatch(
             delete ->
-                !delete.isRejected && delete.isKnownTo(heardNanos) && delete.mayObserve(write));
+                !delete.isRejected
+                    && delete.mayReplace()
+                    && delete.isKnownTo(heardNanos)
+                    && delete.mayObserve(write));
   }
 
   private Set<Write> getTrace(@Nullable RecordData record) {

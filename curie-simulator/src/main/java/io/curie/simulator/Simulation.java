@@ -82,7 +82,9 @@ final class Simulation {
   void start() {
     cluster.log(() -> cluster.getSettings().toString());
     Schema.createTable(
-        cluster, new Request.PutIndex(Schema.TABLE, Schema.NOTE_INDEX, List.of(Schema.NOTE)));
+        cluster,
+        workload.hasSafeWrites(),
+        new Request.PutIndex(Schema.TABLE, Schema.NOTE_INDEX, List.of(Schema.NOTE)));
     for (int site = 0; site < cluster.getSiteCount(); site++) {
       startFeed(site);
     }

@@ -62,7 +62,7 @@ final class SiteClient {
         faults.isHealthySince(site, Math.max(0, startNanos - RECOVERY_TIME.toNanos()));
     boolean isAllowed =
         switch (failure.code()) {
-          case NOT_FOUND, ERASED, PRECONDITION_FAILED, CURSOR_EXPIRED -> true;
+          case NOT_FOUND, ERASED, PRECONDITION_FAILED, CONTEXT_REQUIRED, CURSOR_EXPIRED -> true;
           case SITE_BEHIND ->
               hasForeignVersion
                   || hasForeignContext

@@ -38,7 +38,11 @@ final class Workload {
   private final long meanIntervalNanos;
   private final double deleteProbability;
   private final double contextProbability;
+  private final boolean hasSafeWrites;
   private long endNanos;
+
+  /** The last call of {@link #setRolledBackSites}. */
+  private long rollbackNanos;
 
   /** The sites whose versions mean something else in the others. */
   private List<Integer> rolledBackSites = List.of();
@@ -54,6 +58,11 @@ final class Workload {
     meanIntervalNanos = random.nextMillis(30, 500).toNanos();
     deleteProbability = random.nextDouble(0.4);
     contextProbability = random.nextDouble();
+    hasSafeWrites = random.nextBoolean();
+  }
+
+  boolean hasSafeWrites() {
+    return hasSafeWrites;
   }
 
   List<String> getKeys() {
@@ -65,6 +74,7 @@ final class Workload {
     rolledBackSites = sites;
     // A version may name writes that the rollback has lost.
     acknowledgments.clear();
+    rollbackNanos = cluster.getEvents().getNowNanos();
   }
 
   /** Starts requests for {@code duration}, whether or not earlier ones have completed. */
@@ -166,7 +176,8 @@ final class Workload {
     Acknowledgment after = drawAcknowledgment(client);
     Write.Content content = drawContent(key);
     Write write =
-        history.startWrite(client.getSite(), content, after == null ? null : after.write());
+        history.startWrite(
+            client.getSite(), content, drawSafety(content), after == null ? null : after.write());
     cluster.log(() -> "site" + write.site + " starts " + write + " " + content);
     boolean isIdempotent = random.nextBoolean(0.7);
     Request request = addVersion(write.toRequest(isIdempotent ? createKey(write) : null), after);
@@ -187,10 +198,17 @@ final class Workload {
           boolean isLost = retryCount > 0 && random.nextBoolean(0.05);
           cluster.log(() -> write + " -> " + response + (isLost ? " (lost)" : ""));
           ErrorCode code = response instanceof Response.Failure failure ? failure.code() : null;
-          boolean isPermanent = code == ErrorCode.PRECONDITION_FAILED || code == ErrorCode.ERASED;
+          boolean isPermanent =
+              code == ErrorCode.PRECONDITION_FAILED
+                  || code == ErrorCode.CONTEXT_REQUIRED
+                  || code == ErrorCode.ERASED;
           if (isLost
               || (code != null && (code.isOutcomeUnknown() || (mayBeApplied && !isPermanent)))) {
-            if (retryCount > 0 && cluster.getEvents().getNowNanos() < endNanos) {
+            boolean mayHaveLostVersion =
+                request instanceof Request.After && write.startNanos <= rollbackNanos;
+            if (retryCount > 0
+                && !mayHaveLostVersion
+                && cluster.getEvents().getNowNanos() < endNanos) {
               startAttempt(client, write, request, retryCount - 1, true);
             }
             return;
@@ -230,6 +248,15 @@ final class Workload {
     }
     List<FieldEdit> edits = Schema.drawEdits(random, Value.of(history.getWriteCount()));
     return new Write.Content(key, Write.Kind.UPDATE, edits, requirement, context);
+  }
+
+  private Write.Safety drawSafety(Write.Content content) {
+    if (!hasSafeWrites) {
+      return Write.Safety.UNSAFE_TABLE;
+    }
+    return content.context() == null && random.nextBoolean(0.7)
+        ? Write.Safety.OVERWRITE
+        : Write.Safety.SAFE;
   }
 
   /** Returns a key; those with a low index are far busier than the rest. */

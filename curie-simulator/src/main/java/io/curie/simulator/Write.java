@@ -24,6 +24,13 @@ final class Write {
     ERASE
   }
 
+  /** Whether the table has safe writes, and how the write meets them. */
+  enum Safety {
+    UNSAFE_TABLE,
+    SAFE,
+    OVERWRITE
+  }
+
   /** A read whose context a later write can use. */
   record Context(byte[] token, Set<Write> trace, RecordBody body) {}
 
@@ -39,6 +46,7 @@ final class Write {
 
   final Requirement requirement;
   final @Nullable Context context;
+  private final Safety safety;
   final long startNanos;
 
   /** What was visible in the site when the write started. */
@@ -63,9 +71,10 @@ final class Write {
       Requirement requirement,
       @Nullable Context context) {}
 
-  Write(int id, int site, Content content, Facts causes, SimulatedCluster cluster) {
+  Write(int id, int site, Content content, Safety safety, Facts causes, SimulatedCluster cluster) {
     this.id = id;
     this.site = site;
+    this.safety = safety;
     this.causes = causes;
     key = content.key();
     kind = content.kind();
@@ -75,21 +84,41 @@ final class Write {
         context != null && kind == Kind.UPDATE && id % 3 == 0
             ? new Form(context.body(), content.edits())
             : null;
-    edits = form == null ? content.edits() : form.expectedEdits;
-    requestEdits = form == null ? edits : form.inputs;
+    edits =
+        form == null
+            ? content.edits().stream().filter(this::hasEffect).toList()
+            : form.expectedEdits;
+    requestEdits = form == null ? content.edits() : form.inputs;
     wipeCount = cluster.getWipeCount(site);
     startNanos = cluster.getEvents().getNowNanos();
   }
 
+  /** With safe writes, setting the only value that the context observed changes nothing. */
+  private boolean hasEffect(FieldEdit edit) {
+    return !(safety == Safety.SAFE
+        && context != null
+        && edit instanceof FieldEdit.SetValue set
+        && set.value().equals(context.body().fields().get(set.path()))
+        && !context.body().conflicts().containsKey(set.path()));
+  }
+
+  /** Returns false if the write must fail instead of replacing or removing a value. */
+  boolean mayReplace() {
+    return safety != Safety.SAFE || context != null || kind == Kind.ERASE;
+  }
+
   Request.RecordWrite toRequest(@Nullable IdempotencyKey idempotencyKey) {
     byte[] token = context == null ? null : context.token();
+    boolean overwrite = safety == Safety.OVERWRITE;
     return switch (kind) {
-      case DELETE -> new Request.DeleteRecord(Schema.TABLE, key, token, idempotencyKey);
+      case DELETE ->
+          new Request.DeleteRecord(
+              Schema.TABLE, key, token, requirement, overwrite, idempotencyKey);
       case ERASE -> new Request.EraseRecord(Schema.TABLE, key, idempotencyKey);
       case UPDATE -> {
         List<FieldEdit> allEdits = new ArrayList<>(requestEdits);
         allEdits.add(createTraceEdit());
-        var update = new Update(allEdits, false, token, requirement);
+        var update = new Update(allEdits, false, token, requirement, overwrite, false);
         yield new Request.UpdateRecord(Schema.TABLE, key, update, idempotencyKey);
       }
     };

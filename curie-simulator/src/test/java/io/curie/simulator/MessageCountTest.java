@@ -67,7 +67,7 @@ final class MessageCountTest {
     var settings =
         ClusterSettings.of(2, nodeCount, PARTITIONS_PER_NODE * nodeCount, 1, Tuning.DEFAULT);
     var cluster = new SimulatedCluster(1, settings);
-    Schema.createTable(cluster);
+    Schema.createTable(cluster, /* hasSafeWrites= */ false);
     cluster.getEvents().runFor(WINDOW);
     int requestCount = REQUESTS_PER_NODE * nodeCount;
     Where where = Where.equal("status", "open");

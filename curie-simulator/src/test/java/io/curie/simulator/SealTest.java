@@ -24,7 +24,7 @@ final class SealTest {
   @ValueSource(ints = {0, 1, 2, 3})
   void deposedLeaderSealsNoEpochOfItsSuccessor(int seed) {
     var cluster = new SimulatedCluster(seed, ClusterSettings.of(2, 3, 1, 1, Tuning.DEFAULT));
-    Schema.createTable(cluster);
+    Schema.createTable(cluster, /* hasSafeWrites= */ false);
     SimulatedNode leader = cluster.getNodes(0).getFirst();
     BiPredicate<Address, Address> leaderLinks =
         (from, to) -> leader.hasAddress(from) != leader.hasAddress(to);
