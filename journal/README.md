@@ -1,7 +1,7 @@
 # Journal
 
 One file per design decision: the problem, the options with their numbers, and what failed. The figures date from the decision;
-[docs/](../README.md#documentation) has the current ones.
+[docs/](../README.md#documentation) has the current ones. [open-problems](open-problems.md) lists the open failures and missed targets.
 
 | Area | File | Decision |
 | --- | --- | --- |
@@ -10,6 +10,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [contexts](contexts.md) | A context names exactly the changes to its own record, deletes included, without a tombstone |
 | | [record-encoding](record-encoding.md) | A record is its encoded bytes |
 | | [concurrent-objects](concurrent-objects.md) | Concurrent objects and mixed types are conflicts, and are never blended |
+| | [safe-writes](safe-writes.md) | Writes that need a context, forms and discards |
 | Within a site | [own-raft](own-raft.md) | A Raft core of our own instead of a library |
 | | [evaluate-at-apply](evaluate-at-apply.md) | Each replica evaluates a write in log order |
 | | [read-barriers](read-barriers.md) | Linearizable reads without leases |

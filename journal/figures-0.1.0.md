@@ -66,7 +66,8 @@ The commands above, alternately on commit 01f3781, which does not pin its nodes,
 ### Against Cassandra
 
 Server CPU per operation in a closed loop with 200,000 records. Curie ran `--workload classes --warmup 60 --duration 5 --clients-per-site 3`. Cassandra ran
-separately, on the same type of machine and as many cores; [comparison.md](../docs/comparison.md) has its figures and what it does not do.
+separately, on the same type of machine and as many cores; [cassandra-comparison.md](cassandra-comparison.md#cassandras-figures) has its figures, and
+[comparison.md](../docs/comparison.md) what it does not do.
 
 | Class | Curie, µs | Operations/s | Cassandra's CPU over Curie's |
 | --- | --- | --- | --- |
@@ -101,7 +102,7 @@ The registry workload with 1 million records, TLS, ZGC and 1 GiB of heap, unpinn
 One site of 3 virtual machines with 4 AMD EPYC cores each holds 10 million records. A control group limits each node to 4 GiB, page cache
 included, of which 2 GiB is heap. The records are 4.8 times that, and their files 4.0 times in Curie and 3.6 times in Cassandra. A disk read takes
 0.1 ms. Each system had its own machines, whose speeds can differ by a factor of 2, and the network's tunnels use about a sixth of their cores.
-Curie had 3 shards, 48 partitions and TLS; [comparison.md](../docs/comparison.md#separate-machines) has Cassandra's commands. Each ran once.
+Curie had 3 shards, 48 partitions and TLS; [cassandra-comparison.md](cassandra-comparison.md#separate-machines) has Cassandra's commands. Each ran once.
 
 ```sh
 CURIE_JAVA_OPTIONS=-Xmx19g bin/curie bench -d site --workload patterns --records 10000000 --clients-per-site 3 --warmup 30 --duration 1800
@@ -191,12 +192,12 @@ the bandwidth of 30 million at 1 Gbit/s. Every record changes on both sides, whe
 2. The same with `--rate 50000 --split 30`, from one client machine whose tunnel was near its limit. The final comparison found the sites equal.
    [heal-flow-control.md](heal-flow-control.md) has all runs.
 3. `--workload heal --records 100000 --record-bytes 1024 --writes-per-key 100`. The times are with 3 Mbit/s links. The sizes are of six nodes,
-   from a run of 9 minutes. Only the [idempotency records](../docs/replication.md) follow the writes, for 21 minutes at most; they reached 6 MB per node.
+   from a run of 9 minutes. Only the [idempotency records](idempotency-records.md#expiry) follow the writes, for 21 minutes at most; they reached 6 MB per node.
 4. `--workload mass-delete --records 1000000 --duration 60`, against `--records 100000`, on one machine of 4 cores. Logs and other fixed
    costs are about 300 MB of both sizes.
 5. `--workload hot-term --records 5000000 --duration 20 --split 20 --bulks-in-flight 16`, on 10 cores of a busy machine
 
-[catch-up.md](catch-up.md) compares the heal with replaying the log, and [data-model.md](../docs/data-model.md) has the
+[catch-up.md](catch-up.md) compares the heal with replaying the log, and [record-encoding.md](record-encoding.md#costs) has the
 size of the causal metadata.
 
 ## Faults

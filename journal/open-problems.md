@@ -59,3 +59,8 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 - One heal without load lost 10 leaderships, and delayed visibility between connected sites by 6.4 s. The cause is unknown.
 - Under a few requests a second, the last part of a round or write-back sometimes runs many times slower. We suspect the share of the shard that serves them.
 - A site that cannot reach the other side itself sees no new writes of its neighbors between their admission and its own catch-up from them.
+
+## Node changes and message counts
+
+- Index pages, and the first change after a start, [exceed twice the normal p99](node-changes.md#latency-during-changes) while nodes change.
+- `MessageCountTest -DnodeCounts=3,40,100` [fails](term-routing.md#messages-by-site-size): messages per lookup grow by 20.7% from 40 to 100 nodes, against 20%.

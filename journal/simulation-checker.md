@@ -105,3 +105,64 @@ are gap-free sequences, so the rows supply any unapplied delta that the source h
 
 A first test of the stream beyond a catch-up's gap only required the lag to fall, and its mutant passed, because a short
 second transfer succeeds. The test now counts the catch-ups.
+
+## What a run draws
+
+| Part | Drawn from |
+| --- | --- |
+| Cluster | 2 to 5 sites, 3 to 7 nodes, 1 or 2 shards, 2 to 4 partitions; random link and disk latencies |
+| Bounds | Log, backlog, change index, change feed, chunk and epoch history bounds so low that seconds of writes overflow them |
+| Requests | Updates of registers, sets, counters and maps; deletes and erasures; safe writes in half of the runs; contexts, `overwrite`, `require`, `after` and idempotent retries; gets, multi-gets, paged scans and queries, counts, index definitions; a change feed in each site |
+| Node faults | Crash that garbles the blocks being written, with or without refused connections; power loss of a site, pause, clock jump |
+| Disk faults | Slow, full, failing, corrupt, truncated or deleted log, empty, rolled back |
+| Network faults | Splits; one-way and partial cuts; loss, duplication and reordering; loss of one protocol's messages. Within and between sites. |
+| Membership | Add, drain and remove a node; wipe a site and found it again |
+| Site operations, in a quarter of the rounds | Rolling restart; adding a site; retiring and rebuilding one; backup and restore; a rollback, also one that reaches a second site, or a lost majority, with salvage and rejoin. `-DsiteOperationProbability=1` puts one in every round, and `-DsiteOperations=REGEX` selects kinds. |
+
+A run has one or more rounds of 5 to 20 simulated seconds of overlapping faults, from a random subset of the kinds.
+A quarter of the runs end with an outage: one node of each site stays down for about 15 s, often from the middle of a
+membership change, and the site must serve without it.
+Elections, snapshots, layout changes and the steps of a catch-up attract further faults and requests.
+
+In half of the seeds, messages, store writes and disk reads occupy a shard for simulated time.
+
+## Checks
+
+| Check | Fails if |
+| --- | --- |
+| `causality` | A read lacks a write that its site had acknowledged or shown, or a cause of one. A multi-get shows an effect without its cause. A converged site lacks a write that any site showed. |
+| `lost edit` | A value is gone, and no write can have observed it |
+| `resurrection` | A value outlives a write that observed it, or a deleted update returns |
+| `counter` | A counter is not the sum of its increments, each counted once |
+| `linearizability`, `precondition` | Two writes of one site to a key are unordered, or both find it unchanged |
+| `rejected write`, `atomicity`, `erasure` | A refused write or a part of a write is visible; a write follows an erasure |
+| `divergence`, `replicas` | The same updates give different fields; replicas of a partition differ; a link is `diverged` without a rollback |
+| `index`, `scan` | A hit does not match; a stable key is missed, repeated or miscounted |
+| `availability` | A request fails in a site that has had no local fault for 8 s, whatever the other sites do. `site_behind` needs a context or version from another site, or a site that has not served yet. If a node exits meanwhile, a write with such a context may get `outcome_unknown`. |
+| `liveness` | 90 s after the faults, sites, indexes or change feeds differ; a replica lags; backlog, staged rows, change index or orphan floors remain; or epochs start without work |
+| `exception` | A shard throws |
+| `termination` | A run exceeds 50 million events, or 3 minutes of wall time in a range of seeds |
+
+A wiped site loses the writes that no other site has shown. A salvaged one, whose clients never pause, loses only those whose log entries no surviving node has.
+
+## Scenarios
+
+| Fault | Test |
+| --- | --- |
+| A heal and a refill at 60% of the capacity; twice the capacity | `OverloadTest` |
+| A split of six hours | `LongSplitTest` |
+| A node is added during a heal; a wiped node takes a write; one and two full disks; nodes join and leave under writes and paged queries; a retry after a lost reply and a crash; a clock 8 hours ahead; queries while keys move and nodes crash | `NodeScenarioTest` |
+| Seven clients rewrite a field with contexts; a type change or an unset concurrent with an increment; records of the largest size | `MergeScenarioTest` (12 large records; `-DlargeRecordCount=200` needs about 12 GB of heap) |
+| Both branches of a rollback, also in different sites; counters after a lost majority; a retired site returns; retirement ends a purge | `SiteRecoveryTest` |
+| An origin is unreachable and another site relays | `HealingTest` |
+| A delete survives compaction; a term of a million keys shrinks to two | `RocksStorageTest` |
+
+Raft groups have a simulation of their own:
+
+```sh
+mvn test -pl curie-multiraft -am -Dtest=GroupSimulationTest -Dcurie.seedCount=1000
+```
+
+Each seed runs 3 to 5 nodes through crashes, torn writes, pauses, partitions, message loss,
+duplication and reordering, slow, full, wiped, rolled-back and corrupt disks, and membership changes.
+It checks every applied entry and barrier against one history, and then convergence.

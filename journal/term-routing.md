@@ -82,3 +82,30 @@ ninth of the site's shard count if that is more. The directory is a Bloom filter
 the term. It takes up to 48 MiB of heap per shard and holds no field values. It is not stored: lookups fill it from the indexes, using at
 most a sixth of each shard's time. Until then, and for partitions that it has not heard from for 0.9 s, lookups ask the replicas.
 Only lookups refresh it, so below about ten lookups per shard and second, some of them ask a third of the site.
+
+## Messages by site size
+
+Messages that one of two sites sends, before the transport batches them. Each node has one shard, leads four partitions
+and receives 200 requests a second, which is too few for requests to share messages.
+
+| Nodes in a site | 3 | 40 | 100 |
+| --- | --- | --- | --- |
+| Per idle node and second | 77 | 90 | 84 |
+| Per get | 2.7 | 4.5 | 4.6 |
+| Per update | 6.9 | 8.2 | 8.8 |
+| Per first page of a frequent term | 4.1 | 6.5 | 6.6 |
+| Per lookup with one match | 4.1 | 7.4 | 8.9 |
+| Per page of a term with 15 matches | 4.1 | 102 | 228 |
+| Per count, all of the same term | 4.1 | 0.13 | 0.13 |
+| Busiest node when idle, sent and received per second | 168 | 542 | 1,037 |
+| Busiest node under updates, likewise | 2,922 | 4,944 | 6,264 |
+
+Two things grow with the site. A page of a term with few matches [asks up to a third of it](../docs/queries.md#large-sites). The control
+members answer every shard's reads of the epoch register between two grants.
+
+The command below takes about 4 minutes. It prints these figures and then **fails**: the test allows a growth of less than 20% from the second
+size to the last, and lookups grow by 20.7%. `bin/test` runs it with 3, 12 and 24 nodes.
+
+```sh
+mvn -pl curie-simulator -am test -Dtest=MessageCountTest -Dsurefire.failIfNoSpecifiedTests=false -DnodeCounts=3,40,100
+```
