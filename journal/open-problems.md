@@ -64,3 +64,11 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 
 - Index pages, and the first change after a start, [exceed twice the normal p99](node-changes.md#latency-during-changes) while nodes change.
 - `MessageCountTest -DnodeCounts=3,40,100` [fails](term-routing.md#messages-by-site-size): messages per lookup grow by 20.7% from 40 to 100 nodes, against 20%.
+
+## Cost of applying
+
+- A write [costs](apply-cost.md) each replica about 15 µs and 14 KB of allocation in the storage layer. The target is 7 µs.
+- Bulk load was not measured against its target of 65,000/s. Its CPU per record fell by 40%, but not its time on one shard per node.
+- The high p99 after a load into [warm nodes](heap-and-collector.md#after-a-bulk-load), and one collapse of 4f79e36 to 12,000 operations/s,
+  were not reproduced.
+- A query's inner blocks, scans and idempotency keys are [read from disk](reads-from-disk.md) on the shard's thread.
