@@ -6,6 +6,12 @@
   and a counter, the map then also loses its counters and inner conflicts.
 - An entity tag [names no branch](contexts.md#contexts-across-a-rollback). After a whole site's rollback, `If-Match` without a context
   passes if both branches gave the record exactly the same dots.
+- A version names no branch either. If no lost write had left a rolled-back site, its reused epochs satisfy the versions of those writes.
+  The simulator's clients therefore discard their versions at a rollback.
+- A site that has only staged a lost branch may admit it on a third site's summaries, before their link is reported `diverged`. So
+  `relayDoesNotExtendAStagedBranchWithAnother` failed with 2 of 110 other seeds. Random runs have short rollbacks only with two sites.
+- A rejoin [can merge a retried write twice](ending-incarnations.md#reading-a-site-without-a-quorum) if the partition also holds a second dead site's writes.
+  Floors that version 0.1.0 pruned after a retirement are not archived, so the later increments of those counters are still lost.
 - A rolled-back site accepts the tokens whose revocation it lost until another site tells it of the rollback.
 
 ## Disks and misconfigured nodes

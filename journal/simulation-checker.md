@@ -50,6 +50,9 @@ A seed replays only at its own commit.
 | With the first site operations | An estimated 14,000, in batches that were stopped early | 14: one in the checker's handling of `node.add` (below), and 13 during restores, rollbacks and site additions. Four were traced and fixed, in the system or its checker; the other nine preceded those fixes and were not traced |
 | `9e103d5`, and without site operations shortly before it | 2,200, and 5,000 | None |
 | `f8d63bc` | 35,996 completed; about 20,000 more, by the rate, were stopped | No wrong answer. One availability failure, and four seeds that [did not end](#seeds-that-did-not-end). |
+| About `c68b5c7` | About 23,000, a part of them stopped early | 13: an unknown outcome at a graceful stop (4), a refusal by a node with an old layout (3), stale seals (2), a discarded end mark (2), a rebuilt peer (1), and a version of a lost write (1) |
+| About `1ae5c30`, and `41776feb` | 22,500 and 9,000 | 4, all [short rollbacks](ending-incarnations.md#detection); two were traced |
+| About `d1e31552` | 27,164, of which 5,200 had a rollback in every round | 1: a retry carried the version of a lost write |
 
 Another 12,000 seeds shortly before that commit, and 1,500 at `698e740`, had no failure.
 
@@ -99,6 +102,10 @@ Mutations, one broken rule each, measured the simulator. Seeds are the first tha
 
 Uniform faults rarely line up three events, so the compound fault mattered most. The gain of aiming at transitions is not
 established: one seed number is within the noise.
+
+Two mutations survived after a redesign. `term-ids` was hidden by the partitions' own matching, so its test now also runs without streams.
+`snapshot-has-staged-rows` now matters only during a write-back, which 400 seeds did not hit, and `IndexModelTest` catches it.
+At `41776feb` all 57 were caught, the salvage that skips uncommitted entries by seed 111.
 
 One mutation was withdrawn because it is equivalent: joining a catch-up before the stream admissions that precede it. Dots
 are gap-free sequences, so the rows supply any unapplied delta that the source has, and the others apply after the join.
