@@ -48,6 +48,7 @@ final class Baseline {
 
   /** Returns the types that the field had, the displayed one first; none if it was absent. */
   List<Integer> listKinds(byte[] path) {
+    ObservedValues observed = getContextValues();
     List<Integer> kinds = new ArrayList<>();
     for (int kind : KINDS) {
       boolean isPresent =
@@ -57,7 +58,7 @@ final class Baseline {
             default ->
                 hasEntry(path, kind)
                     || (kind == EntryKey.MARKER && hasEntry(path, EntryKey.CHILD))
-                    || getValues().containsType(path, kind);
+                    || (observed != null && observed.containsType(path, kind));
           };
       if (isPresent) {
         kinds.add(kind);

@@ -99,6 +99,20 @@ final class DeltaBuilder {
     }
   }
 
+  /**
+   * Checks that the mutation may remove the entries under {@code prefix} whose keys are not in the
+   * sorted list {@code kept}. Unlike the check in {@link #build}, it stops at the first of them.
+   */
+  void checkMayRemove(byte[] prefix, List<Entry> kept) {
+    if (!mayReplace) {
+      Entry first =
+          reader.scan(prefix, entry -> Collections.binarySearch(kept, entry, Entry::compareKey) >= 0);
+      if (first != null && first.startsWith(prefix)) {
+        checkMayReplace();
+      }
+    }
+  }
+
   /** Makes this write the displayed one, even if the record has values from a faster clock. */
   void advanceTimestamp() {
     for (Entry entry : reader.listAll()) {

@@ -8,6 +8,7 @@ import io.curie.protocol.Limits;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.TypedValue;
 import java.math.BigInteger;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,7 @@ final class MutationEvaluator {
   }
 
   private Delta evaluateDelete() {
+    delta.checkMayRemove(EntryKey.ROOT_PATH, List.of());
     delta.replace(EntryKey.ROOT_PATH);
     return delta.build();
   }

@@ -173,11 +173,13 @@ final class ValueAssigner {
 
   private void assignElements(byte[] path, Value array) {
     List<Entry> elements = createAssignedElements(path, array);
+    byte[] prefix = EntryKey.appendKind(path, EntryKey.ELEMENT);
+    delta.checkMayRemove(prefix, elements);
     ObservedValues values = baseline.getValues();
     if (values.containsSet(path, elements)) {
       return;
     }
-    List<Entry> remaining = baseline.listEntries(EntryKey.appendKind(path, EntryKey.ELEMENT));
+    List<Entry> remaining = baseline.listEntries(prefix);
     for (Entry removed : Entries.listDistinctKeys(Entries.subtractKeys(remaining, elements))) {
       delta.replace(removed.copyPrefix(removed.keyLength()));
     }
