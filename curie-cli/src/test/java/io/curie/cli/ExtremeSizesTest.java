@@ -47,7 +47,10 @@ final class ExtremeSizesTest {
   private static final int PARTITION_COUNT = 48;
   private static final int MIB = 1 << 20;
   private static final String PROBE_TABLE = "probes";
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** An update at the limits is applied in one step; see journal/open-problems.md. */
+  private static final Duration LARGEST_UPDATE_PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private static Path directory;
@@ -231,7 +234,7 @@ final class ExtremeSizesTest {
 
   @Test
   void manyValuesInOneUpdate() throws IOException {
-    runWithProbes(
+    runWithProbes(LARGEST_UPDATE_PROBE_TIMEOUT,
         () -> {
           updateRecord("members", Map.of("m", createMembers(199_000, index -> index)));
           updateRecord("array", Map.of("a", Collections.nCopies(drawSize(400_000, 600_000), 7)));
@@ -257,13 +260,17 @@ final class ExtremeSizesTest {
         });
   }
 
+  private void runWithProbes(Parallel.Action scenario)  throws IOException {
+    runWithProbes(PROBE_TIMEOUT, scenario);
+  }
+
   /** Runs {@code scenario} and waits for its replication, while each node is probed. */
-  private void runWithProbes(Parallel.Action scenario) throws IOException {
+  private void runWithProbes(Duration probeTimeout, Parallel.Action scenario) throws IOException {
     var isDone = new AtomicBoolean();
     List<Parallel.Action> actions = new ArrayList<>();
     for (int site = 0; site < SITE_COUNT; site++) {
       for (NodeId node : cluster.listNodes(site)) {
-        actions.add(() -> probeNode(node, isDone));
+        actions.add(() -> probeNode(node, probeTimeout, isDone));
       }
     }
     actions.add(
@@ -275,8 +282,8 @@ final class ExtremeSizesTest {
     Parallel.runAll(actions);
   }
 
-  private static void probeNode(NodeId node, AtomicBoolean isDone) throws IOException {
-    ApiClient client = cluster.connectToNode(node, PROBE_TIMEOUT);
+  private static void probeNode(NodeId node, Duration timeout, AtomicBoolean isDone) throws IOException {
+    ApiClient client = cluster.connectToNode(node, timeout);
     for (int index = 0; !isDone.get(); index++) {
       String key = node + "-" + index;
       client.send(

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 /** Scenarios under load, on slow machines that a few thousand requests a second saturate. */
 final class OverloadTest {
   private static final int KEY_COUNT = 6000;
-  private static final int CHANGED_KEY_COUNT = KEY_COUNT / 4;
   private static final int CLIENT_COUNT = 200;
 
   /** The log holds seconds of the load, as on a server, and most records are on disk. */
@@ -40,18 +39,34 @@ final class OverloadTest {
   private final Set<Class<?>> messageTypes = new HashSet<>();
   private final RandomSource random = new RandomSource(1);
   private ScriptedCluster sites;
+  private int changedKeyCount = KEY_COUNT / 4;
   private int preVoteCount;
   private int startedCount;
   private long maxLatencyNanos;
   private boolean isLoadRunning;
 
   @Test
-  void healAt60PercentLoadFailsNoRequestAndLosesNoLeadership() {
+  void healOfAQuarterOfTheKeysFailsNoRequestAndLosesNoLeadership() {
+    runHealAt60PercentLoad();
+
+    verifyUndisturbed(CatchUpMessage.RowChunk.class);
+  }
+
+  /** The target is no failed request; journal/open-problems.md lists the miss. */
+  @Test
+  void healOfHalfTheKeysFailsRequestsOnlyAsOverloadedAndLosesNoLeadership() {
+    changedKeyCount = KEY_COUNT / 2;
+    runHealAt60PercentLoad();
+
+    verifyUndisturbed(CatchUpMessage.RowChunk.class, ErrorCode.OVERLOADED);
+  }
+
+  private void runHealAt60PercentLoad() {
     startCluster(2);
     double capacity = measureCapacity();
     sites.isolate(1);
     sites.runSeconds(4);
-    runClosedLoop(1, CHANGED_KEY_COUNT, index -> createWrite(index, "status", "closed"));
+    runClosedLoop(1, changedKeyCount, index -> createWrite(index, "status", "closed"));
     startLoad(0.6 * capacity);
     sites.heal();
 
@@ -62,7 +77,6 @@ final class OverloadTest {
 
     assertThat(listKeys(query)).isEmpty();
     sites.runSeconds(3);
-    verifyUndisturbed(CatchUpMessage.RowChunk.class);
   }
 
   @Test
@@ -120,7 +134,7 @@ final class OverloadTest {
     runClosedLoop(
         0,
         KEY_COUNT,
-        index -> createWrite(index, "status", index < CHANGED_KEY_COUNT ? "open" : "new"));
+        index -> createWrite(index, "status", index < changedKeyCount ? "open" : "new"));
     assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT);
   }
 
@@ -129,10 +143,10 @@ final class OverloadTest {
     return runClosedLoop(0, 3 * KEY_COUNT, _ -> createMixedRequest());
   }
 
-  private void verifyUndisturbed(Class<?> transferMessageType) {
+  private void verifyUndisturbed(Class<?> transferMessageType, ErrorCode... allowedErrors) {
     stopLoad();
     assertThat(messageTypes).contains(transferMessageType);
-    assertThat(errors).isEmpty();
+    assertThat(errors).isSubsetOf(allowedErrors);
     assertThat(preVoteCount).isZero();
     assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT);
   }
