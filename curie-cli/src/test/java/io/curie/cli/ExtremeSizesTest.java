@@ -234,7 +234,8 @@ final class ExtremeSizesTest {
 
   @Test
   void manyValuesInOneUpdate() throws IOException {
-    runWithProbes(LARGEST_UPDATE_PROBE_TIMEOUT,
+    runWithProbes(
+        LARGEST_UPDATE_PROBE_TIMEOUT,
         () -> {
           updateRecord("members", Map.of("m", createMembers(199_000, index -> index)));
           updateRecord("array", Map.of("a", Collections.nCopies(drawSize(400_000, 600_000), 7)));
@@ -260,7 +261,7 @@ final class ExtremeSizesTest {
         });
   }
 
-  private void runWithProbes(Parallel.Action scenario)  throws IOException {
+  private void runWithProbes(Parallel.Action scenario) throws IOException {
     runWithProbes(PROBE_TIMEOUT, scenario);
   }
 
@@ -282,7 +283,8 @@ final class ExtremeSizesTest {
     Parallel.runAll(actions);
   }
 
-  private static void probeNode(NodeId node, Duration timeout, AtomicBoolean isDone) throws IOException {
+  private static void probeNode(NodeId node, Duration timeout, AtomicBoolean isDone)
+      throws IOException {
     ApiClient client = cluster.connectToNode(node, timeout);
     for (int index = 0; !isDone.get(); index++) {
       String key = node + "-" + index;

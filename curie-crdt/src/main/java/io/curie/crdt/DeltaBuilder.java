@@ -106,7 +106,8 @@ final class DeltaBuilder {
   void checkMayRemove(byte[] prefix, List<Entry> kept) {
     if (!mayReplace) {
       Entry first =
-          reader.scan(prefix, entry -> Collections.binarySearch(kept, entry, Entry::compareKey) >= 0);
+          reader.scan(
+              prefix, entry -> Collections.binarySearch(kept, entry, Entry::compareKey) >= 0);
       if (first != null && first.startsWith(prefix)) {
         checkMayReplace();
       }

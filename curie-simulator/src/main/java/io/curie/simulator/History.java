@@ -58,6 +58,8 @@ final class History {
   /** What former incarnations had shown before they were salvaged. */
   private final Facts salvagedFacts = new Facts();
 
+  private boolean hasSalvage;
+
   History(SimulatedCluster cluster) {
     this.cluster = cluster;
     for (int site = 0; site < cluster.getSettings().getMaxSiteCount(); site++) {
@@ -77,6 +79,7 @@ final class History {
 
   /** Requires all that {@code site} has shown to be in every site once they converge. */
   void recordSalvage(int site) {
+    hasSalvage = true;
     salvagedFacts.addAll(siteFacts.get(site));
   }
 
@@ -271,7 +274,7 @@ final class History {
     }
   }
 
-  private static void checkBody(KeyHistory key, Set<Write> trace, RecordBody body) {
+  private void checkBody(KeyHistory key, Set<Write> trace, RecordBody body) {
     RecordBody first = key.bodies.putIfAbsent(trace, body);
     if (first == null) {
       var ids = new BitSet();
@@ -289,8 +292,13 @@ final class History {
     }
   }
 
-  /** Omits the opaque ids of the values, which change when a rejoin renames their dots. */
-  private static Map<FieldPath, List<?>> listConflicts(RecordBody body) {
+  /**
+   * After a salvage, omits the ids of the values, which change when a rejoin renames their dots.
+   */
+  private Map<FieldPath, ?> listConflicts(RecordBody body) {
+    if (!hasSalvage) {
+      return body.conflicts();
+    }
     return Maps.transformValues(
         body.conflicts(),
         candidates ->

@@ -78,7 +78,8 @@ final class CatchUpRoundsTest {
   /** Site 1 loses acknowledgments, so its rounds end long after those of site 0. */
   @ParameterizedTest(name = "lossProbability={0} clientCount={1}")
   @CsvSource({"0.45, 1, 35", "0.8, 1, 75", "0.45, 2, 35", "0.8, 2, 75"})
-  void connectedSitesSeeEachOtherThroughoutUnequalRounds(double lossProbability, int clientCount, int minSeconds) {
+  void connectedSitesSeeEachOtherThroughoutUnequalRounds(
+      double lossProbability, int clientCount, int minSeconds) {
     RowObserver rows = splitAndWrite(3, 600);
     ConcurrentClients clients = startClients(clientCount);
     sites.heal();
