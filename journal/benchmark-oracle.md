@@ -97,3 +97,23 @@ and took 8 minutes. Set the heap with `CURIE_JAVA_OPTIONS=-Xmx24g`.
 
 `io.curie.bench.driver.Driver` turns a `Request` into a `Response`. A `Testbed` combines it with a `CpuMeter`, a `ReplicaVerifier` and
 optionally a `FaultInjector`, and `Benchmark.execute` runs any workload on that. The checks assume Curie's merge rules and causal consistency.
+
+## Several processes
+
+The oracle needs every write to a key, with times from one clock. One client machine generates about 20,000 operations a second.
+
+| Option | Verdict |
+| --- | --- |
+| A table per process | Used for 0.1.0. It divides the hottest key by the process count. |
+| Each key has one writer | The hottest key would be written in one site, and never have the conflicts that make it six times larger. |
+| Send all writes to one checker | Needs a protocol, synchronized clocks, and one machine for 150,000 writes a second. |
+| **Share the first 256 ranks, and deal out the others** | Adjacent ranks beyond those are almost equally frequent, so the joint distribution stays Zipf. |
+
+The price is that the shared cases, a third or more of the keyed operations, get only weak checks, and that each other case is used from one process.
+The barriers are records in the cluster under test, so no process listens on a port.
+
+## Comparing sites
+
+`curie verify` read every record of every site through one process, and had not finished 30 million after 336 s. The nodes already hashed their replicas to compare
+them, and those hashes are equal in converged sites. They are now returned per partition and table. A Merkle tree was not needed: a differing partition is a
+thousandth of the table, and the old scan names its keys. The nodes' index check shares the term encoding with the index, so `--scan` keeps the independent one.
