@@ -29,7 +29,6 @@ final class Site {
 
   private List<Node> members = List.of();
   private @Nullable Node[] leadersByPartition = new Node[1];
-  private HotPartitions hotPartitions = new HotPartitions(1, 1);
   private int shardCount = 1;
   private int rotation = ThreadLocalRandom.current().nextInt();
   private boolean isRefreshing;
@@ -54,8 +53,7 @@ final class Site {
     if (call.getRequest() instanceof Request.RecordRequest request) {
       int partition =
           Partitioner.getPartition(request.table(), request.key(), leadersByPartition.length);
-      boolean isHotRead = request instanceof Request.Get && hotPartitions.recordRead(partition);
-      node = isHotRead ? null : leadersByPartition[partition];
+      node = leadersByPartition[partition];
       shardIndex = partition % shardCount;
     } else {
       shardIndex = Math.floorMod(rotation / Math.max(members.size(), 1), shardCount);
@@ -118,9 +116,6 @@ final class Site {
     }
     members = List.copyOf(nodesById.values());
     shardCount = topology.shardCount();
-    if (!hotPartitions.hasSize(topology.getPartitionCount(), members.size() * shardCount)) {
-      hotPartitions = new HotPartitions(topology.getPartitionCount(), members.size() * shardCount);
-    }
     leadersByPartition = new Node[topology.getPartitionCount()];
     for (int partition = 0; partition < leadersByPartition.length; partition++) {
       leadersByPartition[partition] = nodesById.get(topology.leaderNodeIds()[partition]);
