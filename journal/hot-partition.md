@@ -32,3 +32,9 @@ partitions and therefore large shares, which hid it.
 
 The window still grows only while the link's queueing delay is low. It returns to the share within seconds once less than a quarter is used. Otherwise
 each partition that was ever hot would keep 4 MiB, and the replay after a short outage would flood the link. `HotKeyTest` has the last row.
+
+## Spreading the reads gained nothing
+
+The commit "Try sending the reads of hot partitions to all nodes" lets the Java client send those reads to any node, which forwards them to the replica in its row. The topology
+names only leaders, and clients of 0.1.0 reject a longer one. On 40 nodes at 150,000 operations a second, the median of the clients' p99 per 10 s was 178, 115 and 322 ms for writes, reads
+and pages in 3 minutes without it, and 180, 118 and 335 ms in the next minute with it. It was reverted.

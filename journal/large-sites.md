@@ -82,3 +82,28 @@ Left unexplained:
 If the least round trip inside the site is
 0.4 ms or more, a shard's loop pauses its output, for a third of that round trip per peer or pipelining client that the last flush wrote to.
 Pauses below 1 ms are skipped, and the longest is 26 ms.
+
+## One table and longer phases
+
+These runs have epoch grants, G1, the [larger stream window](hot-partition.md) and [one table for all clients](benchmark-oracle.md#several-processes).
+Nodes have 4 cores and 2 shards, and all are up. Each row is one phase of 180 s. The echo has 200 bytes, at 2,500 requests per node and second.
+
+| Nodes | Operations/s | CPU each, µs | Write p50/p99, ms | Read | Page | Echo p99 | Visibility p50/p99, s | Failed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 x 9 | 170,000 | 418 | 43/498 | 30/334 | 79/2,400 | 12 | 0.9/31 | 35,293 |
+| 5 x 9, other machines | 110,000 | 559 | 30/6,775 | 22/6,767 | 53/5,648 | 10 | 0.5/1.6 | 3,791 |
+| The next phase there | 170,000 | 408 | 42/146 | 30/147 | 73/271 | 10 | 0.8/4.7 | 0 |
+| 1 x 40, 30 million records | 150,000 | 362 | 74/228 | 38/138 | 104/420 | 28 | | 0 |
+
+- **One starved machine sets its site's pace.** In the first row, two machines of one site were saturated, with up to 3.1 of 4 cores lost to steal time. That site made 0.5 epochs a second, and the
+  others 5 to 6. An admission takes at most 16 epochs of a busy partition, so by arithmetic that rate barely keeps up. Nothing moves leaders off a slow node, since the balancer counts requests.
+- **The second row's tail is its first 30 s,** in which all ten clients had a p99 of 3 to 16 s while the nodes' lag metric stayed under 1.5 s. Afterward it was typically 60 to 125 ms. Only this run let the
+  clients' pre-touched heaps grow, which is the suspect; it was not confirmed.
+- In the third row the nodes' lag metric, sampled every 10 s, never exceeded 1.5 s. That is unexplained, given the probe's 4.7 s.
+- The median node's busier shard is occupied 80% of the time at 170,000/s. A profile is flat: applying entries 23%, of which remote deltas are half, and flushing sockets 10%.
+- The 40 nodes refused 99,608 requests as `overloaded` in the warm-up, which starts at the full rate. Their final comparison with the writes was skipped.
+- The final checks of 2 million records on 5 x 9 took 47 and 42 s. The nodes read each record once for its hash and once per index.
+
+**The coordinator's 70 changes did not recur, and their cause was not found.** There were none in 5, 8 and 9 minutes of load, although partitions changed leaders up to 5 times a second in the first row.
+The control group has the same election timeout of 400 ms, so stalls of overloaded control members, which grants and sliced application have since relieved, would explain it. Load balancing was
+a wrong guess: it does run only under skewed load, but never while a node is down. 5 x 40 was not repeated, because 5 x 9 was not clean.
