@@ -6,6 +6,7 @@ import io.curie.partition.catchup.RowWindows;
 import io.curie.partition.leader.LeaderServices;
 import io.curie.partition.purge.PurgeQueue;
 import io.curie.partition.scrub.ScrubFindings;
+import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;
@@ -19,8 +20,9 @@ public record ShardServices(
     WorkScheduler work,
     ScrubFindings scrubFindings,
     PurgeQueue purges,
-    RowWindows rowWindows) {
+    RowWindows rowWindows,
+    LargeMessageLimit largeMessages) {
   LeaderServices toLeaderServices() {
-    return new LeaderServices(environment, records, epochs, directory, work);
+    return new LeaderServices(environment, records, epochs, directory, work, largeMessages);
   }
 }

@@ -13,6 +13,7 @@ import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.PartitionReplicas;
 import io.curie.partition.ShardServices;
 import io.curie.partition.catchup.RowWindows;
+import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.purge.PurgeQueue;
 import io.curie.partition.purge.Purger;
 import io.curie.partition.scrub.ScrubDigest;
@@ -71,7 +72,8 @@ public final class Shard {
             work,
             new ScrubForwarder(),
             new PurgeQueue(store),
-            new RowWindows(environment));
+            new RowWindows(environment),
+            new LargeMessageLimit(environment.clock()));
     replicas = new PartitionReplicas(services, this::stopGroups);
     router =
         new RequestRouter(

@@ -142,7 +142,11 @@ public final class CatchUpReceiver {
 
   private void recordStagedChunk() {
     pendingChunkCount--;
-    if (++unacknowledgedChunkCount >= CHUNKS_PER_ACKNOWLEDGMENT || pendingChunkCount == 0) {
+    Transfer transfer = rows.getTransfer();
+    if (transfer.getPinId() == pinId && transfer.isComplete()) {
+      // The source counts a large last chunk until it is acknowledged.
+      sendPosition();
+    } else if (++unacknowledgedChunkCount >= CHUNKS_PER_ACKNOWLEDGMENT || pendingChunkCount == 0) {
       sendRequest();
     }
   }
@@ -154,7 +158,13 @@ public final class CatchUpReceiver {
   }
 
   private void sendRequest() {
-    if (source != null && isTransferring()) {
+    if (isTransferring()) {
+      sendPosition();
+    }
+  }
+
+  private void sendPosition() {
+    if (source != null) {
       unacknowledgedChunkCount = 0;
       source.send(
           new RowRequest(

@@ -72,7 +72,7 @@ public final class CatchUpSource {
       closeSender(pinId);
       sender =
           new RowSender(
-              environment, work, state, windows.openFlow(receiver.site()), receiver, request);
+              environment, work, state, windows, receiver, request);
       senders.put(pinId, sender);
     }
     sender.acknowledge(request.stagedRowCount());

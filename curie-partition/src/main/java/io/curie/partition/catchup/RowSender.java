@@ -2,6 +2,7 @@ package io.curie.partition.catchup;
 
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
+import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.SendWindow;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
@@ -19,6 +20,7 @@ final class RowSender {
   private final Address receiver;
   private final long generation;
   private final SendWindow.Flow flow;
+  private final LargeMessageLimit largeMessages;
   private final Supplier<ChunkReader> readerFactory;
 
   /** Belongs to the reading thread while {@link #isReading}. */
@@ -26,6 +28,9 @@ final class RowSender {
 
   /** Chunks that were read while the flow became suspended. Each repeated request retries them. */
   private List<RowChunk> unsentChunks = List.of();
+
+  /** The rows that are acknowledged or abandoned. */
+  private long releasedRowCount;
 
   private boolean isQueued;
   private boolean isReading;
@@ -35,13 +40,14 @@ final class RowSender {
       Environment environment,
       WorkScheduler work,
       PinnedState state,
-      SendWindow.Flow flow,
+      RowWindows windows,
       Address receiver,
       RowRequest request) {
     this.environment = environment;
     this.work = work;
     this.state = state;
-    this.flow = flow;
+    flow = windows.openFlow(receiver.site());
+    largeMessages = windows.getLargeMessageLimit();
     this.receiver = receiver;
     generation = request.generation();
     boolean isFullSync =
@@ -63,6 +69,7 @@ final class RowSender {
   }
 
   void acknowledge(long rowCount) {
+    releasedRowCount = Math.max(releasedRowCount, rowCount);
     if (!isClosed) {
       flow.acknowledge(rowCount);
       if (unsentChunks.isEmpty()) {
@@ -74,6 +81,15 @@ final class RowSender {
   }
 
   void close() {
+    releasedRowCount = Long.MAX_VALUE;
+    stopSending();
+  }
+
+  private boolean isSuspended() {
+    return largeMessages.isReached(receiver.site());
+  }
+
+  private void stopSending() {
     if (!isClosed) {
       isClosed = true;
       unsentChunks = List.of();
@@ -86,7 +102,7 @@ final class RowSender {
   }
 
   private void queueRead() {
-    if (!isQueued && !isReading && flow.isOpen()) {
+    if (!isQueued && !isReading && flow.isOpen() && !isSuspended()) {
       isQueued = true;
       work.submit(WorkClass.CATCH_UP_SEND, this::startRead);
     }
@@ -94,7 +110,7 @@ final class RowSender {
 
   private void startRead() {
     isQueued = false;
-    if (!isClosed && !flow.isSuspended()) {
+    if (!isClosed && !isSuspended()) {
       isReading = true;
       long maxBytes = Math.min(flow.getAvailableBytes(), environment.tuning().chunkBytes());
       work.runOffThread(
@@ -114,18 +130,20 @@ final class RowSender {
 
   private void sendChunks(List<RowChunk> chunks) {
     isReading = false;
-    unsentChunks = !isClosed && flow.isSuspended() ? chunks : List.of();
+    unsentChunks = !isClosed && isSuspended() ? chunks : List.of();
     if (!unsentChunks.isEmpty()) {
       return;
     }
     if (!isClosed) {
       for (RowChunk chunk : chunks) {
-        flow.recordTransmission(chunk.end().rowCount(), chunk.rows().length);
+        long rowCount = chunk.end().rowCount();
+        flow.recordTransmission(rowCount, chunk.rows().length);
+        largeMessages.recordMessage(receiver.site(), chunk.rows().length, () -> releasedRowCount >= rowCount);
         environment.network().send(receiver, chunk);
       }
     }
     if (isClosed || chunks.getLast().end().isEnd()) {
-      close();
+      stopSending();
     } else {
       queueRead();
     }

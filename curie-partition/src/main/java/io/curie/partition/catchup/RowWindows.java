@@ -1,5 +1,6 @@
 package io.curie.partition.catchup;
 
+import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.partition.stream.SendWindow;
 import io.curie.runtime.Environment;
 import java.time.Duration;
@@ -22,9 +23,15 @@ public final class RowWindows {
 
   private final Environment environment;
   private final Map<Integer, SendWindow> windowsBySite = new HashMap<>();
+  private final LargeMessageLimit largeMessages;
 
   public RowWindows(Environment environment) {
     this.environment = environment;
+    largeMessages = new LargeMessageLimit(environment.clock());
+  }
+
+  LargeMessageLimit getLargeMessageLimit() {
+    return largeMessages;
   }
 
   SendWindow.Flow openFlow(int site) {

@@ -2,6 +2,7 @@ package io.curie.partition.leader;
 
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
+import io.curie.partition.stream.LargeMessageLimit;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;
@@ -12,4 +13,5 @@ public record LeaderServices(
     RecordStore records,
     EpochService epochs,
     SiteDirectory directory,
-    WorkScheduler work) {}
+    WorkScheduler work,
+    LargeMessageLimit largeMessages) {}

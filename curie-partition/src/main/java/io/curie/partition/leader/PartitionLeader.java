@@ -93,6 +93,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
         new StreamExchange(
             services.environment(),
             services.directory(),
+            services.largeMessages(),
             group.getId(),
             latestEpoch.actor(),
             state.getDeltas(),

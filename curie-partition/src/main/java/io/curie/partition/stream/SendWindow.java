@@ -16,18 +16,7 @@ public final class SendWindow {
   /** After this long without a flow, the link may have another speed and delay. */
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /**
-   * A flow may exceed its share by one transmission, which can be a record of megabytes. Those
-   * count toward one bound for all flows, because the receiver holds them in memory.
-   */
-  private static final int LARGE_TRANSMISSION_BYTES = 256 << 10;
-
-  private static final int MAX_LARGE_IN_FLIGHT_BYTES = 3 << 20;
-
   private record Transmission(long lastSequence, int byteCount, long sendNanos) {
-    int getLargeBytes() {
-      return byteCount >= LARGE_TRANSMISSION_BYTES ? byteCount : 0;
-    }
   }
 
   /** One sequence of transmissions, which are acknowledged in order. */
@@ -38,12 +27,7 @@ public final class SendWindow {
     private Flow() {}
 
     public boolean isOpen() {
-      return getAvailableBytes() > 0 && !isSuspended();
-    }
-
-    /** Returns whether large transmissions of any flow must be acknowledged first. */
-    public boolean isSuspended() {
-      return largeInFlightBytes >= MAX_LARGE_IN_FLIGHT_BYTES;
+      return getAvailableBytes() > 0;
     }
 
     public long getAvailableBytes() {
@@ -53,7 +37,6 @@ public final class SendWindow {
     public void recordTransmission(long lastSequence, int byteCount) {
       transmissions.add(new Transmission(lastSequence, byteCount, clock.getMonotonicNanos()));
       inFlightBytes += byteCount;
-      largeInFlightBytes += transmissions.getLast().getLargeBytes();
     }
 
     /** Releases the transmissions that end at or before {@code sequence}. */
@@ -66,7 +49,6 @@ public final class SendWindow {
       while (!transmissions.isEmpty() && transmissions.getFirst().lastSequence() <= sequence) {
         newest = transmissions.removeFirst();
         byteCount += newest.byteCount();
-        largeInFlightBytes -= newest.getLargeBytes();
       }
       if (newest != null) {
         boolean isHalfUsed = inFlightBytes >= getAvailableBytes();
@@ -77,7 +59,6 @@ public final class SendWindow {
 
     /** Leaves this flow's share to the others. No call may follow. */
     public void close() {
-      transmissions.forEach(each -> largeInFlightBytes -= each.getLargeBytes());
       flowCount--;
       lastCloseNanos = clock.getMonotonicNanos();
     }
@@ -89,7 +70,6 @@ public final class SendWindow {
   private final long maxIdleBytes;
   private final long maxBytes;
   private long windowBytes;
-  private long largeInFlightBytes;
   private long leastRoundTripNanos = Long.MAX_VALUE;
   private int flowCount;
   private long lastCloseNanos;

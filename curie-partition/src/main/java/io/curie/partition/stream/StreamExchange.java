@@ -41,6 +41,7 @@ public final class StreamExchange {
   public StreamExchange(
       Environment environment,
       SiteDirectory directory,
+      LargeMessageLimit largeMessages,
       int partition,
       int localActor,
       DeltaLogView deltas,
@@ -58,7 +59,7 @@ public final class StreamExchange {
     for (int site = 0; site < environment.cluster().sites().size(); site++) {
       if (site != environment.address().site()) {
         links.add(new PeerLink(environment, directory, site));
-        senders.add(new StreamSender(environment, partition, deltas, links.getLast()));
+        senders.add(new StreamSender(environment, partition, deltas, links.getLast(), largeMessages));
       }
     }
     List.copyOf(deltas.getActors()).forEach(this::addReceiver);

@@ -7,6 +7,7 @@ import io.curie.partition.stream.StreamMessage.Unavailable;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one other site's subscriptions, to the local actor's deltas and to relayed ones alike. */
 final class StreamSender {
@@ -27,6 +28,10 @@ final class StreamSender {
     final SendWindow.Flow window;
     long sentSequence;
     long sentEpoch = -1;
+    long acknowledgedSequence;
+
+    /** The start of a run that the limit has refused, which is not read again until it has room. */
+    long refusedSequence;
 
     Subscription(long generation, SendWindow.Flow window) {
       this.generation = generation;
@@ -38,13 +43,15 @@ final class StreamSender {
   private final int partition;
   private final DeltaLogView deltas;
   private final PeerLink link;
+  private final LargeMessageLimit largeMessages;
   private final TreeMap<Integer, Subscription> subscriptions = new TreeMap<>();
 
-  StreamSender(Environment environment, int partition, DeltaLogView deltas, PeerLink link) {
+  StreamSender(Environment environment, int partition, DeltaLogView deltas, PeerLink link, LargeMessageLimit largeMessages) {
     this.environment = environment;
     this.partition = partition;
     this.deltas = deltas;
     this.link = link;
+    this.largeMessages = largeMessages;
   }
 
   static long getMinWindowBytes(Environment environment) {
@@ -66,6 +73,7 @@ final class StreamSender {
           subscriptions.computeIfAbsent(actor, _ -> new Subscription(generation, openFlow()));
       long receivedSequence = status.receivedSequences().get(actor);
       subscription.window.acknowledge(receivedSequence);
+      subscription.acknowledgedSequence = receivedSequence;
       subscription.sentSequence = Math.max(subscription.sentSequence, receivedSequence);
       // Repeating the seal repairs its loss, and reveals the loss of the last deltas as a gap.
       subscription.sentEpoch = Math.min(subscription.sentEpoch, status.sealedEpochs().get(actor));
@@ -96,18 +104,37 @@ final class StreamSender {
     subscription.sentEpoch = sealedEpoch;
     long stagedSequence = deltas.getStagedSequence(actor);
     do {
-      long maxBytes =
-          Math.min(subscription.window.getAvailableBytes(), environment.tuning().chunkBytes());
-      DeltaRun run = deltas.read(actor, subscription.sentSequence + 1, maxBytes);
+      DeltaRun run = readRun(actor, subscription);
       if (run == null) {
         link.send(new Unavailable(partition, actor, subscription.sentSequence + 1));
         return;
       }
       link.send(new Batch(partition, subscription.generation, run, sealedEpoch, stagedSequence));
-      if (!run.entries().isEmpty()) {
+      if (run.entries().isEmpty()) {
+        return;
+      }
         subscription.sentSequence = run.getLastSequence();
         subscription.window.recordTransmission(run.getLastSequence(), run.getByteCount());
-      }
     } while (subscription.sentSequence < stagedSequence && subscription.window.isOpen());
+  }
+
+  /** Returns the run to send now, which may be empty, or null if its first delta is trimmed. */
+  private @Nullable DeltaRun readRun(int actor, Subscription subscription) {
+    long firstSequence = subscription.sentSequence + 1;
+    if (firstSequence != subscription.refusedSequence || !largeMessages.isReached(link.getSite())) {
+      long maxBytes =
+          Math.min(subscription.window.getAvailableBytes(), environment.tuning().chunkBytes());
+      DeltaRun run = deltas.read(actor, firstSequence, maxBytes);
+      if (run == null || !LargeMessageLimit.isLarge(run.getByteCount())) {
+        return run;
+      }
+      long lastSequence = run.getLastSequence();
+      if (!largeMessages.isReached(link.getSite())) {
+ largeMessages.recordMessage(link.getSite(), run.getByteCount(), () -> subscription.acknowledgedSequence >= lastSequence);
+        return run;
+      }
+      subscription.refusedSequence = firstSequence;
+    }
+    return deltas.read(actor, firstSequence, /* maxBytes= */ 0);
   }
 }

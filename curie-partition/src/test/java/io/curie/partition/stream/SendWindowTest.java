@@ -27,21 +27,6 @@ final class SendWindowTest implements Clock {
   }
 
   @Test
-  void largeTransmissionSuspendsAllFlowsUntilItIsAcknowledgedOrAbandoned() {
-    SendWindow.Flow large = window.openFlow();
-    SendWindow.Flow other = window.openFlow();
-
-    large.recordTransmission(1, 4 << 20);
-    assertThat(other.isOpen()).isFalse();
-    large.acknowledge(1);
-    assertThat(other.isOpen()).isTrue();
-
-    large.recordTransmission(2, 4 << 20);
-    large.close();
-    assertThat(other.isOpen()).isTrue();
-  }
-
-  @Test
   void queueingDelayShrinksTheWindow() {
     SendWindow.Flow flow = window.openFlow();
     runRoundTrips(flow, 80);
