@@ -7,7 +7,9 @@
 - An entity tag [names no branch](contexts.md#contexts-across-a-rollback). After a whole site's rollback, `If-Match` without a context
   passes if both branches gave the record exactly the same dots.
 - A version names no branch either. If no lost write had left a rolled-back site, its reused epochs satisfy the versions of those writes.
-  The simulator's clients therefore discard their versions at a rollback.
+  The simulator's clients therefore discard their versions at a rollback, and retry no write that carries one; retrying failed 1 of 4,800 seeds.
+- A `discard` whose ids are from before a rejoin, with a context from after it, succeeds with no effect.
+- The simulator does not detect a needless `context_required` for a write without a context.
 - A site that has only staged a lost branch may admit it on a third site's summaries, before their link is reported `diverged`. So
   `relayDoesNotExtendAStagedBranchWithAnother` failed with 2 of 110 other seeds. Random runs have short rollbacks only with two sites.
 - A rejoin [can merge a retried write twice](ending-incarnations.md#reading-a-site-without-a-quorum) if the partition also holds a second dead site's writes.
@@ -25,6 +27,8 @@
 ## Large requests and overload
 
 - One update at the limits is still [parsed and applied in one step](products-of-sizes.md#what-remains), which can cause an election.
+- A form, a `discard` or a refused `unset` still decodes the whole field, however small its effect. A bulk can [repeat that](products-of-sizes.md#refused-writes) for 60 s,
+  which left other writers gaps of up to 3.9 s.
 - The memory budget's shares fit in the heap, but its [overshoots and guarantees](products-of-sizes.md#what-remains) together do not.
 - Three times the capacity was [measured](products-of-sizes.md#overload) only for writes through the Java client.
 
@@ -51,6 +55,7 @@ The [measurements](work-scheduler.md#real-processes) miss these targets:
 
 - A heal of half the keys at 60% of the capacity still fails 0.3% to 0.4% of the requests as `overloaded`. Its p99 is about 4x normal during the transfer,
   and over a second around the admission, against 1.5x. The lag then needs another minute to recover.
+- `OverloadTest` reproduces that: with half the keys, a node refused 532 requests within 2 s. It demands no failure only with a quarter.
 - A backup raises the p99 5x to 8x, and the refill of one of three nodes over 50x, against 2x.
 - An idle node takes about 3.5% of a core, against 2%.
 
@@ -61,6 +66,7 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 
 - The heal [misses its targets](catch-up-rounds.md#on-separate-machines) on 8 cores: 117 s against 60 with writes stopped, and 522 s for the first round alone at the peak write rate.
   No loaded heal of that size has run to its end.
+- A new site can report ready before its indexes are. One query just after `dev add-site` got `index_building`.
 - If the rounds do not converge, the stream replays the rest outside the background share. A replay of 520 s overloaded all sites.
 - One heal without load lost 10 leaderships, and delayed visibility between connected sites by 6.4 s. The cause is unknown.
 - Under a few requests a second, the last part of a round or write-back sometimes runs many times slower. We suspect the share of the shard that serves them.

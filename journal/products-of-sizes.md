@@ -67,6 +67,28 @@ update of its progress. The bound on rows needed one more change: a deposed lead
 
 `ExtremeSizesTest` draws such sizes from a seed, while a client writes and reads through each of six nodes with 256 MiB of heap.
 
+That test later lost two nodes to `OutOfMemoryError`. The bound had two gaps, and `LargeMessageLimit` closes both. One run of each cell:
+
+| Gap | Reproduction with 70 records of 3 MB | Before | After |
+| --- | --- | --- | --- |
+| Sending a partition's last row closed its flow, which released the row at once | 192 partitions, so that most rows are last | Three nodes exited | Healed in 13 s |
+| Each stream had its own bound | 48 partitions, and a cut too short for a catch-up | A node exited | Healed in 10 s |
+
+The receiver now acknowledges the last row too. That message is not repeated, so a timeout replaces it. `LargeRecordHealTest` counts the
+messages per round trip: 21 with the first gap, and at most 6 now.
+
+### Refused writes
+
+An accepted replacement of a large value happens once, but a refused one leaves the value, so a bulk repeats its cost on every replica.
+`context_required` was raised only after the whole delta was built; now the first entry that would be removed raises it. The table has one run each of
+300 operations on a set of 150,000 elements, on three nodes without the optimizing compiler. Lost leaderships include those of the start.
+
+| Version | Assignment | Delete | Another client's median and slowest write | One node's lost leaderships |
+| --- | --- | --- | --- | --- |
+| Before | 1,100 ms | 135 ms | 0.8 and 4.3 s; two failed | 202 |
+| Refuse at the first removal | 245 ms | 0.9 ms | 0.3 and 2.3 s | 13 |
+| And before the set is listed or hashed | 6 ms | 2.4 ms | 0.02 and 0.8 s | 11 |
+
 ## One memory budget
 
 Nine classes each had a formula, three of them the same one, and four divided the heap. `MemoryBudget` now has all shares, and a test
@@ -96,4 +118,4 @@ test the target: the busy machine held its closed loop far below the capacity, s
 - One write can make 1,024 postings of 1.3 KB in each of 64 indexes, if its key has 1 KB. That is 83 MB in one step, and was not tested.
 - Each share can be exceeded by one item, and each request has a guarantee. A response of control characters is six times as large in JSON.
   So the heap's margin is measured, not proven.
-- After a cut of a few seconds, each partition's stream can deliver one large delta at once.
+- A large message stops counting after 5 s without an acknowledgment, and the limit is per sending shard, not per receiver.

@@ -33,13 +33,19 @@ final class LargeRecordHealTest {
     }
     sites.runSeconds(isCatchUp ? 5 : 0);
     List<Long> sendNanos = new ArrayList<>();
-    sites.cluster.getNetwork().addObserver((_, _, message) -> {
-      if (isCatchUp
-          ? message instanceof RowChunk chunk && chunk.rows().length > NOTE.length()
-          : message instanceof Batch batch && batch.run().entries().stream().anyMatch(entry -> entry.length > NOTE.length())) {
-        sendNanos.add(sites.cluster.getEvents().getNowNanos());
-      }
-    });
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (_, _, message) -> {
+              if (isCatchUp
+                  ? message instanceof RowChunk chunk && chunk.rows().length > NOTE.length()
+                  : message instanceof Batch batch
+                      && batch.run().entries().stream()
+                          .anyMatch(entry -> entry.length > NOTE.length())) {
+                sendNanos.add(sites.cluster.getEvents().getNowNanos());
+              }
+            });
     sites.heal();
     sites.runSeconds(15);
 

@@ -70,9 +70,7 @@ public final class CatchUpSource {
     RowSender sender = senders.get(pinId);
     if (sender == null || sender.getGeneration() != request.generation()) {
       closeSender(pinId);
-      sender =
-          new RowSender(
-              environment, work, state, windows, receiver, request);
+      sender = new RowSender(environment, work, state, windows, receiver, request);
       senders.put(pinId, sender);
     }
     sender.acknowledge(request.stagedRowCount());

@@ -138,7 +138,8 @@ final class RowSender {
       for (RowChunk chunk : chunks) {
         long rowCount = chunk.end().rowCount();
         flow.recordTransmission(rowCount, chunk.rows().length);
-        largeMessages.recordMessage(receiver.site(), chunk.rows().length, () -> releasedRowCount >= rowCount);
+        largeMessages.recordMessage(
+            receiver.site(), chunk.rows().length, () -> releasedRowCount >= rowCount);
         environment.network().send(receiver, chunk);
       }
     }

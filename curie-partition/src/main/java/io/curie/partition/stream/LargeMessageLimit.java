@@ -38,7 +38,10 @@ public final class LargeMessageLimit {
     long nowNanos = clock.getMonotonicNanos();
     messages.removeIf(
         each -> each.isReleased().getAsBoolean() || nowNanos - each.sendNanos() > TIMEOUT_NANOS);
-    return messages.stream().filter(each -> each.site() == site).mapToLong(SentMessage::byteCount).sum()
+    return messages.stream()
+            .filter(each -> each.site() == site)
+            .mapToLong(SentMessage::byteCount)
+            .sum()
         >= MAX_IN_FLIGHT_BYTES;
   }
 

@@ -16,8 +16,7 @@ public final class SendWindow {
   /** After this long without a flow, the link may have another speed and delay. */
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
-  private record Transmission(long lastSequence, int byteCount, long sendNanos) {
-  }
+  private record Transmission(long lastSequence, int byteCount, long sendNanos) {}
 
   /** One sequence of transmissions, which are acknowledged in order. */
   public final class Flow {

@@ -59,7 +59,8 @@ public final class StreamExchange {
     for (int site = 0; site < environment.cluster().sites().size(); site++) {
       if (site != environment.address().site()) {
         links.add(new PeerLink(environment, directory, site));
-        senders.add(new StreamSender(environment, partition, deltas, links.getLast(), largeMessages));
+        senders.add(
+            new StreamSender(environment, partition, deltas, links.getLast(), largeMessages));
       }
     }
     List.copyOf(deltas.getActors()).forEach(this::addReceiver);

@@ -46,7 +46,12 @@ final class StreamSender {
   private final LargeMessageLimit largeMessages;
   private final TreeMap<Integer, Subscription> subscriptions = new TreeMap<>();
 
-  StreamSender(Environment environment, int partition, DeltaLogView deltas, PeerLink link, LargeMessageLimit largeMessages) {
+  StreamSender(
+      Environment environment,
+      int partition,
+      DeltaLogView deltas,
+      PeerLink link,
+      LargeMessageLimit largeMessages) {
     this.environment = environment;
     this.partition = partition;
     this.deltas = deltas;
@@ -113,8 +118,8 @@ final class StreamSender {
       if (run.entries().isEmpty()) {
         return;
       }
-        subscription.sentSequence = run.getLastSequence();
-        subscription.window.recordTransmission(run.getLastSequence(), run.getByteCount());
+      subscription.sentSequence = run.getLastSequence();
+      subscription.window.recordTransmission(run.getLastSequence(), run.getByteCount());
     } while (subscription.sentSequence < stagedSequence && subscription.window.isOpen());
   }
 
@@ -130,7 +135,10 @@ final class StreamSender {
       }
       long lastSequence = run.getLastSequence();
       if (!largeMessages.isReached(link.getSite())) {
- largeMessages.recordMessage(link.getSite(), run.getByteCount(), () -> subscription.acknowledgedSequence >= lastSequence);
+        largeMessages.recordMessage(
+            link.getSite(),
+            run.getByteCount(),
+            () -> subscription.acknowledgedSequence >= lastSequence);
         return run;
       }
       subscription.refusedSequence = firstSequence;
