@@ -84,3 +84,11 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 - The high p99 after a load into [warm nodes](heap-and-collector.md#after-a-bulk-load), and one collapse of 4f79e36 to 12,000 operations/s,
   were not reproduced.
 - A query's inner blocks, scans and idempotency keys are [read from disk](reads-from-disk.md) on the shard's thread.
+
+## Large sites
+
+- 5 x 40 nodes have not run since 0.1.0. [Smaller clusters](large-sites.md#one-table-and-longer-phases) at the same load per node miss the targets for p99 and remote visibility.
+- A node that is short of CPU keeps its leaderships and slows its site's epochs. That caused a lag of 31 s and failed requests.
+- The cause of 70 coordinator changes at 5 x 40 is unknown, though they did not recur in smaller clusters.
+- With several processes, `curie bench` has no split, and checks the 256 hottest cases only weakly.
+- `curie verify TABLE` makes the nodes check all tables.
