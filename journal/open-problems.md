@@ -1,5 +1,18 @@
 # Open problems
 
+## Failing seeds
+
+These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No fix has confirmed the causes, which come from the message logs.
+
+| Seed | Failure | Cause | Proposed fix |
+| --- | --- | --- | --- |
+| 54880675 | A read missed a write that its site had shown | A node with a rolled-back disk formed a majority with a stale node that had stopped gracefully. Such a stop, like a crash, forgets the last second of witnessed marks. | Sync the marks at a graceful stop. |
+| 54141104 | A shard stopped: `epoch=3 was committed, expected 2` | A control replica skipped entries 4 to 6 just after a site's rebuild. It apparently accepted the previous incarnation's delayed `SnapshotOffer` for index 6. | Put the site id in snapshot messages, as in `Batch`. |
+| 54320056 | `node.ok_to_stop` never succeeded | A restarted leader repeated a finished move from its older stored layout, and added a removed voter. | Advance moves only once an announcement confirms the layout's version. |
+| 54460756 | A site stayed `degraded` | A delayed duplicate of `node.add` ran after `node.remove`, and added the decommissioned node again. | Remember completed request ids in the coordinator. |
+| 50250757 | A multi-get timed out | A partition's leader did not release an epoch for 13 s. Why is unknown. | |
+| 50251866 | `no_quorum` 15 s after the site's last node fault | Not traced. Replicas were moving during disk faults. | |
+
 ## Resolutions and rollbacks
 
 - If two sites [resolve one conflict](safe-writes.md#discarding-values) in opposite ways, one choice wins with no new conflict. Between a map
