@@ -6,7 +6,7 @@ These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No f
 
 | Seed | Failure | Cause | Proposed fix |
 | --- | --- | --- | --- |
-| 54880675 | A read missed a write that its site had shown | A node with a rolled-back disk formed a majority with a stale node that had stopped gracefully. Such a stop, like a crash, forgets the last second of witnessed marks. | Sync the marks at a graceful stop. |
+| 54880675 | A read missed a write that its site had shown | A node with a rolled-back disk formed a majority with a stale node that had stopped gracefully. Such a stop, like a crash, forgets the last second of witnessed marks. | Done: a graceful stop syncs the marks, which `GroupHostTest` checks. No large run has followed. |
 | 54141104 | A shard stopped: `epoch=3 was committed, expected 2` | A control replica skipped entries 4 to 6 just after a site's rebuild. It apparently accepted the previous incarnation's delayed `SnapshotOffer` for index 6. | Put the site id in snapshot messages, as in `Batch`. |
 | 54320056 | `node.ok_to_stop` never succeeded | A restarted leader repeated a finished move from its older stored layout, and added a removed voter. | Advance moves only once an announcement confirms the layout's version. |
 | 54460756 | A site stayed `degraded` | A delayed duplicate of `node.add` ran after `node.remove`, and added the decommissioned node again. | Remember completed request ids in the coordinator. |

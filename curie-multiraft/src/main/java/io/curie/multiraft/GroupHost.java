@@ -19,6 +19,7 @@ import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,6 +37,8 @@ public final class GroupHost {
   public static final int CONTROL_GROUP = 0xFFFF;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
+  private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final int MAX_STOP_POLL_COUNT = 100;
   private static final int BACKLOG_BYTES = 256 << 10;
   private static final int BACKLOG_ENTRY_COUNT = 256;
   private static final int SPACE_CHECK_TICKS = 4;
@@ -60,6 +63,7 @@ public final class GroupHost {
   private List<GroupReplica<?>> replicas = List.of();
 
   private long tickCount;
+  private boolean isStopping;
   private long lostLeadershipCount;
   private boolean isClearing;
   private boolean isApplyLagging;
@@ -224,6 +228,34 @@ public final class GroupHost {
     driver.requestRun();
   }
 
+  /**
+   * Logs each witnessed mark at once from now on, so that a planned stop does not hide a peer's
+   * rollback. Runs {@code onDone} when the present marks are durable, or after about half a second.
+   */
+  public void prepareStop(Runnable onDone) {
+    isStopping = true;
+    persistMarksIfStopping();
+    awaitDurability(log.getEndPosition(), MAX_STOP_POLL_COUNT, onDone);
+  }
+
+  private void persistMarksIfStopping() {
+    if (isStopping && log.hasSpace()) {
+      peers.persistMarks();
+      driver.requestRun();
+    }
+  }
+
+  private void awaitDurability(long position, int remainingPollCount, Runnable onDone) {
+    if (log.getDurablePosition() >= position || remainingPollCount == 0) {
+      onDone.run();
+    } else {
+      environment
+          .scheduler()
+          .schedule(
+              STOP_POLL_INTERVAL, () -> awaitDurability(position, remainingPollCount - 1, onDone));
+    }
+  }
+
   /** Returns whether checkpoints lag so far that background work should not write to the store. */
   public boolean isStoreBehind() {
     return log.isStoreBehind();
@@ -325,6 +357,7 @@ public final class GroupHost {
     if (!peers.acceptBatch(node, batch)) {
       return;
     }
+    persistMarksIfStopping();
     for (Envelope envelope : batch.envelopes()) {
       GroupReplica<?> replica = replicasById.get(envelope.groupId());
       if (replica != null && isAdmissible(replica, envelope.message())) {

@@ -74,6 +74,10 @@ final class ShardLog {
     appendStructural(new ShardRecord.GenerationStart(next, log.getEndPosition(), isAfterDataLoss));
   }
 
+  long getEndPosition() {
+    return log.getEndPosition();
+  }
+
   long getDurablePosition() {
     return log.getDurablePosition();
   }

@@ -7,6 +7,7 @@ import io.curie.multiraft.TestNode.DiskImage;
 import io.curie.storage.wal.MemoryDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -256,6 +257,25 @@ final class GroupHostTest {
     cluster.setIsolated(second.id, false);
     cluster.setIsolated(third.id, false);
     cluster.runUntil(1_000, second.host::hasLostData);
+  }
+
+  @Test
+  void witnessThatStopsGracefullyDetectsARollbackOfItsLastSecond() {
+    cluster.setIsolated(third.id, true);
+    DiskImage image = second.copyDisk();
+    writeCommands(5);
+    var isStopped = new AtomicBoolean();
+    first.runNow(() -> first.host.prepareStop(() -> isStopped.set(true)));
+    cluster.runUntil(100, isStopped::get);
+    first.crash();
+    second.crash();
+    second.restoreDisk(image);
+    cluster.runFor(100);
+    first.start();
+    second.start();
+
+    cluster.runUntil(1_000, second.host::hasLostData);
+    cluster.setIsolated(third.id, false);
   }
 
   @Test

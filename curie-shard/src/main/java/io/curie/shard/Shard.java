@@ -168,7 +168,7 @@ public final class Shard {
 
   /** Gives up this shard's leaderships before a stop, and runs {@code onDone} within about 2 s. */
   public void handOffLeaderships(Runnable onDone) {
-    control.handOffLeaderships(onDone);
+    control.handOffLeaderships(() -> groups.prepareStop(onDone));
   }
 
   public ShardStatistics getStatistics() {
