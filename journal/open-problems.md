@@ -34,7 +34,8 @@ These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No f
 - With one replica full and lagging and another down, a new leader serves reads but never becomes ready. Writes then fail with
   `no_quorum` instead of `disk_full`, and the status may show `no_coordinator`, which hides the full disk.
 - In that state, reads stop if the healthy node [restarts with uncommitted entries](damaged-replicas.md#a-full-follower-blocked-reads).
-- After a power loss, the [end mark](log-tail.md#what-remains) is up to 200 ms behind.
+- After a power loss, the [end mark](log-tail.md#what-remains) is up to 200 ms behind. Separate damage to those frames lost committed entries
+  in 2 of about 23,000 seeds. The simulator now syncs the mark before it damages a log, and so no longer covers that case.
 - [Two processes of one node](bad-nodes.md#what-remains) that start together can each be accepted by another peer.
 
 ## Large requests and overload
@@ -43,7 +44,7 @@ These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No f
 - A form, a `discard` or a refused `unset` still decodes the whole field, however small its effect. A bulk can [repeat that](products-of-sizes.md#refused-writes) for 60 s,
   which left other writers gaps of up to 3.9 s.
 - The memory budget's shares fit in the heap, but its [overshoots and guarantees](products-of-sizes.md#what-remains) together do not.
-- Three times the capacity was [measured](products-of-sizes.md#overload) only for writes through the Java client.
+- 1,100 unread responses of 3 MB delayed another client by 4 to over 5 s.
 
 ## Cost of a healed row
 
@@ -79,7 +80,8 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 
 - The heal [misses its targets](catch-up-rounds.md#on-separate-machines) on 8 cores: 117 s against 60 with writes stopped, and 522 s for the first round alone at the peak write rate.
   No loaded heal of that size has run to its end.
-- A new site can report ready before its indexes are. One query just after `dev add-site` got `index_building`.
+- A new or rebuilt site opens before its indexes are built. One query after `dev add-site` got `index_building`, and so did one count of
+  `curie check --membership`, which reported a violation of `DOCUMENTED_ERRORS`.
 - If the rounds do not converge, the stream replays the rest outside the background share. A replay of 520 s overloaded all sites.
 - One heal without load lost 10 leaderships, and delayed visibility between connected sites by 6.4 s. The cause is unknown.
 - Under a few requests a second, the last part of a round or write-back sometimes runs many times slower. We suspect the share of the shard that serves them.
@@ -89,6 +91,23 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 
 - Index pages, and the first change after a start, [exceed twice the normal p99](node-changes.md#latency-during-changes) while nodes change.
 - `MessageCountTest -DnodeCounts=3,40,100` [fails](term-routing.md#messages-by-site-size): messages per lookup grow by 20.7% from 40 to 100 nodes, against 20%.
+
+## Failover
+
+- [Failover](failover.md) at 70% load misses 1 s after a pause. Other partitions lose their p99, and queries take seconds while a restarted node catches up.
+
+## Import, backups and tokens
+
+- A re-import rejects a row whose counter changed in both the file and the table. `restore-table` rejects one conflicting object of over 4 MiB.
+- With generated keys and no typed column, a row of units is imported as a record.
+- A token that a rotation issued outlives a concurrent revocation of its name. It is listed, and can be revoked again.
+
+## Not built
+
+- Moving reads and leaderships away from a slow or cold node; caches off the heap; followers that take the leader's result.
+- One two-way connection per node pair; pages in one round; term-partitioned postings.
+- One way to write codecs, one HTTP client, and typed administrative operations.
+- `FlushPacer`, `BackgroundThreads` and the balancing of leader load have not shown their gains alone. Neither has exempting a node's own shards from the pacer.
 
 ## Cost of applying
 
