@@ -73,5 +73,5 @@ and `histories.txt` rejects a late miss, a local one and one with `Curie-After`.
 **`QueryModelTest` tracks the writes** ([why](dashboard-queries.md#conflicting-values)). Accepted. The model failed first and was then changed,
 so the question was whether it now copies the server. It does not: it adds the values of the test's own plain writes that no later write to that path
 or above it replaced, which is the documented merge rule. It still demands equal keys, counts and groups, and queries without
-`include_conflicts` are compared with a get as before. Two limits remain. Sets and counters still come from the server's get. And a record can
+`include_conflicts` are compared with a get as before. Three limits remain. The generator now writes dotted paths only concurrently. Sets and counters still come from the server's get. And a record can
 match `include_conflicts` by a value that its get does not list.
