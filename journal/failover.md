@@ -75,3 +75,27 @@ and three pauses 528 to 542 ms.
 
 No answer was wrong. A pause costs the [election timeout](../docs/local-replication.md#timeouts); a kill is noticed once the kernel closes the process's sockets.
 `curie check --faults kill,pause` also reports failover times, for a bulk of 128 keys sent to a surviving node.
+
+## After the changes to the log, scheduler and epochs
+
+Five machines of 2 cores again, with 3 GiB of heap and `--warmup 25`. A closed loop of 1,000 served 31,978 requests a second, so 22,400 is 70%.
+The old runs had 7,000, on other machines, so the rows do not compare builds. Cells are ranges in ms over one run's trials.
+
+| Build, rate | Fault, trials | Longest request for a key that the node led | Longest query | p99 of other keys, during over before |
+| --- | --- | --- | --- | --- |
+| 0.1.0, 7,000/s | Kill, 5 | 592 to 780 | 681 to 989 | 1.2x to 2.1x |
+| | Pause, 5 | 777 to 1,090 | 870 to 1,138 | 0.7x to 2.1x |
+| `77274bc9`, 15,000/s | Kill, 6 | 427 to 681 | 520 to 728 | 1.1x to 4.0x |
+| | Pause, 5 | 999 to 3,189 | 1,020 to 3,174 | 1.8x to 3.5x |
+| `42f225b8`, 15,000/s | Kill, 3 | 307 to 484 | 317 to 481 | 0.7x to 2.0x |
+| | Pause, 4 | 905 to 1,192 | 976 to 1,402 | 1.3x to 6.6x |
+| `bf941249`, 22,400/s | Kill, 5 | 409 to 759 | 438 to 922 | 1.7x to 4.6x |
+| | Pause, 5 | 1,077 to 1,482 | 1,402 to 2,136 | 3.0x to 5.0x |
+
+No request failed, and no answer was wrong. Kills meet the second. **Pauses miss it**, most of all the coordinator's (1,270 to 1,482 ms), and **other
+partitions do not keep their p99**.
+
+- In the 26 s after each restart, the p99 of queries was 2.4 to 3.0 s in the last run. Gets and writes were far less affected. `ReplicaSelector` does not know how
+  far a replica lags, so queries probably wait for the restarted node; this was not confirmed.
+- The trial of 3,189 ms had a p99 of 1.5 s before its fault. That run's client did not pre-touch its heap.
+- The run of `42f225b8` was stopped early, because its rate was only 47% of the closed loop's.

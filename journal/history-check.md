@@ -75,3 +75,59 @@ so the question was whether it now copies the server. It does not: it adds the v
 or above it replaced, which is the documented merge rule. It still demands equal keys, counts and groups, and queries without
 `include_conflicts` are compared with a get as before. Three limits remain. The generator now writes dotted paths only concurrently. Sets and counters still come from the server's get. And a record can
 match `include_conflicts` by a value that its get does not list.
+
+The allowance was not used in the three histories that were searched for it. Lookups had 20,417 chances to miss a remote key within a second
+of its first sighting, and missed none. So the check does not exercise the permitted miss.
+
+## Runs after the changes to the heal, log, scheduler and epochs
+
+No run had a wrong answer or a lost write among what it checked. Two had a violation, and neither is fixed.
+
+| Build | Cluster | Faults, seed, seconds | Operations | Violations |
+| --- | --- | --- | --- | --- |
+| `77274bc9` | 5 x 3 machines | External, 911, 240 | 1,134,541 | 0 |
+| `42f225b8` | 5 x 3 machines | External, 912, 300 | 1,277,610 | 0 |
+| `bf941249` | 5 x 3 machines | External, 913, 230 | 1,052,497 | 0 |
+| `42f225b8` | 5 x 3 processes | Default, 902, 120 | 391,549 | 0 |
+| `77274bc9` | 3 x 3 processes | `--membership`, 901, 200 | 557,335 | 0 |
+| `42f225b8` | 3 x 3 processes | `--membership`, 903, 200 | 528,143 | 1 of `DOCUMENTED_ERRORS` |
+| `bf941249` | 3 x 3 processes | `--membership`, 904, 200 | Stopped before its history was checked | `RECOVERY` |
+
+The machines were virtual, with 2 cores, 2 shards, 2 GiB of heap and TLS, under `--clients 16`. The delay was 40 ms each way in the first run, and
+80 ms during all faults of the others. Each run had:
+
+- a three-way split of 90 s, during which an isolated site lost power, and a later one-way cut that also divided a site;
+- power losses and pauses of single nodes, and two emptied disks, some of them during the heal;
+- a disk at 30 operations a second, and clocks at +1 h and -10 min.
+
+In the last two, another site lost power 5 s into the heal. Each run completed 9 or 10 catch-ups, and no node exited by itself. These power losses keep
+direct writes, so only the simulator tests the log's `fsync`.
+
+### A rebuilt site refused a count
+
+One count got `index_building` for an old index, 0.4 s after the first get that a rebuilt site served. A site receives the definitions with its first
+sync and then builds the indexes, but `Coordinator.openSiteIfSynced` does not wait for that, as in 0.1.0. With more records the refusals should last
+as long as the build. The fix is to open the site only when its indexes are ready. The check is unchanged.
+
+### A second wipe during a refill
+
+`stale_majority` wiped node 1, whose refill began when node 0 returned. The site reported `healthy` 3.5 s later, and after 2.5 s more the next round wiped
+node 0. One partition then stayed without a leader. Heap dumps showed both replicas as recovering: node 1 had installed its snapshot, but accepted
+no append yet. The refusal is the [documented limit](../docs/guarantees.md#lost-disks), so the check left the fault model. Its wrong assumption is that
+`healthy` means refilled. The status should say `degraded` while a replica recovers, or the check should wait for `ok-to-stop`.
+
+## Overload with the registry mix
+
+One site of 3 machines with 2 cores, 1 shard and 2 GiB of heap held 50,000 records. Build `42f225b8`, one run, 30 s a phase:
+
+| Offered | Served | Read and write p99 | Failures |
+| --- | --- | --- | --- |
+| Closed loop of 8,000 | 53,204/s | 344 and 544 ms | None |
+| 170,000/s | 44,912/s, or 84%; the target is 80% | 786 and 1,307 ms | Only `overloaded` |
+| Then 30,000/s | 29,966/s | 271 and 572 ms | None |
+| Then 45,000/s | 44,841/s | 255 and 407 ms | None |
+
+The first 14 s of the overload served only 78%. No answer was wrong, no process exceeded 2.4 GiB, and none ran a full collection.
+
+Two earlier runs did not test the target. A closed loop of 1,000 gave 32,514/s, but 100,000/s offered then served 56,315/s. And with a client heap that
+was not touched at the start, throughput fell to 11,000/s for 40 s; `-XX:+AlwaysPreTouch` on the client removed that.
