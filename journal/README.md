@@ -71,4 +71,5 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [cassandra-comparison](cassandra-comparison.md) | Comparing with Cassandra on equal terms |
 | | [baseline](baseline.md) | The first version that ran end to end, and its figures |
 | | [figures-0.1.0](figures-0.1.0.md) | All measurements of release 0.1.0 |
+| | [speed-against-0.1.0](speed-against-0.1.0.md) | Both versions alternately on one host, with phases of 60 s |
 | | [roofline](roofline.md) | The cost of each operation class against its lower bound |

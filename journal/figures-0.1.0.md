@@ -275,14 +275,14 @@ members hear from every shard.
 
 | Messages in the simulator, with one shard per node | 3 nodes | 40 | 100 |
 | --- | --- | --- | --- |
-| Idle, per node and second | 77 | 90 | 84 |
-| Per update, sent to any node | 6.9 | 8.2 | 8.8 |
-| Per get, sent to any node | 2.7 | 4.5 | 4.6 |
-| Per first page of a frequent term | 4.1 | 6.5 | 6.6 |
-| Per lookup of a selective term | 4.1 | 7.4 | 8.9 |
-| Per count of one term | 4.1 | 0.13 | 0.13 |
-| Per page of a term with 15 matches | 4.1 | 102 | 228 |
-| Busiest node during the updates, per second | 2,900 | 4,900 | 6,300 |
+| Idle, per node and second | 77 | 91 | 85 |
+| Per update, sent to any node | 13.0 | 17.9 | 15.7 |
+| Per get, sent to any node | 2.6 | 4.5 | 4.6 |
+| Per first page of a frequent term | 4.0 | 6.4 | 6.5 |
+| Per lookup of a selective term | 4.0 | 7.3 | 8.8 |
+| Per count of one term | 4.0 | 0.05 | 0.02 |
+| Per page of a term with 15 matches | 4.0 | 102 | 228 |
+| Busiest node during the updates, per second | 5,700 | 21,400 | 33,000 |
 
 ```sh
 mvn -pl curie-simulator -am test -Dtest=MessageCountTest -Dsurefire.failIfNoSpecifiedTests=false -DnodeCounts=3,40,100

@@ -58,9 +58,14 @@ These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No f
 - A count with a `filter` reads every record that its `where` matches. It runs in slices, but has no limit.
 - Two conditions cannot be tied to one object of an array, and date buckets take no time zone.
 
+## Speed
+
+- [Against 0.1.0](speed-against-0.1.0.md), the CPU per operation at saturation is 1.04x (target 0.45x), and the p99 of pages there is 1.5x. Neither is explained.
+- Writes miss a p99 of 10 ms even at 600 operations/s per core.
+
 ## Serial steps
 
-- Grants lower the median and the CPU time, but no gain in p99 is [established](epoch-grants.md#measurements) at 5 x 3 nodes.
+- Grants lower the median and the CPU time, but no gain in p99 from them alone is [established](epoch-grants.md#measurements) at 5 x 3 nodes.
 - Scans, the change feed, and any request during a catch-up's transfer still [wait for a whole admission](epoch-grants.md#what-remains).
 
 ## Background work
