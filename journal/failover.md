@@ -90,9 +90,10 @@ The old runs had 7,000, on other machines, so the rows do not compare builds. Ce
 | `42f225b8`, 15,000/s | Kill, 3 | 307 to 484 | 317 to 481 | 0.7x to 2.0x |
 | | Pause, 4 | 905 to 1,192 | 976 to 1,402 | 1.3x to 6.6x |
 | `bf941249`, 22,400/s | Kill, 5 | 409 to 759 | 438 to 922 | 1.7x to 4.6x |
+| | Kill of the coordinator, 1 | 1,990 | 2,093 | 8.4x |
 | | Pause, 5 | 1,077 to 1,482 | 1,402 to 2,136 | 3.0x to 5.0x |
 
-No request failed, and no answer was wrong. Kills meet the second. **Pauses miss it**, most of all the coordinator's (1,270 to 1,482 ms), and **other
+No request failed, and no answer was wrong. Kills meet the second, except the coordinator's at 22,400/s. **Pauses miss it**, most of all the coordinator's (1,270 to 1,482 ms), and **other
 partitions do not keep their p99**.
 
 - In the 26 s after each restart, the p99 of queries was 2.4 to 3.0 s in the last run. Gets and writes were far less affected. `ReplicaSelector` does not know how

@@ -81,7 +81,7 @@ of its first sighting, and missed none. So the check does not exercise the permi
 
 ## Runs after the changes to the heal, log, scheduler and epochs
 
-No run had a wrong answer or a lost write among what it checked. Two had a violation, and neither is fixed.
+No run had a wrong answer or a lost write among what it checked. Three failed, from two causes, and neither is fixed.
 
 | Build | Cluster | Faults, seed, seconds | Operations | Violations |
 | --- | --- | --- | --- | --- |
@@ -92,6 +92,7 @@ No run had a wrong answer or a lost write among what it checked. Two had a viola
 | `77274bc9` | 3 x 3 processes | `--membership`, 901, 200 | 557,335 | 0 |
 | `42f225b8` | 3 x 3 processes | `--membership`, 903, 200 | 528,143 | 1 of `DOCUMENTED_ERRORS` |
 | `bf941249` | 3 x 3 processes | `--membership`, 904, 200 | Stopped before its history was checked | `RECOVERY` |
+| `bf941249` | 3 x 3 processes | Default, 905, 120 | Stopped before its history was checked | A site did not recover |
 
 The machines were virtual, with 2 cores, 2 shards, 2 GiB of heap and TLS, under `--clients 16`. The delay was 40 ms each way in the first run, and
 80 ms during all faults of the others. Each run had:
@@ -115,6 +116,9 @@ as long as the build. The fix is to open the site only when its indexes are read
 node 0. One partition then stayed without a leader. Heap dumps showed both replicas as recovering: node 1 had installed its snapshot, but accepted
 no append yet. The refusal is the [documented limit](../docs/guarantees.md#lost-disks), so the check left the fault model. Its wrong assumption is that
 `healthy` means refilled. The status should say `degraded` while a replica recovers, or the check should wait for `ok-to-stop`.
+
+Seed 905 had the same sequence, and left two replicas of the control group recovering. Both times exactly one group was affected, between its
+snapshot and its first append. Whether that refill was only unfinished or had stalled is not known.
 
 ## Overload with the registry mix
 
