@@ -89,6 +89,14 @@ final class HttpTransport implements Transport, AutoCloseable {
     return true;
   }
 
+  /** Returns whether each partition keeps a healthy majority without {@code nodeId}. */
+  boolean isOkToStop(int site, int nodeId) throws InterruptedException {
+    String body = Json.createObject().put("id", nodeId).toString();
+    return exchange(buildRequest("POST", selectUrl(site) + "/v1/admin/node.ok_to_stop", body))
+        .getText("/ok")
+        .equals("true");
+  }
+
   /** Returns the state in the status of {@code site}. */
   String readState(int site) throws InterruptedException {
     return exchange(buildRequest("GET", selectUrl(site) + "/v1/status", "")).getText("/state");

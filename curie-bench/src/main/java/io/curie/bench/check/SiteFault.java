@@ -68,12 +68,14 @@ final class SiteFault {
       case ROLLING_RESTART -> cluster.restartInTurn(site);
       default -> throw new IllegalArgumentException("kind=" + kind + " is not a fault of nodes");
     }
+    // The status is healthy during a refill. Neither of these kinds wipes nodes.get(1).
+    boolean needsRefill = kind == FaultKind.WIPE || kind == FaultKind.STALE_MAJORITY;
     boolean isHealthy =
         Polling.pollUntil(
             RECOVERY_TIMEOUT,
             () -> {
               restartCrashedNodes();
-              return http.isHealthy(site);
+              return http.isHealthy(site) && (!needsRefill || http.isOkToStop(site, nodes.get(1)));
             });
     if (Set.of(FaultKind.SITE_CRASH, FaultKind.MAJORITY_LOSS, FaultKind.STALE_MAJORITY)
         .contains(kind)) {
