@@ -120,6 +120,9 @@ no append yet. The refusal is the [documented limit](../docs/guarantees.md#lost-
 Seed 905 had the same sequence, and left two replicas of the control group recovering. Both times exactly one group was affected, between its
 snapshot and its first append. Whether that refill was only unfinished or had stalled is not known.
 
+The check now also waits for `ok-to-stop` after a wipe. An independent review found that stricter, because a stalled refill now fails `RECOVERY`. It no longer
+starts a fault during a refill. With it, seeds 905 (504,054 operations) and 1 (70,994) had no violation, and every refill ended.
+
 ## Overload with the registry mix
 
 One site of 3 machines with 2 cores, 1 shard and 2 GiB of heap held 50,000 records. Build `42f225b8`, one run, 30 s a phase:

@@ -37,6 +37,7 @@ These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No f
 - After a power loss, the [end mark](log-tail.md#what-remains) is up to 200 ms behind. Separate damage to those frames lost committed entries
   in 2 of about 23,000 seeds. The simulator now syncs the mark before it damages a log, and so no longer covers that case.
 - [Two processes of one node](bad-nodes.md#what-remains) that start together can each be accepted by another peer.
+- The status says `healthy` [while a replica is being refilled](history-check.md#a-second-wipe-during-a-refill). Only `ok-to-stop` shows that.
 
 ## Large requests and overload
 
@@ -99,7 +100,7 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 
 ## Failover
 
-- [Failover](failover.md) at 70% load misses 1 s after a pause. Other partitions lose their p99, and queries take seconds while a restarted node catches up.
+- [Failover](failover.md) at 70% load misses 1 s after a pause, and after a kill of the coordinator. Other partitions lose their p99, and queries take seconds while a restarted node catches up.
 
 ## Import, backups and tokens
 
