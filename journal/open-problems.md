@@ -13,6 +13,8 @@ These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No f
 | 50250757 | A multi-get timed out | A partition's leader did not release an epoch for 13 s. Why is unknown. | |
 | 50251866 | `no_quorum` 15 s after the site's last node fault | Not traced. Replicas were moving during disk faults. | |
 
+`feedCursorFromTheLostBranchOfARollbackExpires` failed once on an intermediate build, and has passed since. The cause was not traced.
+
 ## Resolutions and rollbacks
 
 - If two sites [resolve one conflict](safe-writes.md#discarding-values) in opposite ways, one choice wins with no new conflict. Between a map
