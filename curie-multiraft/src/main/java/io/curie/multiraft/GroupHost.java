@@ -229,7 +229,7 @@ public final class GroupHost {
   }
 
   /**
-   * Logs each witnessed mark at once from now on, so that a planned stop does not hide a peer's
+   * Logs each observed mark at once from now on, so that a planned stop does not hide a peer's
    * rollback. Runs {@code onDone} when the present marks are durable, or after about half a second.
    */
   public void prepareStop(Runnable onDone) {
@@ -346,13 +346,13 @@ public final class GroupHost {
     if (batch.siteId() != peers.getSiteId()) {
       return;
     }
-    if (!log.state.lineage.covers(batch.witnessedMark())) {
+    if (!log.state.lineage.covers(batch.observedMark())) {
       LOGGER.error(
-          "The disk of {} was wiped or rolled back: node={} witnessed {}",
+          "The disk of {} was wiped or rolled back: node={} observed {}",
           environment.address(),
           node,
-          batch.witnessedMark());
-      startRecovery(batch.witnessedMark().generation());
+          batch.observedMark());
+      startRecovery(batch.observedMark().generation());
     }
     if (!peers.acceptBatch(node, batch)) {
       return;

@@ -27,22 +27,22 @@ public sealed interface GroupMessage extends Message {
    *
    * @param siteId see {@link GroupHost#setSiteId}
    * @param senderMark the sender's durable mark; position 0 until it has checked the receiver's
-   *     {@code witnessedMark}
+   *     {@code observedMark}
    * @param receiverGeneration the receiver's generation as the sender knows it. If it is current,
    *     the batch was sent after the receiver started.
-   * @param witnessedMark the highest mark that the sender has seen from the receiver
+   * @param observedMark the highest mark that the sender has seen from the receiver
    */
   record Batch(
       int siteId,
       LogMark senderMark,
       long receiverGeneration,
-      LogMark witnessedMark,
+      LogMark observedMark,
       List<Envelope> envelopes)
       implements GroupMessage {
     @Override
     public void encode(ByteWriter writer) {
       senderMark.encode(writer.writeByte(0).writeInt(siteId));
-      witnessedMark.encode(writer.writeLong(receiverGeneration));
+      observedMark.encode(writer.writeLong(receiverGeneration));
       writer.writeList(envelopes, Envelope::encode);
     }
   }

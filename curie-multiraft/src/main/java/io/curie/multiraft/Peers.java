@@ -13,7 +13,7 @@ import java.util.TreeMap;
 
 /**
  * Batches the Raft messages for each peer shard, and exchanges {@link LogMark}s with it. No Raft
- * message of a peer is delivered before the mark that the peer witnessed has been checked.
+ * message of a peer is delivered before the mark that the peer observed has been checked.
  */
 final class Peers {
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -22,17 +22,17 @@ final class Peers {
   private static final class Peer {
     final Address address;
     List<Envelope> outbox = new ArrayList<>();
-    LogMark witnessedMark;
+    LogMark observedMark;
     long generation;
 
-    /** Whether this process has checked the mark that the peer witnessed of this shard. */
+    /** Whether this process has checked the mark that the peer observed of this shard. */
     boolean isChecked;
 
     boolean isBatchDue;
 
-    Peer(Address address, LogMark witnessedMark) {
+    Peer(Address address, LogMark observedMark) {
       this.address = address;
-      this.witnessedMark = witnessedMark;
+      this.observedMark = observedMark;
     }
   }
 
@@ -74,7 +74,7 @@ final class Peers {
     }
   }
 
-  /** Returns whether the marks that a majority of the voters witnessed have been checked. */
+  /** Returns whether the marks that a majority of the voters observed have been checked. */
   boolean isMajorityChecked(Membership membership) {
     int ownNode = environment.address().node();
     return membership.voters().stream()
@@ -84,8 +84,8 @@ final class Peers {
   }
 
   /**
-   * Processes the header of a batch whose witnessed mark the lineage covers, and returns whether
-   * its messages may be delivered.
+   * Processes the header of a batch whose observed mark the lineage covers, and returns whether its
+   * messages may be delivered.
    */
   boolean acceptBatch(int node, Batch batch) {
     Peer peer = getPeer(node);
@@ -97,18 +97,18 @@ final class Peers {
     }
     peer.generation = mark.generation();
     peer.isChecked |= isCurrent;
-    if (isSenderChecked && mark.isAfter(peer.witnessedMark)) {
-      peer.witnessedMark = mark;
+    if (isSenderChecked && mark.isAfter(peer.observedMark)) {
+      peer.observedMark = mark;
     }
-    return isCurrent && isSenderChecked && mark.generation() == peer.witnessedMark.generation();
+    return isCurrent && isSenderChecked && mark.generation() == peer.observedMark.generation();
   }
 
-  /** Logs the witnessed marks that have changed. */
+  /** Logs the observed marks that have changed. */
   void persistMarks() {
     peers.forEach(
         (node, peer) -> {
-          if (!peer.witnessedMark.equals(getPersistedMark(node))) {
-            log.append(new ShardRecord.PeerMark(node, peer.witnessedMark));
+          if (!peer.observedMark.equals(getPersistedMark(node))) {
+            log.append(new ShardRecord.PeerMark(node, peer.observedMark));
           }
         });
   }
@@ -144,7 +144,7 @@ final class Peers {
       }
       var batch =
           new Batch(
-              siteId, mark, peer.generation, peer.witnessedMark, envelopes.subList(start, end));
+              siteId, mark, peer.generation, peer.observedMark, envelopes.subList(start, end));
       environment.network().send(peer.address, batch);
       start = end;
     } while (start < envelopes.size());

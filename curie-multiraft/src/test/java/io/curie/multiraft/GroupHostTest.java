@@ -240,7 +240,7 @@ final class GroupHostTest {
   }
 
   @Test
-  void detectsRollbackWhenWitnessReturnsAfterLogGrewPastItsMark() {
+  void detectsRollbackWhenPeerReturnsAfterLogGrewPastItsMark() {
     cluster.setIsolated(third.id, true);
     DiskImage image = second.copyDisk();
     writeCommands(5);
@@ -260,7 +260,7 @@ final class GroupHostTest {
   }
 
   @Test
-  void witnessThatStopsGracefullyDetectsARollbackOfItsLastSecond() {
+  void peerThatStopsGracefullyDetectsARollbackOfItsLastSecond() {
     cluster.setIsolated(third.id, true);
     DiskImage image = second.copyDisk();
     writeCommands(5);

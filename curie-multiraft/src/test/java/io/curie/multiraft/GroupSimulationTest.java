@@ -63,7 +63,7 @@ final class GroupSimulationTest {
   private void runRound() {
     TestNode victim = pickNode();
     DiskImage image = victim.copyDisk();
-    // A rollback is within the fault model only if the peers witnessed a later state.
+    // A rollback is within the fault model only if the peers observed a later state.
     for (int step = 0; step < 300; step++) {
       runOperation();
       cluster.runFor(10);

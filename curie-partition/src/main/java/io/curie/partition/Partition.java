@@ -5,8 +5,8 @@ import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.leader.WriteHolds;
+import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.WriteCommand;
-import io.curie.partition.state.WriteResult;
 import io.curie.records.RecordBatch;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,7 +35,7 @@ public interface Partition {
   }
 
   /** Replicates and applies {@code command} if this replica is the leader. */
-  void write(WriteCommand command, Consumer<WriteResult> callback);
+  void write(WriteCommand command, Consumer<ApplyResult> callback);
 
   /**
    * Waits until this replica, leader or follower, holds every change to {@code key} that was

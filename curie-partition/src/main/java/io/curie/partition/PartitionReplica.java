@@ -17,12 +17,12 @@ import io.curie.partition.leader.PartitionLeader;
 import io.curie.partition.leader.RestartDetector;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.scrub.ReplicaScrub;
+import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.WriteCommand;
-import io.curie.partition.state.WriteResult;
 import io.curie.records.RecordBatch;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
@@ -36,12 +36,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a partition's Raft group to its state, its reads and, while it leads, its leader. */
-final class PartitionReplica implements Partition, StateMachine<Optional<WriteResult>> {
+final class PartitionReplica implements Partition, StateMachine<Optional<ApplyResult>> {
   /** Idempotency records outlive one rotation period. */
   private static final long IDEMPOTENCY_PERIOD_NANOS = Duration.ofSeconds(630).toNanos();
 
   private final ShardServices services;
-  private final Group<Optional<WriteResult>> group;
+  private final Group<Optional<ApplyResult>> group;
   private final int partition;
   private final Runnable releaseReads;
   private final Consumer<PartitionReplica> onClosed;
@@ -61,7 +61,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
 
   PartitionReplica(
       ShardServices services,
-      Group<Optional<WriteResult>> group,
+      Group<Optional<ApplyResult>> group,
       Consumer<PartitionReplica> onClosed) {
     this.services = services;
     this.group = group;
@@ -149,7 +149,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
-  public Optional<WriteResult> apply(byte[] bytes) {
+  public Optional<ApplyResult> apply(byte[] bytes) {
     Command command = Command.fromBytes(bytes);
     isInReplacedSuffix |=
         command instanceof Command.Advance(Epoch next, _)
@@ -158,7 +158,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
     if (isInReplacedSuffix) {
       return Optional.empty();
     }
-    WriteResult result = null;
+    ApplyResult result = null;
     switch (command) {
       case Command.Advance _ -> {
         if (leader != null) {
@@ -283,9 +283,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<WriteRe
   }
 
   @Override
-  public void write(WriteCommand command, Consumer<WriteResult> callback) {
+  public void write(WriteCommand command, Consumer<ApplyResult> callback) {
     if (leader == null) {
-      callback.accept(new WriteResult.NotLeader());
+      callback.accept(new ApplyResult.NotLeader());
     } else {
       leader.write(command, measureDelay(callback));
     }

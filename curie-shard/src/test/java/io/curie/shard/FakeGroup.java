@@ -7,8 +7,8 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.Freshness;
 import io.curie.partition.Partition;
 import io.curie.partition.leader.WriteHolds;
+import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.WriteCommand;
-import io.curie.partition.state.WriteResult;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.records.RecordBatch;
@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 
 /** A partition without consensus: a write changes every replica's real store in one step. */
 final class FakeGroup {
-  private record Outcome(long bodyDigest, WriteResult result) {}
+  private record Outcome(long bodyDigest, ApplyResult result) {}
 
   private final FakeSite site;
   private final int id;
@@ -45,31 +45,31 @@ final class FakeGroup {
     return liveNodes.size() >= 2 ? liveNodes.getFirst() : -1;
   }
 
-  WriteResult apply(WriteCommand command) {
+  ApplyResult apply(WriteCommand command) {
     Outcome outcome =
         outcomes.computeIfAbsent(
             List.of(command.id().group(), command.id().slot()),
             _ -> new Outcome(command.id().bodyDigest(), evaluate(command)));
     return outcome.bodyDigest() == command.id().bodyDigest()
         ? outcome.result()
-        : new WriteResult.Rejected(new CurieException(ErrorCode.IDEMPOTENCY_KEY_REUSED, "reused"));
+        : new ApplyResult.Rejected(new CurieException(ErrorCode.IDEMPOTENCY_KEY_REUSED, "reused"));
   }
 
-  private WriteResult evaluate(WriteCommand command) {
+  private ApplyResult evaluate(WriteCommand command) {
     CrdtRecord before = getRecords(nodes.getFirst()).get(id, command.key());
     CrdtRecord after;
     try {
       var dot = new Dot(FakeSite.ACTOR, changes.size() + 1);
       after = before.apply(before.evaluate(command.mutation(), command.context(), dot, 1));
     } catch (CurieException e) {
-      return new WriteResult.Rejected(e);
+      return new ApplyResult.Rejected(e);
     }
     for (int node : nodes) {
       RecordStore records = getRecords(node);
       records.put(id, command.key(), records.get(id, command.key()), after);
     }
     changes.add(command.key());
-    return new WriteResult.Applied(site.getLatestEpoch().vector());
+    return new ApplyResult.Applied(site.getLatestEpoch().vector());
   }
 
   RecordStore getRecords(int node) {
@@ -100,15 +100,15 @@ final class FakeGroup {
     }
 
     @Override
-    public void write(WriteCommand command, Consumer<WriteResult> callback) {
+    public void write(WriteCommand command, Consumer<ApplyResult> callback) {
       if (!isLeader()) {
-        callback.accept(new WriteResult.NotLeader());
+        callback.accept(new ApplyResult.NotLeader());
         return;
       }
       Runnable commit =
           () -> {
-            WriteResult result = apply(command);
-            callback.accept(site.losesLeadership() ? new WriteResult.Unknown() : result);
+            ApplyResult result = apply(command);
+            callback.accept(site.losesLeadership() ? new ApplyResult.Unknown() : result);
           };
       writeHolds.runAfterHolds(command.key(), () -> site.runAfterLatency(commit));
     }

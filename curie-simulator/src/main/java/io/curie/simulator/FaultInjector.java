@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FaultInjector {
   /** The time after which every peer has seen and persisted a node's log position. */
-  private static final Duration WITNESS_DELAY = Duration.ofMillis(2500);
+  private static final Duration MARK_OBSERVATION_DELAY = Duration.ofMillis(2500);
 
   private static final Duration MAX_MESSAGE_DELAY = Duration.ofMillis(1500);
 
@@ -98,7 +98,7 @@ final class FaultInjector {
     mayWipeSites = mayWipe;
     cluster.log(() -> "faults " + kinds);
     boolean mayRollBack = kinds.contains(Fault.ROLLED_BACK_DISK);
-    startNanos = events.getNowNanos() + (mayRollBack ? WITNESS_DELAY.toNanos() : 0);
+    startNanos = events.getNowNanos() + (mayRollBack ? MARK_OBSERVATION_DELAY.toNanos() : 0);
     endNanos = events.getNowNanos() + duration.toNanos();
     for (int site = 0; site < cluster.getSiteCount(); site++) {
       SiteState state = sites.get(site);

@@ -11,7 +11,8 @@ import java.util.List;
  * @param epoch the newest epoch that the leader had processed when it made this report; {@code
  *     catchUpSourceSite} counts only if this is at least the last catch-up's admitted epoch
  * @param releasedEpoch no leader of the partition can use the grant of this or an earlier epoch
- * @param stagedEpochs per remote actor, the last epoch that is durably staged without a gap
+ * @param admissibleEpochs per remote actor, the last epoch that is durably staged without a gap and
+ *     that the partition is ready to admit
  * @param hasWork whether unsealed writes or staged deltas wait for the next epoch
  * @param catchUpSourceSite -1, or a site that has deltas which no stream can supply
  * @param hasCatchUpState whether it receives a catch-up, or still discards the rows of an aborted
@@ -34,7 +35,7 @@ public record PartitionProgress(
     int partition,
     long epoch,
     long releasedEpoch,
-    VersionVector stagedEpochs,
+    VersionVector admissibleEpochs,
     boolean hasWork,
     int catchUpSourceSite,
     boolean hasCatchUpState,
@@ -49,7 +50,7 @@ public record PartitionProgress(
     List<Integer> divergedActors,
     List<Integer> matchedActors) {
   /**
-   * {@code stagedEpochs} exceeds the last applied epoch by more than this only if the epochs in
+   * {@code admissibleEpochs} exceeds the last applied epoch by more than this only if the epochs in
    * between hold few deltas.
    */
   public static final int WINDOW_EPOCH_COUNT = 16;
@@ -58,7 +59,7 @@ public record PartitionProgress(
 
   public void encode(ByteWriter writer) {
     writer.writeVarInt(partition).writeVarLong(epoch).writeVarLong(releasedEpoch);
-    stagedEpochs.encode(writer);
+    admissibleEpochs.encode(writer);
     writer.writeBoolean(hasWork).writeVarInt(catchUpSourceSite + 1);
     writer.writeBoolean(hasCatchUpState).writeVarLong(stagedPinId).writeVarLong(appliedCatchUpId);
     transferSize.encode(writer.writeVarLong(lostPinId).writeVarLong(backlogBytes));

@@ -120,7 +120,7 @@ final class InSyncSites {
       PeerUpdate peer = meter.link.findLiveUpdate();
       if (peer != null
           && (meter.isInSync || (precedesCatchUp && !checkReplay(peer.actor(), admitted)))) {
-        VersionVector admissible = peer.vector().max(peer.catchUp().stagedEpochs());
+        VersionVector admissible = peer.vector().max(peer.catchUp().admissibleEpochs());
         for (int index = 0; index < staged.size(); index++) {
           int actor = staged.getActor(index);
           if (checkReplay(actor, admitted)) {

@@ -79,7 +79,7 @@ public record PeerUpdate(
    * @param pinRequestId nonzero while the sender asks the recipient for a pin
    * @param heldPinId nonzero while the sender transfers from that pin of the recipient
    * @param rounds the catch-up that the sender receives from any site
-   * @param stagedEpochs per actor, the last epoch that all partitions of the sender have staged
+   * @param admissibleEpochs per actor, the last epoch that all partitions of the sender have staged
    * @param grantedPin the pin that the sender keeps for the recipient
    * @param terms the sender's while it keeps that pin, and otherwise empty
    */
@@ -87,7 +87,7 @@ public record PeerUpdate(
       long pinRequestId,
       long heldPinId,
       RoundStatus rounds,
-      VersionVector stagedEpochs,
+      VersionVector admissibleEpochs,
       @Nullable Pin grantedPin,
       TermHistory terms) {
     /** Returns whether {@code grantedPin} holds all epochs of the pin that is in transfer. */
@@ -101,7 +101,7 @@ public record PeerUpdate(
 
     void encode(ByteWriter writer) {
       rounds.encode(writer.writeVarLong(pinRequestId).writeVarLong(heldPinId));
-      stagedEpochs.encode(writer);
+      admissibleEpochs.encode(writer);
       terms.encode(writer.writeNullable(grantedPin, Pin::encode));
     }
 

@@ -54,7 +54,7 @@ final class PeerUpdateSender {
   }
 
   /** Sends one update to each site. Requires a committed epoch. */
-  void sendUpdates(VersionVector stagedEpochs) {
+  void sendUpdates(VersionVector admissibleEpochs) {
     sentNanos = environment.clock().getMonotonicNanos();
     Epoch epoch = state.getEpoch();
     SiteLayout layout = state.getLayout();
@@ -87,7 +87,7 @@ final class PeerUpdateSender {
                   catchUpPlanner.getPinRequestId(site),
                   catchUpPlanner.getHeldPinId(site),
                   rounds,
-                  stagedEpochs,
+                  admissibleEpochs,
                   pin,
                   pin == null ? TermHistory.EMPTY : state.getTerms()),
               retirements.getAnnounced(),

@@ -22,7 +22,7 @@ final class ProgressTable {
   private final long[] releasedEpochs;
 
   /** The maximum over all reports, since staged data is durable and never discarded. */
-  private final VersionVector[] stagedEpochs;
+  private final VersionVector[] admissibleEpochs;
 
   private final Set<Integer> matchedActors = new HashSet<>();
 
@@ -31,8 +31,8 @@ final class ProgressTable {
     reports = new PartitionProgress[partitionCount];
     reportNanos = new long[partitionCount];
     releasedEpochs = new long[partitionCount];
-    stagedEpochs = new VersionVector[partitionCount];
-    Arrays.fill(stagedEpochs, VersionVector.EMPTY);
+    admissibleEpochs = new VersionVector[partitionCount];
+    Arrays.fill(admissibleEpochs, VersionVector.EMPTY);
   }
 
   void recordProgress(PartitionProgress progress) {
@@ -40,7 +40,7 @@ final class ProgressTable {
     reports[partition] = progress;
     releasedEpochs[partition] = Math.max(releasedEpochs[partition], progress.releasedEpoch());
     reportNanos[partition] = clock.getMonotonicNanos();
-    stagedEpochs[partition] = stagedEpochs[partition].max(progress.stagedEpochs());
+    admissibleEpochs[partition] = admissibleEpochs[partition].max(progress.admissibleEpochs());
   }
 
   /**
@@ -52,8 +52,8 @@ final class ProgressTable {
 
   /** Returns, per actor, the last epoch that every partition has staged. */
   VersionVector getStagedVector() {
-    VersionVector minimum = stagedEpochs[0];
-    for (VersionVector staged : stagedEpochs) {
+    VersionVector minimum = admissibleEpochs[0];
+    for (VersionVector staged : admissibleEpochs) {
       minimum = minimum.min(staged);
     }
     return minimum;
@@ -61,7 +61,7 @@ final class ProgressTable {
 
   /** Returns, per actor, the last epoch that some partition has staged. */
   VersionVector getPartlyStagedVector() {
-    return Arrays.stream(stagedEpochs).reduce(VersionVector.EMPTY, VersionVector::max);
+    return Arrays.stream(admissibleEpochs).reduce(VersionVector.EMPTY, VersionVector::max);
   }
 
   /** Returns whether every partition has reported, and each last report matches. */

@@ -2,8 +2,8 @@ package io.curie.partition.leader;
 
 import io.curie.multiraft.Group;
 import io.curie.multiraft.ProposalListener;
+import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
-import io.curie.partition.state.WriteResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,8 +14,8 @@ import java.util.random.RandomGenerator;
  * rollback is committed first, so that every log with one of its writes records that commit. {@link
  * SalvageMerge} relies on this to tell a rollback from a deposed leader's suffix.
  */
-final class BranchStarter implements ProposalListener<Optional<WriteResult>> {
-  private final Group<Optional<WriteResult>> group;
+final class BranchStarter implements ProposalListener<Optional<ApplyResult>> {
+  private final Group<Optional<ApplyResult>> group;
   private final RestartDetector restartDetector;
   private final RandomGenerator random;
   private final List<Runnable> deferredWrites = new ArrayList<>();
@@ -23,7 +23,7 @@ final class BranchStarter implements ProposalListener<Optional<WriteResult>> {
   private boolean isAwaitingCommit;
 
   BranchStarter(
-      Group<Optional<WriteResult>> group, RestartDetector restartDetector, RandomGenerator random) {
+      Group<Optional<ApplyResult>> group, RestartDetector restartDetector, RandomGenerator random) {
     this.group = group;
     this.restartDetector = restartDetector;
     this.random = random;
@@ -45,7 +45,7 @@ final class BranchStarter implements ProposalListener<Optional<WriteResult>> {
   }
 
   @Override
-  public void onApplied(Optional<WriteResult> result) {
+  public void onApplied(Optional<ApplyResult> result) {
     releaseWrites();
   }
 

@@ -6,10 +6,10 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.ProposalListener;
+import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.FloorArchive;
 import io.curie.partition.state.PartitionView;
-import io.curie.partition.state.WriteResult;
 import io.curie.partition.stream.PeerLink;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage.Status;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * applied here, no such increment is left for the floors that the report covers. A closed owner has
  * increments left only in a salvage, for which the {@link FloorArchive} keeps the amounts.
  */
-final class FloorPruner implements ProposalListener<Optional<WriteResult>> {
+final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
   /** Examining or pruning this many records takes about one slice. */
   private static final int STEP_KEY_COUNT = 16;
 
@@ -40,7 +40,7 @@ final class FloorPruner implements ProposalListener<Optional<WriteResult>> {
 
   private final WorkScheduler work;
   private final RecordStore records;
-  private final Group<Optional<WriteResult>> group;
+  private final Group<Optional<ApplyResult>> group;
   private final int partition;
   private final PartitionView state;
   private final FloorArchive archive;
@@ -58,7 +58,7 @@ final class FloorPruner implements ProposalListener<Optional<WriteResult>> {
 
   FloorPruner(
       LeaderServices services,
-      Group<Optional<WriteResult>> group,
+      Group<Optional<ApplyResult>> group,
       PartitionView state,
       FloorArchive archive) {
     work = services.work();
@@ -99,7 +99,7 @@ final class FloorPruner implements ProposalListener<Optional<WriteResult>> {
   }
 
   @Override
-  public void onApplied(Optional<WriteResult> result) {
+  public void onApplied(Optional<ApplyResult> result) {
     pendingCount--;
     if (lastKey != null) {
       startStep();

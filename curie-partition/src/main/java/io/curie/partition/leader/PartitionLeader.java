@@ -15,11 +15,11 @@ import io.curie.partition.catchup.CatchUpSource;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.catchup.StagedRowsView;
 import io.curie.partition.catchup.StepProposer;
+import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.Command;
 import io.curie.partition.state.FloorArchive;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.WriteCommand;
-import io.curie.partition.state.WriteResult;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionLeader implements CatchUpReceiver.Proposer {
 
   private final LeaderServices services;
-  private final Group<Optional<WriteResult>> group;
+  private final Group<Optional<ApplyResult>> group;
   private final PartitionView state;
   private final CatchUpSource catchUpSource;
   private final StreamExchange streams;
@@ -60,7 +60,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
 
   public PartitionLeader(
       LeaderServices services,
-      Group<Optional<WriteResult>> group,
+      Group<Optional<ApplyResult>> group,
       PartitionView state,
       CatchUpSource catchUpSource,
       RestartDetector restartDetector,
@@ -112,11 +112,11 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     requestMeter.recordRequest();
   }
 
-  public void write(WriteCommand command, Consumer<WriteResult> callback) {
+  public void write(WriteCommand command, Consumer<ApplyResult> callback) {
     requestMeter.recordRequest();
     if (!group.hasDiskSpace()) {
       callback.accept(
-          WriteResult.reject(
+          ApplyResult.reject(
               ErrorCode.DISK_FULL, "no majority of the partition's replicas has disk space"));
 
     } else {
@@ -231,11 +231,11 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
   }
 
   private void proposeWrite(
-      @Nullable Epoch epoch, WriteCommand command, Consumer<WriteResult> callback) {
+      @Nullable Epoch epoch, WriteCommand command, Consumer<ApplyResult> callback) {
     if (isClosed) {
-      callback.accept(new WriteResult.NotLeader());
+      callback.accept(new ApplyResult.NotLeader());
     } else if (epoch == null) {
-      callback.accept(new WriteResult.NoQuorum());
+      callback.accept(new ApplyResult.NoQuorum());
     } else {
       byte[] entry =
           new Command.Write(command, services.environment().clock().getWallMillis()).toBytes();
@@ -248,10 +248,10 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
         propose(
             entry,
             result -> callback.accept(result.orElseThrow()),
-            () -> callback.accept(new WriteResult.Unknown()));
+            () -> callback.accept(new ApplyResult.Unknown()));
       } else {
         callback.accept(
-            WriteResult.reject(
+            ApplyResult.reject(
                 ErrorCode.OVERLOADED, "the shard's log has too many pending writes"));
       }
     }
@@ -265,7 +265,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
   }
 
   private void propose(
-      byte[] entry, Consumer<Optional<WriteResult>> onApplied, Runnable onUnknown) {
+      byte[] entry, Consumer<Optional<ApplyResult>> onApplied, Runnable onUnknown) {
     if (isClosed) {
       return;
     }
@@ -273,7 +273,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
         entry,
         new ProposalListener<>() {
           @Override
-          public void onApplied(Optional<WriteResult> result) {
+          public void onApplied(Optional<ApplyResult> result) {
             onApplied.accept(result);
           }
 

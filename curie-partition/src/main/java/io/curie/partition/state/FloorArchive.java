@@ -24,13 +24,13 @@ public final class FloorArchive {
 
   private final Environment environment;
   private final int partition;
-  private final BiConsumer<WriteCommand, Consumer<WriteResult>> writer;
+  private final BiConsumer<WriteCommand, Consumer<ApplyResult>> writer;
   private boolean isWriting;
 
   public FloorArchive(
       Environment environment,
       int partition,
-      BiConsumer<WriteCommand, Consumer<WriteResult>> writer) {
+      BiConsumer<WriteCommand, Consumer<ApplyResult>> writer) {
     this.environment = environment;
     this.partition = partition;
     this.writer = writer;
@@ -63,7 +63,7 @@ public final class FloorArchive {
         command,
         result -> {
           isWriting = false;
-          if (result instanceof WriteResult.Applied) {
+          if (result instanceof ApplyResult.Applied) {
             writeNextRecord(batches, onSaved);
           }
         });

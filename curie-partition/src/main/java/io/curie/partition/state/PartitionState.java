@@ -308,7 +308,7 @@ public final class PartitionState implements PartitionView {
   }
 
   /** Applies {@code command}, and returns its result if it is a write. */
-  public @Nullable WriteResult apply(Command command) {
+  public @Nullable ApplyResult apply(Command command) {
     switch (command) {
       case Command.Write(WriteCommand write, long timestampMillis) -> {
         return applyWrite(write, timestampMillis);
@@ -335,7 +335,7 @@ public final class PartitionState implements PartitionView {
     return null;
   }
 
-  private WriteResult applyWrite(WriteCommand write, long timestampMillis) {
+  private ApplyResult applyWrite(WriteCommand write, long timestampMillis) {
     admittedDeltas.mergeKey(write.key());
     WriteId id = write.id();
     OutcomeGroup outcomes = idempotency.openGroup(id.group());
@@ -346,13 +346,13 @@ public final class PartitionState implements PartitionView {
       if (context != null && before.isBehind(context, deltas.getAppliedSequences())) {
         purgeIfErased(before);
         // Not recorded, so that a retry succeeds once the changes have arrived.
-        return WriteResult.reject(
+        return ApplyResult.reject(
             ErrorCode.SITE_BEHIND,
             "context has changes to this record that this site has not received");
       }
       if (context != null && branches.hasDivergedFrom(context)) {
         purgeIfErased(before);
-        return WriteResult.reject(
+        return ApplyResult.reject(
             ErrorCode.PRECONDITION_FAILED,
             "context is from another branch of a rolled-back site; read the record again");
       }
@@ -364,12 +364,12 @@ public final class PartitionState implements PartitionView {
     } else {
       purgeIfErased(records.get(partition, write.key()));
       if (outcome.bodyDigest() != id.bodyDigest()) {
-        return WriteResult.reject(
+        return ApplyResult.reject(
             ErrorCode.IDEMPOTENCY_KEY_REUSED, "Idempotency-Key was used for a different request");
       }
     }
     CurieException error = outcome.getError();
-    return error == null ? new WriteResult.Applied(getVersion()) : new WriteResult.Rejected(error);
+    return error == null ? new ApplyResult.Applied(getVersion()) : new ApplyResult.Rejected(error);
   }
 
   private void startBranch(Command.StartBranch start) {

@@ -7,7 +7,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.Partition;
 import io.curie.partition.Partitions;
 import io.curie.partition.leader.WriteHolds;
-import io.curie.partition.state.WriteResult;
+import io.curie.partition.state.ApplyResult;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
@@ -59,14 +59,14 @@ public final class RecordExecutor {
     }
   }
 
-  private ReplicaReply toReply(Partition replica, WriteResult result) {
+  private ReplicaReply toReply(Partition replica, ApplyResult result) {
     return switch (result) {
-      case WriteResult.Applied(VersionVector version) ->
+      case ApplyResult.Applied(VersionVector version) ->
           new ReplicaReply.Written(renderer.tokens().signVersion(version));
-      case WriteResult.Rejected(CurieException error) -> new ReplicaReply.Failed(Failure.of(error));
-      case WriteResult.NotLeader _, WriteResult.NoQuorum _ ->
+      case ApplyResult.Rejected(CurieException error) -> new ReplicaReply.Failed(Failure.of(error));
+      case ApplyResult.NotLeader _, ApplyResult.NoQuorum _ ->
           new ReplicaReply.NotLeader(replica.getLeaderNode());
-      case WriteResult.Unknown _ -> new ReplicaReply.Unknown();
+      case ApplyResult.Unknown _ -> new ReplicaReply.Unknown();
     };
   }
 
