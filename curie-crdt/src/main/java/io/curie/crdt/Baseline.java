@@ -107,9 +107,7 @@ final class Baseline {
 
   /** Checks that a field without a fingerprint was absent, and not removed since. */
   void checkFieldsAreKnown() {
-    if (context != null
-        && context.getValues() == null
-        && context.getIdDigest() != record.getSummary().idDigest()) {
+    if (context != null && context.getValues() == null && !context.isUnchanged(record)) {
       throw createUnknownError();
     }
   }

@@ -64,7 +64,7 @@ public final class ContextAuthenticator {
     byte[] token =
         new ByteWriter(CONTEXT_OFFSET + contextLength + Long.BYTES)
             .writeByte(ReadContext.VERSION)
-            .writeLong(context.getIdDigest() ^ hashKey(key))
+            .writeLong(context.getStateDigest() ^ hashKey(key))
             .writeRaw(message.array(), contextOffset, contextLength)
             .writeLong(computeMac(message))
             .toByteArray();
@@ -91,7 +91,7 @@ public final class ContextAuthenticator {
       message.writeRaw(plaintext, offset, length);
       if (computeMac(message) == readLong(token, offset + length)) {
         ReadContext context = ReadContext.decode(new ByteReader(plaintext, offset, length));
-        if (!isEncrypted || readLong(token, 1) == (context.getIdDigest() ^ hashKey(key))) {
+        if (!isEncrypted || readLong(token, 1) == (context.getStateDigest() ^ hashKey(key))) {
           return context;
         }
       }
@@ -112,7 +112,7 @@ public final class ContextAuthenticator {
    * it permits no more than an overwrite does.
    */
   public static ReadContext parseEntityTag(RecordKey key, byte[] entityTag) {
-    return ReadContext.ofIdDigest(readLong(entityTag, 0) ^ hashKey(key));
+    return ReadContext.ofStateDigest(readLong(entityTag, 0) ^ hashKey(key));
   }
 
   /** Encrypts or decrypts the context in {@code token}, in place. */
@@ -132,7 +132,7 @@ public final class ContextAuthenticator {
     return sipHash.hashBytes(message.array(), 0, message.size()).asLong();
   }
 
-  /** Dots are unique only within a partition, so two records can have the same id digest. */
+  /** Dots are unique only within a partition, so two records can have the same state digest. */
   private static long hashKey(RecordKey key) {
     return Hashing.farmHashFingerprint64().hashBytes(key.toBytes()).asLong();
   }

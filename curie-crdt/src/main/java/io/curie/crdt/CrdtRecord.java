@@ -148,7 +148,7 @@ public final class CrdtRecord {
         getFrontier(),
         sequences,
         getOldestSequences(),
-        summary.idDigest(),
+        getStateDigest(summary),
         removeOrphanFloors(counterEntries),
         ObservedValues.ofRead(this, fields),
         List.of());
@@ -282,6 +282,28 @@ public final class CrdtRecord {
 
   Summary getSummary() {
     return segmentList == null ? Summary.of(openReader().listAll()) : segmentList.summary();
+  }
+
+  /**
+   * Returns a hash of the visible entries' ids, keys and values. It is equal in converged sites.
+   */
+  long getStateDigest() {
+    return getStateDigest(getSummary());
+  }
+
+  private long getStateDigest(Summary summary) {
+    EntryReader entries = openReader();
+    long digest =
+        summary.idDigest()
+            + (segmentList == null
+                ? ContentDigest.compute(entries)
+                : segmentList.contentDigest().getSum(entries));
+    if (hasOrphanFloors()) {
+      List<Entry> outline = entries.listOutline();
+      digest -=
+          ContentDigest.sumHashes(outline) - ContentDigest.sumHashes(removeOrphanFloors(outline));
+    }
+    return digest;
   }
 
   /** Returns a superset of the fields that differ from {@code before}, as a field mask. */

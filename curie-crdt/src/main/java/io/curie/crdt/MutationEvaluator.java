@@ -90,7 +90,7 @@ final class MutationEvaluator {
           case EXISTS -> record.isPresent() ? null : "require=exists, but the record is absent";
           case ABSENT -> record.isPresent() ? "require=absent, but the record exists" : null;
           case UNCHANGED ->
-              context != null && context.getIdDigest() == record.getSummary().idDigest()
+              context != null && context.isUnchanged(record)
                   ? null
                   : "require=unchanged, but the record changed since the context was read";
         };

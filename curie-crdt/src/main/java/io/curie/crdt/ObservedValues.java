@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
-import com.google.common.hash.Hashing;
+import static io.curie.crdt.ContentDigest.hashBytes;
+
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.nio.ByteBuffer;
@@ -136,10 +137,6 @@ final class ObservedValues {
 
   private static long hashContent(long hash, long content) {
     return Summary.mixBits(hash + content);
-  }
-
-  private static long hashBytes(byte[] bytes, int offset, int length) {
-    return Hashing.farmHashFingerprint64().hashBytes(bytes, offset, length).asLong();
   }
 
   /** Visits the displayed values of fields. */

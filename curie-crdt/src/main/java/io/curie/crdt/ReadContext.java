@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * context = version vector(frontier) vector(partition's sequences) vector(oldest sequences)
- *           long(id digest) list(bytes(segment of counter entries)) observed values
+ *           long(state digest) list(bytes(segment of counter entries)) observed values
  *           list(long(branch id))
  * </pre>
  *
- * Version 1 has no floors, observed values or branch ids.
+ * Version 1 has no floors, observed values or branch ids, and its digest covers only the ids.
  */
 public final class ReadContext {
   /** A dot of the frontier, with the id of the leadership that wrote it. */
@@ -40,7 +40,7 @@ public final class ReadContext {
   private final VersionVector frontier;
   private final VersionVector sequences;
   private final VersionVector oldestSequences;
-  private final long idDigest;
+  private final long stateDigest;
   private final List<Entry> counterEntries;
   private final @Nullable ObservedValues values;
 
@@ -51,29 +51,29 @@ public final class ReadContext {
       VersionVector frontier,
       VersionVector sequences,
       VersionVector oldestSequences,
-      long idDigest,
+      long stateDigest,
       List<Entry> counterEntries,
       @Nullable ObservedValues values,
       List<Long> branchIds) {
     this.frontier = frontier;
     this.sequences = sequences;
     this.oldestSequences = oldestSequences;
-    this.idDigest = idDigest;
+    this.stateDigest = stateDigest;
     this.counterEntries = counterEntries;
     this.values = values;
     this.branchIds = branchIds;
   }
 
   /** Returns a context that observes nothing, and only tells whether the record is unchanged. */
-  static ReadContext ofIdDigest(long idDigest) {
+  static ReadContext ofStateDigest(long stateDigest) {
     VersionVector empty = VersionVector.EMPTY;
-    return new ReadContext(empty, empty, empty, idDigest, List.of(), null, List.of());
+    return new ReadContext(empty, empty, empty, stateDigest, List.of(), null, List.of());
   }
 
   /** Returns a smaller context for a mutation that compares no values. */
   public ReadContext withoutValues() {
     return new ReadContext(
-        frontier, sequences, oldestSequences, idDigest, counterEntries, null, branchIds);
+        frontier, sequences, oldestSequences, stateDigest, counterEntries, null, branchIds);
   }
 
   public ReadContext withBranches(ToLongFunction<Dot> branchFinder) {
@@ -82,7 +82,7 @@ public final class ReadContext {
       ids.add(branchFinder.applyAsLong(getFrontierDot(index)));
     }
     return new ReadContext(
-        frontier, sequences, oldestSequences, idDigest, counterEntries, values, ids);
+        frontier, sequences, oldestSequences, stateDigest, counterEntries, values, ids);
   }
 
   public List<ObservedBranch> listBranches() {
@@ -99,7 +99,7 @@ public final class ReadContext {
     frontier.encode(writer.writeByte(VERSION));
     sequences.encode(writer);
     oldestSequences.encode(writer);
-    Segments.encodeList(counterEntries, frontier, writer.writeLong(idDigest));
+    Segments.encodeList(counterEntries, frontier, writer.writeLong(stateDigest));
     writer.writeNullable(values, ObservedValues::encode);
     writer.writeList(branchIds, (id, output) -> output.writeLong(id));
   }
@@ -134,8 +134,13 @@ public final class ReadContext {
     return dot.isCoveredBy(sequences) && (oldest == 0 || dot.sequence() < oldest);
   }
 
-  long getIdDigest() {
-    return idDigest;
+  long getStateDigest() {
+    return stateDigest;
+  }
+
+  /** Returns whether {@code record} is as the read found it. */
+  boolean isUnchanged(CrdtRecord record) {
+    return stateDigest == record.getStateDigest() || stateDigest == record.getSummary().idDigest();
   }
 
   /** Returns the observed total of the run that {@code currentTotal} belongs to. */

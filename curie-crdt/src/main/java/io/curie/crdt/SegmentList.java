@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  *     was exact at some time since the record was last empty.
  */
 record SegmentList(
-    SegmentArray segments, Summary summary, int byteCount, VersionVector oldestSequences) {
+    SegmentArray segments,
+    Summary summary,
+    ContentDigest contentDigest,
+    int byteCount,
+    VersionVector oldestSequences) {
   static SegmentList of(List<Entry> entries, VersionVector actors) {
     VersionVector oldest = VersionVector.EMPTY;
     for (Entry entry : entries) {
@@ -69,15 +73,23 @@ record SegmentList(
       List<byte[]> removed = segments.subList(replacement.start(), replacement.end());
       newByteCount += getByteCount(replacement.segments()) - getByteCount(removed);
     }
+    List<Entry> before = edit.listChangedRange();
+    List<Entry> after = delta.applyTo(before, delta.getEntries());
     return new SegmentList(
         segments.replace(replacements),
-        edit.updateSummary(summary),
+        summary.replace(Summary.of(before), Summary.of(after)),
+        contentDigest.replace(before, after),
         newByteCount,
         oldestSequences.withAtMost(delta.getDot().actor(), delta.getDot().sequence()));
   }
 
   private static SegmentList of(List<byte[]> segments, Summary summary, VersionVector oldest) {
-    return new SegmentList(SegmentArray.copyOf(segments), summary, getByteCount(segments), oldest);
+    return new SegmentList(
+        SegmentArray.copyOf(segments),
+        summary,
+        new ContentDigest(),
+        getByteCount(segments),
+        oldest);
   }
 
   private static int getByteCount(List<byte[]> segments) {

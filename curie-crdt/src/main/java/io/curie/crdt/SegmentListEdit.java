@@ -57,14 +57,13 @@ final class SegmentListEdit {
     return replacements;
   }
 
-  /** Each pair of adjacent entries that changes is inside the range that this compares. */
-  Summary updateSummary(Summary summary) {
+  /** Returns the entries before the edit that contain each adjacent pair which it changes. */
+  List<Entry> listChangedRange() {
     List<Entry> before = new ArrayList<>();
     for (SegmentEdit edit : editsBySegment.values()) {
       before.addAll(edit.source.select(edit.touched | edit.neighbors));
     }
-    return summary.replace(
-        Summary.of(before), Summary.of(delta.applyTo(before, delta.getEntries())));
+    return before;
   }
 
   /** Marks the entries with the key prefix, and returns the position at which they start. */

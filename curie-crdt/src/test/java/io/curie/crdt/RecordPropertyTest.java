@@ -24,6 +24,8 @@ final class RecordPropertyTest {
             Replica replica = history.chooseReplica();
             history.runStep(replica);
             assertMatchesSpecification(history, replica);
+            assertThat(replica.record.getStateDigest())
+                .isEqualTo(CrdtRecord.fromBytes(replica.record.toBytes()).getStateDigest());
           }
         });
   }
@@ -38,9 +40,13 @@ final class RecordPropertyTest {
           history.replicas.forEach(joined::join);
           history.replicas.forEach(replica -> history.deliverDeltas(replica, Integer.MAX_VALUE));
           for (Replica replica : history.replicas) {
+            long stateDigest = replica.record.getStateDigest();
             history.pruneFloors(replica);
             assertMatchesSpecification(history, replica);
             assertThat(replica.record.getDigest()).isEqualTo(joined.record.getDigest());
+            assertThat(stateDigest)
+                .isEqualTo(replica.record.getStateDigest())
+                .isEqualTo(joined.record.getStateDigest());
             assertThat(replica.record.hasOrphanFloors()).isFalse();
             assertThat(replica.record.isEmpty()).isEqualTo(!joined.record.isPresent());
           }

@@ -140,6 +140,8 @@ final class SimulatedCluster {
         node.restoreDisks(disks);
       }
     }
+    // A connection ends with its process, so a restored node never receives these messages.
+    events.runFor(Duration.ofNanos(2 * settings.localDelayNanos()));
   }
 
   /** Sends {@code node} no more requests, and stops it once those in flight are due. */

@@ -3,14 +3,17 @@ package io.curie.simulator;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.ContextAuthenticator;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Credential;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +50,31 @@ final class RollbackTest {
                 sites.call(0, createWrite(operation, lostContext)),
                 sites.call(1, createWrite(operation, commonContext)),
                 sites.call(1, createWrite(operation, reusedContext))))
+        .hasOnlyElementsOfType(Response.Written.class);
+  }
+
+  @ParameterizedTest(name = "fieldCount={0}")
+  @ValueSource(ints = {1, 200})
+  void entityTagOfOneBranchIsRefusedForTheSameDotsOnTheOther(int fieldCount) {
+    Update.Builder creation = Update.builder();
+    IntStream.range(0, fieldCount).forEach(index -> creation.set("field" + index, index));
+    sites.update(0, KEY, creation);
+    sites.awaitQuiescence();
+    var image = cluster.copySite(1);
+    byte[] lostTag = ContextAuthenticator.getEntityTag(setStatusAndRead("open", 1));
+    sites.awaitQuiescence();
+
+    cluster.restoreSite(1, image);
+    sites.isolate(1);
+    assertThat(cluster.startNodes()).isTrue();
+    byte[] reusedTag = ContextAuthenticator.getEntityTag(setStatusAndRead("closed", 1));
+
+    assertRefused(sites.call(1, createWrite("if-match", lostTag)));
+    assertRefused(sites.call(0, createWrite("if-match", reusedTag)));
+    assertThat(
+            List.of(
+                sites.call(0, createWrite("if-match", lostTag)),
+                sites.call(1, createWrite("if-match", reusedTag))))
         .hasOnlyElementsOfType(Response.Written.class);
   }
 
@@ -98,6 +126,12 @@ final class RollbackTest {
     Update.Builder update = Update.builder().context(context);
     return switch (operation) {
       case "delete" -> new Request.DeleteRecord(TABLE, KEY, context, null);
+      case "if-match" ->
+          new Request.UpdateRecord(
+              TABLE,
+              KEY,
+              update.require(Requirement.UNCHANGED).set("status", "void").build(),
+              null);
       case "unset" -> new Request.UpdateRecord(TABLE, KEY, update.unset("status").build(), null);
       default -> new Request.UpdateRecord(TABLE, KEY, update.set("status", "void").build(), null);
     };

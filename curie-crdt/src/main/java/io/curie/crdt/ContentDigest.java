@@ -1,0 +1,58 @@
+package io.curie.crdt;
+
+import com.google.common.hash.Hashing;
+import java.util.List;
+
+/**
+ * The sum of the hashes of a record's keys and values. A rolled-back site reuses dots, so the ids
+ * of the entries alone do not identify a state. The sum is not stored: the first read of a large
+ * record computes it, and edits then update it from the changed range. Thread-safe: a race only
+ * repeats work.
+ */
+final class ContentDigest {
+  private static final long UNKNOWN = 0;
+
+  private volatile long cachedSum = UNKNOWN;
+
+  /** Like {@link #compute}, but cached. Every call must pass a reader of the same record. */
+  long getSum(EntryReader reader) {
+    if (cachedSum == UNKNOWN) {
+      cachedSum = compute(reader);
+    }
+    return cachedSum;
+  }
+
+  /** Returns the digest after a range changed; both ranges include the unchanged neighbors. */
+  ContentDigest replace(List<Entry> before, List<Entry> after) {
+    var result = new ContentDigest();
+    if (cachedSum != UNKNOWN) {
+      result.cachedSum = cachedSum - sumHashes(before) + sumHashes(after);
+    }
+    return result;
+  }
+
+  /** Returns the sum over all entries, orphan floors included. */
+  static long compute(EntryReader reader) {
+    long sum = 0;
+    for (int segmentIndex = 0; segmentIndex < reader.getSegmentCount(); segmentIndex++) {
+      Segment segment = reader.getSegment(segmentIndex);
+      for (int index = 0; index < segment.size(); index++) {
+        int offset = segment.getKeyOffset(index);
+        sum += hashBytes(segment.getBytes(), offset, segment.getEndOffset(index) - offset);
+      }
+    }
+    return sum;
+  }
+
+  static long sumHashes(List<Entry> entries) {
+    long sum = 0;
+    for (Entry entry : entries) {
+      sum += hashBytes(entry.bytes(), entry.offset(), entry.getLength());
+    }
+    return sum;
+  }
+
+  static long hashBytes(byte[] bytes, int offset, int length) {
+    return Hashing.farmHashFingerprint64().hashBytes(bytes, offset, length).asLong();
+  }
+}
