@@ -31,6 +31,10 @@ The 2 s are on the monotonic clock, and decide only how long a revocation can ta
 All concurrent values of a credential apply. The first sketch of rotation wrote an expiry into the old token's record, which would have
 revived a token that another site revoked meanwhile. So a credential is never rewritten, and an expiry is a record of its own.
 
+A revocation deleted only the records that it saw, so a token from a concurrent rotation survived it. A creation now starts a lineage, which rotations
+inherit, and a revocation leaves one permanent record per lineage. Revoking the name itself would forbid creating it again. Tying successors to the first token's
+record needs nothing permanent, but that record could never be deleted after its expiry, and creating the same token again would revive them.
+
 For restores, leaving the credentials out does not work: absence means deletion, so the other sites would delete their valid tokens. A flag
 in the restored site's control state does not reach the empty sites that copy from it. A suspension is therefore a replicated record too,
 written before the backup is admitted. It lists the incarnations in the backup's vector, and any of them that still runs deletes it. Causal

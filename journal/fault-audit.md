@@ -26,7 +26,7 @@ tried new variants on local clusters, working from the manual, and read the chan
 | Large records in a heal | `ExtremeSizesTest`; 192 partitions; a short cut | Nodes ran out of heap, for [two reasons](products-of-sizes.md#the-other-site). Fixed. |
 
 Two results were accepted, because they lose no data and are visible. A token that one site issues by rotation outlives another site's
-concurrent revocation of its name. An empty table that one site recreates is hidden by another site's concurrent drop.
+concurrent revocation of its name ([since fixed](catalog-and-tokens.md#tokens)). An empty table that one site recreates is hidden by another site's concurrent drop.
 
 ## Changed tests
 

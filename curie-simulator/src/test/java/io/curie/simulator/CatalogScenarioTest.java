@@ -118,17 +118,35 @@ final class CatalogScenarioTest {
     assertThat(listStates(1)).containsExactly("clinic=valid", "clinic=valid");
   }
 
-  @Test
-  void rotationDoesNotReviveAConcurrentlyRevokedToken() {
+  @ParameterizedTest(name = "rotationCount={0}")
+  @ValueSource(ints = {1, 3})
+  void revocationEndsTheTokensOfConcurrentRotations(int rotationCount) {
     call(0, createToken("clinic", "write", "leaked"));
     splitSites();
     call(0, createAdmin("revoke", Map.of("name", "clinic")));
-    call(1, rotateToken("clinic", "successor"));
+    for (int index = 0; index < rotationCount; index++) {
+      call(1, rotateToken("clinic", "successor" + index));
+      script.runSeconds(31);
+    }
     healSites();
 
-    assertThat(listCredentials(0))
-        .singleElement()
-        .satisfies(successor -> assertThat(successor.asMap()).doesNotContainKey("expires"));
+    assertThat(listStates(0)).isEmpty();
+    assertThat(listStates(1)).isEmpty();
+  }
+
+  @Test
+  void revokedNameCanBeCreatedAndRotatedAgain() {
+    call(0, createToken("clinic", "write", "first"));
+    splitSites();
+    call(0, createAdmin("revoke", Map.of("name", "clinic")));
+    call(0, createToken("clinic", "read", "first"));
+    call(0, rotateToken("clinic", "second"));
+    call(1, rotateToken("clinic", "concurrent"));
+    healSites();
+
+    assertThat(listCredentials(1))
+        .extracting(credential -> credential.asMap().get("role").asString())
+        .containsExactly("read", "read");
   }
 
   @Test

@@ -56,7 +56,7 @@ public final class CredentialService {
               switch (operation) {
                 case "credential.create" -> planCreation(current, arguments);
                 case "credential.rotate" -> planRotation(current, arguments);
-                case "credential.revoke" -> planDeletion(current, arguments, current::getKeys);
+                case "credential.revoke" -> planRevocation(current, arguments);
                 case "credential.suspend" -> planSuspension(arguments);
                 case "credential.enable" -> planEnabling(current, arguments);
                 case "credential.list" -> new Plan(List.of(), describeAll(current));
@@ -95,7 +95,9 @@ public final class CredentialService {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED, "credential " + credential.name() + " exists");
     }
-    Value definition = Credentials.toDefinition(credential, getExpiryMillis(arguments));
+    // The time distinguishes the lineages of a token that is created again after its revocation.
+    List<String> lineages = List.of(credential.tokenHash() + "-" + clock.getWallMillis());
+    Value definition = Credentials.toDefinition(credential, getExpiryMillis(arguments), lineages);
     String key = Credentials.getCreationKey(credential.name());
     var creation = new CatalogChange(key, definition, Requirement.ABSENT);
     return addApprovals(new Plan(List.of(creation), describe(credential)), List.of(credential));
@@ -123,7 +125,7 @@ public final class CredentialService {
     changes.add(
         CatalogChange.put(
             Credentials.getRotationKey(successor),
-            Credentials.toDefinition(successor, getExpiryMillis(arguments))));
+            Credentials.toDefinition(successor, getExpiryMillis(arguments), current.getLineages(successor.name()))));
     long graceEndMillis = getDeadlineMillis(arguments, "grace_s");
     List<String> expiredKeys = new ArrayList<>();
     List<String> liveKeys = new ArrayList<>();
@@ -157,6 +159,17 @@ public final class CredentialService {
       }
     }
     return template;
+  }
+
+  /** The lineages end first, because a retry would not find them after the deletion. */
+  private static Plan planRevocation(Credentials current, AdminArguments arguments) {
+    Plan deletion = planDeletion(current, arguments, current::getKeys);
+    List<CatalogChange> changes = new ArrayList<>();
+    for (String lineage : current.getLineages(getName(arguments))) {
+      changes.add(CatalogChange.put(Credentials.getRevocationKey(lineage), Value.from(List.of())));
+    }
+    changes.addAll(deletion.changes());
+    return new Plan(changes, deletion.result());
   }
 
   private static Plan planDeletion(

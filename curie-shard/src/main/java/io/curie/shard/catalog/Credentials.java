@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The credentials of a {@link Catalog}, from these records of the system table:
  *
  * <pre>
- * credential/NAME[/HASH]  [role, [table, ...], tokenHash, [field, ...], expiryMillis]
+ * credential/NAME[/HASH]  [role, [table, ...], tokenHash, [field, ...], expiryMillis,
+ *                          [lineage, ...]]
+ * revocation/LINEAGE      []
  * expiry/HASH             [expiryMillis]
  * suspension/HASH/BACKUP  [actor, ...]
  * approval/HASH/ACTOR     [actor]
@@ -29,16 +31,20 @@ import org.jspecify.annotations.Nullable;
  * lists the incarnations that existed at its backup: one that still runs knows the later
  * revocations, and deletes the suspension causally after them.
  *
+ * <p>A creation starts a lineage, and a rotation inherits those of its predecessors. A revocation
+ * names lineages, and so also ends the tokens that a concurrent rotation issued.
+ *
  * <p>A rolled-back incarnation may have lost any revocation, and receives no more. It suspends each
  * token that has no approval for its actor. Other incarnations ignore that approval.
  */
 public final class Credentials {
   private static final String CREDENTIAL = "credential";
   private static final String EXPIRY = "expiry";
+  private static final String REVOCATION = "revocation";
   private static final String SUSPENSION = "suspension";
   private static final String APPROVAL = "approval";
 
-  /** Release 0.1.0 wrote neither fields nor an expiry. */
+  /** Release 0.1.0 wrote no fields, expiry or lineages. Its token's hash is the lineage. */
   private static final int MIN_ITEM_COUNT = 3;
 
   private final List<Credential> credentials = new ArrayList<>();
@@ -47,6 +53,8 @@ public final class Credentials {
   private final SetMultimap<String, String> keysByHash = LinkedHashMultimap.create();
   private final SetMultimap<String, String> suspensionKeysByHash = LinkedHashMultimap.create();
   private final SetMultimap<Integer, String> suspensionKeysByActor = LinkedHashMultimap.create();
+  private final SetMultimap<String, String> lineagesByHash = LinkedHashMultimap.create();
+  private final SetMultimap<String, Credential> successorsByLineage = LinkedHashMultimap.create();
 
   Credentials() {}
 
@@ -58,6 +66,12 @@ public final class Credentials {
       case EXPIRY -> {
         keysByHash.put(parts[1], key);
         expiryMillisByHash.merge(parts[1], items.getFirst().asLong(), Math::min);
+      }
+      case REVOCATION -> {
+        for (Credential successor : successorsByLineage.get(parts[1])) {
+          credentials.remove(successor);
+          credentialsByHash.remove(successor.tokenHash());
+        }
       }
       case SUSPENSION -> {
         keysByHash.put(parts[1], key);
@@ -72,15 +86,21 @@ public final class Credentials {
   private void addCredential(String key, String name, List<Value> items) {
     String hash = items.get(2).asString();
     List<FieldPath> fields = List.of();
+    List<String> lineages = List.of(hash);
     if (items.size() > MIN_ITEM_COUNT) {
       fields = FieldPath.parseAll(Catalog.toStrings(items.get(3).asList()));
       expiryMillisByHash.merge(hash, items.get(4).asLong(), Math::min);
+      lineages = Catalog.toStrings(items.get(5).asList());
     }
     Role role = Role.fromWireName(items.get(0).asString());
     var credential =
         new Credential(name, role, Catalog.toStrings(items.get(1).asList()), fields, hash);
     credentials.add(credential);
     keysByHash.put(hash, key);
+    lineagesByHash.putAll(hash, lineages);
+    if (key.equals(getRotationKey(credential))) {
+      lineages.forEach(lineage -> successorsByLineage.put(lineage, credential));
+    }
     // Two sites can give one token two names during a split.
     credentialsByHash.merge(
         hash, credential, BinaryOperator.minBy(Comparator.comparing(Credential::role)));
@@ -103,7 +123,14 @@ public final class Credentials {
   }
 
   public boolean containsToken(String tokenHash) {
-    return credentialsByHash.containsKey(tokenHash);
+    return lineagesByHash.containsKey(tokenHash);
+  }
+
+  public List<String> getLineages(String name) {
+    return getNamed(name).stream()
+        .flatMap(credential -> lineagesByHash.get(credential.tokenHash()).stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns {@link Long#MAX_VALUE} for a token that does not expire. */
@@ -149,6 +176,10 @@ public final class Credentials {
     return EXPIRY + "/" + tokenHash;
   }
 
+  public static String getRevocationKey(String lineage) {
+    return REVOCATION + "/" + lineage;
+  }
+
   public static String getSuspensionKey(String tokenHash, String backupId) {
     return SUSPENSION + "/" + tokenHash + "/" + backupId;
   }
@@ -157,13 +188,13 @@ public final class Credentials {
     return APPROVAL + "/" + tokenHash + "/" + Integer.toHexString(actor);
   }
 
-  public static Value toDefinition(Credential credential, long expiryMillis) {
+  public static Value toDefinition(Credential credential, long expiryMillis, List<String> lineages) {
     return Value.from(
         List.of(
             credential.role().getWireName(),
             credential.tables(),
             credential.tokenHash(),
             Catalog.toDefinition(credential.fields()),
-            expiryMillis));
+            expiryMillis, lineages));
   }
 }
