@@ -53,6 +53,11 @@ final class ConflictResolver {
     for (List<Field> group : groups) {
       // A read lists only the first of equal values, whose id therefore stands for all.
       boolean isNamed = group.stream().anyMatch(ids::contains);
+      if (!isNamed && group.stream().filter(this::isObserved).anyMatch(ids::containsEqualValue)) {
+        throw new CurieException(
+            ErrorCode.PRECONDITION_FAILED,
+            "discard has an id from an earlier read than its context; read the record again");
+      }
       group.forEach(value -> (isNamed && isObserved(value) ? discarded : kept).add(value));
     }
     if (groups.stream().allMatch(group -> group.stream().anyMatch(ids::containsEqualValue))) {

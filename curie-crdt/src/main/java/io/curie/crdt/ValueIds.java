@@ -1,4 +1,5 @@
 package io.curie.crdt;
+import java.util.HexFormat;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -11,7 +12,8 @@ import java.util.regex.Pattern;
 
 /**
  * The ids by which a client names conflicting values. That of a register or an object names its
- * write and then its content, which stays the same when a resolution gives the value a new dot.
+ * write, which stays the same when a rejoin renames its dot, and then its content, which stays the
+ * same when a resolution writes the value again.
  */
 final class ValueIds {
   private static final Pattern SYNTAX =
@@ -32,7 +34,7 @@ final class ValueIds {
   }
 
   static String formatId(Field value) {
-    return isWrittenWhole(value) ? value.getId() + hashContent(value) : value.getId();
+    return isWrittenWhole(value) ? getWriteId(value) + hashContent(value) : value.getId();
   }
 
   /** Returns whether {@code value} is a register or an object. */
@@ -41,11 +43,18 @@ final class ValueIds {
   }
 
   boolean contains(Field value) {
-    return writeIds.contains(value.getId());
+    return writeIds.contains(isWrittenWhole(value) ? getWriteId(value) : value.getId());
   }
 
   boolean containsEqualValue(Field value) {
     return contains(value) || (isWrittenWhole(value) && contentIds.contains(hashContent(value)));
+  }
+
+  /** The timestamp distinguishes the writes to which two branches of a rollback gave one dot. */
+  private static String getWriteId(Field value) {
+    Stamp stamp = value.getStamp();
+    long dotHash = Summary.hashId(Actor.getSalvageActor(stamp.dot().actor()), stamp.dot().sequence(), 0);
+    return HexFormat.of().toHexDigits(Summary.mixBits(dotHash + stamp.timestampMillis()));
   }
 
   private static String hashContent(Field value) {

@@ -285,6 +285,38 @@ final class ProtectedWriteScenarioTest {
     assertFields(siteA, Map.of());
   }
 
+  /** Both branches of a rollback give their value the same dot. */
+  @Test
+  void idFromBeforeARejoinNamesTheSameValueAfterIt() {
+    siteB.update(builder().set("f", "remote"));
+    Replica rolledBack = siteA.copy();
+    rolledBack.clockMillis += 1000;
+    rolledBack.update(builder().set("f", "salvaged"));
+    rolledBack.join(siteB);
+    String id = rolledBack.read().conflicts().get(FieldPath.of("f")).getFirst().id();
+    siteA.update(builder().set("f", "replicated"));
+    siteA.join(siteB);
+    var fork = new Fork(siteA.actor, 0, Actor.getSalvageActor(siteA.actor));
+    RecordDiff salvage = Fork.rename(List.of(fork), rolledBack.record, siteA.record, Map.of());
+    siteA.record = siteA.record.join(siteA.sequences, salvage, fork.rename(rolledBack.sequences));
+
+    siteA.save(builder().discard(FieldPath.of("f"), List.of(id)), siteA.getContext());
+
+    assertThat(RecordScenarioTest.listConflictValues(siteA, "f"))
+        .containsExactlyInAnyOrder(Value.of("remote"), Value.of("replicated"));
+  }
+
+  @Test
+  void idOfAValueThatWasWrittenAgainBeforeTheContextIsRefused() {
+    siteA.update(builder().set("f", 1));
+    siteB.update(builder().set("f", 2));
+    siteA.join(siteB);
+    Update.Builder discard = createDiscard("f", 0);
+    siteA.receive(siteB.update(builder().set("f", 2)));
+
+    assertFailure(ErrorCode.PRECONDITION_FAILED, () -> siteA.save(discard, siteA.getContext()));
+  }
+
   @Test
   void discardWithMistypedFieldOrIdIsRefused() {
     siteA.update(builder().add("f", "x"));
