@@ -57,10 +57,20 @@ them, applied the retries and replicated those, each write merges twice, and a c
 | --- | --- |
 | Undo the suffix from saved records | Not built. Remote admissions are interleaved with it, and the join would delete what the undo reverts. |
 | Save each counter's total before every uncommitted increment | Not built. Counters become exact, but the writes still merge twice. |
-| **Record the last committed sequence, and skip the partition if the cluster forks from it later** | Chosen. The cluster then holds all that the replica had committed. |
+| **Record the last committed sequence, and drop the suffix if the cluster forks from it later** | Chosen. The cluster then holds all that the replica had committed. |
 
 A rollback must never look like that, so a branch that may follow one is committed before its first write: one more round trip, once per restart.
-A partition is not skipped if it also holds writes of a second dead site that the cluster lacks. A duplicate is then preferred to a loss.
+
+The replaced suffix can also admit writes of a second dead site that the cluster lacks. Such a partition was at first merged whole, which counted retries twice.
+
+| Option | Result |
+| --- | --- |
+| Skip it anyway, as if a lagging follower had survived | Not built. It drops acknowledged writes that the salvage holds. |
+| Save the records from before each uncommitted write, and replay without it | Not built. It is exact, but needs a new file of patient data that an erasure must purge, and a catch-up in the suffix has no deltas to replay. |
+| **Revert the suffix with the cluster's record, which has all that was committed** | Chosen. The suffix's entries give way to the cluster's at the same path, element or counter run. |
+
+Only records that the second site may have changed are merged. In those, a removal by the suffix stays, because it leaves no entry and looks like one by
+the second site. It removed only what it had observed, and a retry cannot double it.
 
 The partitions are then not at one epoch. That is harmless for the site's own writes, which are all there, and `rejoin` waits until the
 rebuilt site has the remote epochs that they depend on.

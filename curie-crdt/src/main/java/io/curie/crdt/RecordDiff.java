@@ -61,6 +61,10 @@ public final class RecordDiff {
     return new RecordDiff(unseenFrontier, newEntries, oldOrdinals);
   }
 
+  List<Entry> getNewEntries() {
+    return newEntries;
+  }
+
   VersionVector getFrontier() {
     return frontier;
   }

@@ -1,10 +1,10 @@
 package io.curie.crdt;
-import java.util.HexFormat;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.CurieException;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -53,7 +53,8 @@ final class ValueIds {
   /** The timestamp distinguishes the writes to which two branches of a rollback gave one dot. */
   private static String getWriteId(Field value) {
     Stamp stamp = value.getStamp();
-    long dotHash = Summary.hashId(Actor.getSalvageActor(stamp.dot().actor()), stamp.dot().sequence(), 0);
+    long dotHash =
+        Summary.hashId(Actor.getSalvageActor(stamp.dot().actor()), stamp.dot().sequence(), 0);
     return HexFormat.of().toHexDigits(Summary.mixBits(dotHash + stamp.timestampMillis()));
   }
 

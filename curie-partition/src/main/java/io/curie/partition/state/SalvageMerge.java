@@ -6,6 +6,7 @@ import io.curie.crdt.Fork;
 import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.ReplacedSuffix;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.CurieException;
@@ -23,10 +24,14 @@ import org.jspecify.annotations.Nullable;
  * Turns a salvaged partition into the rows of a catch-up. The writes of dead incarnations that the
  * cluster lacks get the dots of their salvage actors, so they join as concurrent edits.
  *
- * @param salvagedSequences the causal context of the salvaged records, already renamed; empty if
- *     the salvage has nothing to merge
+ * @param salvagedSequences the causal context of the salvaged records, already renamed
+ * @param replacedSuffix the salvaged replica's writes that a later leader replaced, if any
  */
-public record SalvageMerge(List<Fork> forks, VersionVector salvagedSequences, Copy current) {
+public record SalvageMerge(
+    List<Fork> forks,
+    VersionVector salvagedSequences,
+    @Nullable ReplacedSuffix replacedSuffix,
+    Copy current) {
 
   /** The metadata of one state of the partition. */
   public static final class Copy {
@@ -74,7 +79,7 @@ public record SalvageMerge(List<Fork> forks, VersionVector salvagedSequences, Co
       long committedSequence,
       Copy salvaged,
       Copy current) {
-    boolean hasReplacedSuffix = false;
+    ReplacedSuffix replacedSuffix = null;
     List<Fork> forks = new ArrayList<>();
     VersionVector renamed = salvaged.sequences;
     for (int actor : salvaged.histories.keySet()) {
@@ -83,13 +88,14 @@ public record SalvageMerge(List<Fork> forks, VersionVector salvagedSequences, Co
           Math.min(
               sharedSequence,
               salvaged.getHistory(actor).findLastCommonSequence(current.getHistory(actor)));
-      if (finalActors.contains(actor)) {
+      if (actor == siteActor
+          && commonSequence >= committedSequence
+          && commonSequence < sharedSequence) {
+        replacedSuffix = new ReplacedSuffix(actor, commonSequence);
+        renamed = replacedSuffix.removeFrom(renamed);
+      } else if (finalActors.contains(actor)) {
         forks.add(new Fork(actor, commonSequence, Actor.getSalvageActor(actor)));
         renamed = forks.getLast().rename(renamed);
-        hasReplacedSuffix |=
-            actor == siteActor
-                && commonSequence >= committedSequence
-                && commonSequence < sharedSequence;
       } else if (commonSequence < sharedSequence) {
         throw new CurieException(
             ErrorCode.PRECONDITION_FAILED,
@@ -97,24 +103,38 @@ public record SalvageMerge(List<Fork> forks, VersionVector salvagedSequences, Co
                 .formatted(actor));
       }
     }
-    // A successor replaced the uncommitted suffix, and may have applied the retries of its writes.
-    boolean isObsolete =
-        hasReplacedSuffix
-            && current.sequences.covers(renamed.with(Actor.getSalvageActor(siteActor), 0));
-    return new SalvageMerge(forks, isObsolete ? VersionVector.EMPTY : renamed, current);
+    return new SalvageMerge(forks, renamed, replacedSuffix, current);
   }
 
   /** Returns the row of {@code key}, or null if the salvage changes nothing in {@code existing}. */
   public @Nullable Row createRow(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
-    // A history must go on describing the dots that its actor keeps.
-    if (salvagedSequences.size() == 0
-        || (BranchHistory.RECORDS.contains(key)
-            && forks.stream().anyMatch(fork -> fork.actor() == BranchHistory.getActor(key)))) {
+    if (isObsolete(key, salvaged)) {
       return null;
     }
     RecordDiff diff = Fork.rename(forks, salvaged, existing, current.prunedFloors);
+    if (replacedSuffix != null) {
+      diff = replacedSuffix.revert(diff, existing);
+    }
     return existing.join(current.sequences, diff, salvagedSequences).equals(existing)
         ? null
         : new Row(key, diff);
+  }
+
+  private boolean isObsolete(RecordKey key, CrdtRecord salvaged) {
+    // A history must go on describing the dots that its actor keeps.
+    if (BranchHistory.RECORDS.contains(key)
+        && forks.stream().anyMatch(fork -> fork.actor() == BranchHistory.getActor(key))) {
+      return true;
+    }
+    if (replacedSuffix == null) {
+      return false;
+    }
+    // A removal by the suffix leaves no entry to revert, so only records that another actor may
+    // have changed are merged. An empty record has no frontier.
+    VersionVector changes = salvaged.isEmpty() ? salvagedSequences : salvaged.getFrontier();
+    for (Fork fork : forks) {
+      changes = fork.rename(changes);
+    }
+    return current.sequences.covers(replacedSuffix.removeFrom(changes));
   }
 }

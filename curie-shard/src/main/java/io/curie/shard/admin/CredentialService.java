@@ -125,7 +125,8 @@ public final class CredentialService {
     changes.add(
         CatalogChange.put(
             Credentials.getRotationKey(successor),
-            Credentials.toDefinition(successor, getExpiryMillis(arguments), current.getLineages(successor.name()))));
+            Credentials.toDefinition(
+                successor, getExpiryMillis(arguments), current.getLineages(successor.name()))));
     long graceEndMillis = getDeadlineMillis(arguments, "grace_s");
     List<String> expiredKeys = new ArrayList<>();
     List<String> liveKeys = new ArrayList<>();

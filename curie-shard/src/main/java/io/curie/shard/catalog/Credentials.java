@@ -188,13 +188,15 @@ public final class Credentials {
     return APPROVAL + "/" + tokenHash + "/" + Integer.toHexString(actor);
   }
 
-  public static Value toDefinition(Credential credential, long expiryMillis, List<String> lineages) {
+  public static Value toDefinition(
+      Credential credential, long expiryMillis, List<String> lineages) {
     return Value.from(
         List.of(
             credential.role().getWireName(),
             credential.tables(),
             credential.tokenHash(),
             Catalog.toDefinition(credential.fields()),
-            expiryMillis, lineages));
+            expiryMillis,
+            lineages));
   }
 }

@@ -1,0 +1,150 @@
+package io.curie.partition.state;
+
+import static io.curie.protocol.Update.builder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.Actor;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordDiff;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SalvageMergeTest {
+  private static final int SALVAGED_ACTOR = Actor.create(0, new Random(0));
+  private static final int SECOND_DEAD_ACTOR = Actor.create(1, new Random(1));
+  private static final RecordKey SHARED_KEY = RecordKey.of("cases", "shared");
+  private static final RecordKey SUFFIX_KEY = RecordKey.of("cases", "suffix-only");
+
+  @ParameterizedTest(name = "isRetried={0}")
+  @ValueSource(booleans = {true, false})
+  void replacedSuffixIsDroppedButASecondDeadSiteIsMerged(boolean isRetried) {
+    var deposed = new PartitionCopy();
+    var cluster = new PartitionCopy();
+    var secondSite = new PartitionCopy();
+    deposed.startBranch(SALVAGED_ACTOR, 1);
+    deposed.update(SALVAGED_ACTOR, SUFFIX_KEY, builder().set("status", "new").set("phone", "555"));
+    deposed.update(
+        SALVAGED_ACTOR,
+        SHARED_KEY,
+        builder()
+            .increment("count", 1)
+            .set("status", "new")
+            .set("lab", "pending")
+            .add("tags", "old"));
+    cluster.join(deposed);
+    secondSite.join(deposed);
+
+    Update.Builder write =
+        builder()
+            .increment("count", 20)
+            .increment("visits", 20)
+            .set("status", "open")
+            .add("tags", "retried");
+    deposed.update(SALVAGED_ACTOR, SHARED_KEY, write);
+    deposed.update(SALVAGED_ACTOR, SUFFIX_KEY, builder().unset("phone"));
+    secondSite.startBranch(SECOND_DEAD_ACTOR, 2);
+    secondSite.update(
+        SECOND_DEAD_ACTOR,
+        SHARED_KEY,
+        builder()
+            .increment("count", 300)
+            .increment("visits", 300)
+            .set("lab", "positive")
+            .remove("tags", "old")
+            .add("tags", "second"));
+    deposed.join(secondSite);
+    cluster.startBranch(SALVAGED_ACTOR, 3);
+    if (isRetried) {
+      cluster.update(SALVAGED_ACTOR, SHARED_KEY, write);
+    }
+
+    cluster.rejoin(deposed, /* committedSequence= */ 3);
+
+    assertThat(cluster.read(SHARED_KEY).conflicts()).isEmpty();
+    assertThat(cluster.read(SHARED_KEY).fields())
+        .isEqualTo(
+            Value.from(
+                Map.of(
+                    "count", isRetried ? 321 : 301,
+                    "visits", isRetried ? 320 : 300,
+                    "status", isRetried ? "open" : "new",
+                    "lab", "positive",
+                    "tags", isRetried ? List.of("retried", "second") : List.of("second"))));
+    assertThat(cluster.read(SUFFIX_KEY).fields().asMap()).containsKey("phone");
+  }
+
+  private static final class PartitionCopy {
+    private final Map<RecordKey, CrdtRecord> records = new TreeMap<>();
+    private VersionVector sequences = VersionVector.EMPTY;
+
+    void startBranch(int actor, long id) {
+      RecordKey key = BranchHistory.getKey(actor, 0, 1);
+      var branch = new BranchHistory.Branch(sequences.get(actor) + 1, id);
+      write(actor, key, BranchHistory.fromRecord(getRecord(key)).append(branch));
+    }
+
+    void update(int actor, RecordKey key, Update.Builder update) {
+      write(actor, key, Mutation.of(update.build()));
+    }
+
+    void join(PartitionCopy source) {
+      source.records.forEach(
+          (key, record) -> joinRecord(key, record.diff(sequences), source.sequences));
+      sequences = sequences.max(source.sequences);
+    }
+
+    void rejoin(PartitionCopy salvage, long committedSequence) {
+      var merge =
+          SalvageMerge.create(
+              List.of(SALVAGED_ACTOR, SECOND_DEAD_ACTOR),
+              SALVAGED_ACTOR,
+              committedSequence,
+              salvage.toCopy(),
+              toCopy());
+      salvage.records.forEach(
+          (key, record) -> {
+            var row = merge.createRow(key, record, getRecord(key));
+            if (row != null) {
+              joinRecord(key, row.diff(), merge.salvagedSequences());
+            }
+          });
+    }
+
+    RecordBody read(RecordKey key) {
+      return RecordBody.fromBytes(getRecord(key).render(null, List.of()));
+    }
+
+    private void write(int actor, RecordKey key, Mutation mutation) {
+      var dot = new Dot(actor, sequences.get(actor) + 1);
+      CrdtRecord record = getRecord(key);
+      records.put(key, record.apply(record.evaluate(mutation, null, dot, 0)));
+      sequences = sequences.with(actor, dot.sequence());
+    }
+
+    private void joinRecord(RecordKey key, RecordDiff diff, VersionVector sourceSequences) {
+      RecordDiff decoded = RecordDiff.fromBytes(diff.toBytes());
+      records.put(key, getRecord(key).join(sequences, decoded, sourceSequences));
+    }
+
+    private CrdtRecord getRecord(RecordKey key) {
+      return records.getOrDefault(key, CrdtRecord.EMPTY);
+    }
+
+    private SalvageMerge.Copy toCopy() {
+      var copy = new SalvageMerge.Copy(sequences);
+      records.forEach(copy::addRecord);
+      return copy;
+    }
+  }
+}
