@@ -12,4 +12,14 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
+
+  <dependencies>
+    <!-- Builds the annotation processor before the modules that run it. -->
+    <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-codegen</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+  </dependencies>
 </project>

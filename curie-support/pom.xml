@@ -11,6 +11,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.curie</groupId>
+      <artifactId>curie-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>

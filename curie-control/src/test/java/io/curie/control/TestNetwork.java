@@ -107,7 +107,7 @@ public final class TestNetwork implements Clock {
   private void transmit(Address source, Address destination, Message message) {
     messageCount++;
     var writer = new ByteWriter();
-    message.encode(writer);
+    ControlMessageCodec.encode((ControlMessage) message, writer);
     ControlMessage decoded = ControlMessageCodec.decode(new ByteReader(writer.toByteArray()));
     assertThat(decoded).isEqualTo(message);
     for (int copyCount = drawFault() ? 2 : 1; copyCount > 0; copyCount--) {

@@ -1,8 +1,10 @@
 package io.curie.crdt;
 
+import io.curie.protocol.FieldEditCodec;
+import io.curie.protocol.Encoded.Tag;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.protocol.Codecs;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Requirement;
@@ -10,6 +12,7 @@ import io.curie.protocol.Update;
 import java.util.List;
 
 /** A client's write to one record, without its context. */
+@Encoded
 public sealed interface Mutation {
   Mutation DELETE = new Delete(Requirement.NONE, Protection.NONE);
   Mutation ERASE = new Erase();
@@ -30,42 +33,30 @@ public sealed interface Mutation {
   }
 
   /** The parts of a validated {@link Update}: no path of {@code edits} is a prefix of another. */
+  @Tag({3, 0})
   record Edit(List<FieldEdit> edits, boolean keep, Requirement require, Protection protection)
       implements Mutation {
-    private static final int TAG = 3;
 
-    /** Version 1 logged no protection. */
-    private static final int VERSION_1_TAG = 0;
-
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeByte(TAG).writeList(edits, FieldEdit::encode).writeBoolean(keep);
-      Codecs.writeEnum(require, writer);
-      Codecs.writeEnum(protection, writer);
+    /** Version 1 logged tag 0 and no protection. */
+    static Edit decodeFields(ByteReader reader, int tag) {
+      return new Edit(reader.readList(FieldEditCodec::decode), reader.readBoolean(), reader.readEnum(Requirement.values()), tag == 0 ? Protection.NONE : reader.readEnum(Protection.values()));
     }
+
   }
 
   /** Removes what the writer observed. */
+  @Tag({4, 1})
   record Delete(Requirement require, Protection protection) implements Mutation {
-    private static final int TAG = 4;
-    private static final int VERSION_1_TAG = 1;
-
-    @Override
-    public void encode(ByteWriter writer) {
-      Codecs.writeEnum(require, writer.writeByte(TAG));
-      Codecs.writeEnum(protection, writer);
+    /** Version 1 logged only tag 1. */
+    static Mutation decodeFields(ByteReader reader, int tag) {
+      return tag == 1 ? DELETE : new Delete(reader.readEnum(Requirement.values()), reader.readEnum(Protection.values()));
     }
+
   }
 
   /** Removes everything, including concurrent and later writes. */
-  record Erase() implements Mutation {
-    private static final int TAG = 2;
-
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeByte(TAG);
-    }
-  }
+  @Tag(2)
+  record Erase() implements Mutation {}
 
   /** Returns {@code update} without protection. */
   static Mutation of(Update update) {
@@ -84,24 +75,5 @@ public sealed interface Mutation {
         || edit instanceof FieldEdit.FormInput;
   }
 
-  void encode(ByteWriter writer);
 
-  static Mutation decode(ByteReader reader) {
-    int tag = reader.readByte();
-    return switch (tag) {
-      case Edit.TAG, Edit.VERSION_1_TAG ->
-          new Edit(
-              reader.readList(FieldEdit::decode),
-              reader.readBoolean(),
-              Codecs.readEnum(Requirement.values(), reader),
-              tag == Edit.TAG ? Codecs.readEnum(Protection.values(), reader) : Protection.NONE);
-      case Delete.TAG ->
-          new Delete(
-              Codecs.readEnum(Requirement.values(), reader),
-              Codecs.readEnum(Protection.values(), reader));
-      case Delete.VERSION_1_TAG -> DELETE;
-      case Erase.TAG -> ERASE;
-      default -> throw new MalformedDataException("mutation has an unknown tag");
-    };
-  }
 }

@@ -134,7 +134,7 @@ final class TermCodec {
         transcodeString(new ByteReader(term), writer);
         yield Value.fromBytes(writer.toByteArray());
       }
-      default -> throw new MalformedDataException("term has an unknown tag");
+      default -> throw MalformedDataException.unknownTag("term", tag);
     };
   }
 

@@ -39,12 +39,12 @@ final class Replica {
 
   Delta write(Mutation mutation, @Nullable ReadContext context) {
     var writer = new ByteWriter();
-    mutation.encode(writer);
+    MutationCodec.encode(mutation, writer);
     writer.writeNullable(context, ReadContext::encode);
     var reader = new ByteReader(writer.toByteArray());
     Delta delta =
         record.evaluate(
-            Mutation.decode(reader),
+            MutationCodec.decode(reader),
             reader.readNullable(ReadContext::decode),
             new Dot(actor, sequences.get(actor) + 1),
             clockMillis++);

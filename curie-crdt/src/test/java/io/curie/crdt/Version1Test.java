@@ -36,7 +36,7 @@ final class Version1Test {
   void loggedMutationReplaysToTheSameDelta(
       String scenarioName, String mutation, String expectedDelta) {
     replica.clockMillis = 4;
-    Delta delta = replica.write(Mutation.decode(new ByteReader(decode(mutation))), null);
+    Delta delta = replica.write(MutationCodec.decode(new ByteReader(decode(mutation))), null);
     assertThat(delta.toBytes()).as(scenarioName).isEqualTo(decode(expectedDelta));
   }
 

@@ -63,7 +63,7 @@ final class Lineage {
     writer.writeLong(generation).writeLong(firstCheckedGeneration).writeBoolean(hasLostData);
     writer.writeList(
         endPositions.entrySet(),
-        (end, output) -> new LogMark(end.getKey(), end.getValue()).encode(output));
+        (end, output) -> LogMarkCodec.encode(new LogMark(end.getKey(), end.getValue()), output));
   }
 
   static Lineage decode(ByteReader reader) {
@@ -71,7 +71,7 @@ final class Lineage {
     lineage.generation = reader.readLong();
     lineage.firstCheckedGeneration = reader.readLong();
     lineage.hasLostData = reader.readBoolean();
-    for (LogMark end : reader.readList(LogMark::decode)) {
+    for (LogMark end : reader.readList(LogMarkCodec::decode)) {
       lineage.endPositions.put(end.generation(), end.position());
     }
     return lineage;

@@ -1,10 +1,13 @@
 package io.curie.multiraft;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 
 /** A position that a shard's write-ahead log reached durably during one of its generations. */
-public record LogMark(long generation, long position) {
+@Encoded
+public record LogMark(@Fixed long generation, long position) {
   static final LogMark NONE = new LogMark(0, 0);
 
   boolean isAfter(LogMark other) {
@@ -13,11 +16,5 @@ public record LogMark(long generation, long position) {
         : generation > other.generation;
   }
 
-  void encode(ByteWriter writer) {
-    writer.writeLong(generation).writeVarLong(position);
-  }
 
-  static LogMark decode(ByteReader reader) {
-    return new LogMark(reader.readLong(), reader.readVarLong());
-  }
 }

@@ -43,17 +43,18 @@ final class ShardLog {
   boolean recover(Runnable durabilityListener) {
     log.setDurabilityListener(durabilityListener);
     checkpointNanos = environment.clock().getMonotonicNanos();
-    return log.recover(state.checkpointPosition, reader -> state.apply(ShardRecord.decode(reader)));
+    return log.recover(state.checkpointPosition, reader -> state.apply(ShardRecordCodec.decode(reader)));
   }
 
   /** Logs a change that Raft has already made to a replica's state, and returns its position. */
   long appendUpdate(int groupId, LogUpdate update) {
-    return log.append(new ShardRecord.ReplicaUpdate(groupId, update)::encode);
+    var record = new ShardRecord.ReplicaUpdate(groupId, update);
+    return log.append(writer -> ShardRecordCodec.encode(record, writer));
   }
 
   /** Logs and applies {@code record}. */
   void append(ShardRecord record) {
-    log.append(record::encode);
+    log.append(writer -> ShardRecordCodec.encode(record, writer));
     state.apply(record);
   }
 

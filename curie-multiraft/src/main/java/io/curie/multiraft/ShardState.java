@@ -85,7 +85,7 @@ final class ShardState {
         });
     writer.writeVarInt(peerMarks.size());
     for (Map.Entry<Integer, LogMark> peerMark : peerMarks.entrySet()) {
-      peerMark.getValue().encode(writer.writeVarInt(peerMark.getKey()));
+      LogMarkCodec.encode(peerMark.getValue(), writer.writeVarInt(peerMark.getKey()));
     }
     writer.writeList(destroyedGroups, (groupId, output) -> output.writeVarInt(groupId));
     writer.writeList(unclearedGroups, (groupId, output) -> output.writeVarInt(groupId));
@@ -111,7 +111,7 @@ final class ShardState {
           new StoredReplica(ReplicaState.decode(reader), reader.readVarLong()));
     }
     for (int count = reader.readCount(); count > 0; count--) {
-      state.peerMarks.put(reader.readVarInt(), LogMark.decode(reader));
+      state.peerMarks.put(reader.readVarInt(), LogMarkCodec.decode(reader));
     }
     state.destroyedGroups.addAll(reader.readList(ByteReader::readVarInt));
     state.unclearedGroups.addAll(reader.readList(ByteReader::readVarInt));

@@ -1,5 +1,6 @@
 package io.curie.multiraft;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.Comparator;
@@ -9,21 +10,11 @@ import java.util.Comparator;
  *
  * @param committedSequence {@link StateMachine#getSequence} at the last entry known to be committed
  */
+@Encoded
 public record StoppedReplica(int groupId, long term, long index, long committedSequence) {
   /** Orders the replicas of one group as a Raft election does. */
   public static final Comparator<StoppedReplica> BY_LOG_POSITION =
       Comparator.comparingLong(StoppedReplica::term).thenComparingLong(StoppedReplica::index);
 
-  public void encode(ByteWriter writer) {
-    writer
-        .writeVarInt(groupId)
-        .writeVarLong(term)
-        .writeVarLong(index)
-        .writeVarLong(committedSequence);
-  }
 
-  public static StoppedReplica decode(ByteReader reader) {
-    return new StoppedReplica(
-        reader.readVarInt(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
-  }
 }

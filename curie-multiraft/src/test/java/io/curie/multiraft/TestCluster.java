@@ -208,8 +208,8 @@ final class TestCluster {
       return;
     }
     var writer = new ByteWriter();
-    message.encode(writer);
-    GroupMessage copy = GroupMessage.decode(new ByteReader(writer.toByteArray()));
+    GroupMessageCodec.encode((GroupMessage) message, writer);
+    GroupMessage copy = GroupMessageCodec.decode(new ByteReader(writer.toByteArray()));
     TestNode node = nodes.get(destination);
     Runnable delivery = () -> node.host.receive(new Address(0, source, 0), copy);
     schedule(random.nextInt(minDelayMicros, maxDelayMicros), () -> node.post(0, delivery));

@@ -107,7 +107,7 @@ final class TestNode implements Clock, Network {
     for (String name : disk.listFiles()) {
       MemoryDisk corrupted = disk.copy();
       corrupted.corrupt(name, cluster.random.nextInt(4) * MemoryDisk.BLOCK_BYTES);
-      if (!createLog(corrupted.copy()).recover(checkpointPosition, ShardRecord::decode)) {
+      if (!createLog(corrupted.copy()).recover(checkpointPosition, ShardRecordCodec::decode)) {
         disk = corrupted;
         return true;
       }

@@ -2,6 +2,8 @@ package io.curie.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Map;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -127,8 +129,27 @@ public final class ByteReader {
   }
 
   public String readString() {
-    int length = readVarInt();
-    return new String(buffer, skip(length), length, UTF_8);
+    return Utf8.readRaw(this, readVarInt());
+  }
+
+  public BitSet readBitSet() {
+    return BitSet.valueOf(readBytes());
+  }
+
+  public <E extends Enum<E>> E readEnum(E[] constants) {
+    int ordinal = readByte();
+    if (ordinal >= constants.length) {
+      throw MalformedDataException.unknownTag(constants[0].getDeclaringClass().getSimpleName(), ordinal);
+    }
+    return constants[ordinal];
+  }
+
+  /** Adds the entries to {@code map}, and returns it. */
+  public <K, V, M extends Map<K, V>> M readMap(M map, Function<ByteReader, K> keyDecoder, Function<ByteReader, V> valueDecoder) {
+    for (int remaining = readCount(); remaining > 0; remaining--) {
+      map.put(keyDecoder.apply(this), valueDecoder.apply(this));
+    }
+    return map;
   }
 
   public <T> List<T> readList(Function<ByteReader, T> decoder) {

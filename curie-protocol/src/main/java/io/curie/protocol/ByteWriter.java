@@ -2,6 +2,8 @@ package io.curie.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Map;
+import java.util.BitSet;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -115,6 +117,24 @@ public final class ByteWriter {
 
   public ByteWriter writeString(String value) {
     return writeBytes(value.getBytes(UTF_8));
+  }
+
+  public ByteWriter writeBitSet(BitSet bits) {
+    return writeBytes(bits.toByteArray());
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Constants of the encoded enums are only ever appended.
+  public ByteWriter writeEnum(Enum<?> constant) {
+    return writeByte(constant.ordinal());
+  }
+
+  public <K, V> ByteWriter writeMap(Map<K, V> map, BiConsumer<K, ByteWriter> keyEncoder, BiConsumer<V, ByteWriter> valueEncoder) {
+    writeVarInt(map.size());
+    for (Map.Entry<K, V> entry : map.entrySet()) {
+      keyEncoder.accept(entry.getKey(), this);
+      valueEncoder.accept(entry.getValue(), this);
+    }
+    return this;
   }
 
   public <T> ByteWriter writeList(Collection<T> items, BiConsumer<T, ByteWriter> encoder) {

@@ -1,21 +1,13 @@
 package io.curie.protocol;
 
+import io.curie.protocol.Encoded.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link Where} demands of one field. Operands are scalars. */
+@Encoded
 public sealed interface Condition {
-  void encode(ByteWriter writer);
 
-  static Condition decode(ByteReader reader) {
-    return switch (reader.readByte()) {
-      case Equal.TAG -> new Equal(Value.decode(reader));
-      case Range.TAG ->
-          new Range(reader.readNullable(Bound::decode), reader.readNullable(Bound::decode));
-      case In.TAG -> new In(reader.readList(Value::decode));
-      default -> throw new MalformedDataException("condition has an unknown tag");
-    };
-  }
 
   private static void checkScalar(Value operand) {
     if (!operand.isScalar()) {
@@ -24,17 +16,13 @@ public sealed interface Condition {
   }
 
   /** Matches {@code value}. */
+  @Tag(1)
   record Equal(Value value) implements Condition {
-    private static final int TAG = 1;
 
     public Equal {
       checkScalar(value);
     }
 
-    @Override
-    public void encode(ByteWriter writer) {
-      value.encode(writer.writeByte(TAG));
-    }
   }
 
   /** One end of a {@link Range}: a string or a number. */
@@ -45,19 +33,12 @@ public sealed interface Condition {
       }
     }
 
-    private void encode(ByteWriter writer) {
-      value.encode(writer);
-      writer.writeBoolean(inclusive);
-    }
 
-    private static Bound decode(ByteReader reader) {
-      return new Bound(Value.decode(reader), reader.readBoolean());
-    }
   }
 
   /** Matches values of the bounds' type between the bounds, of which at most one is null. */
+  @Tag(2)
   record Range(@Nullable Bound lower, @Nullable Bound upper) implements Condition {
-    private static final int TAG = 2;
 
     public Range {
       if (lower == null && upper == null) {
@@ -68,15 +49,11 @@ public sealed interface Condition {
       }
     }
 
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeByte(TAG).writeNullable(lower, Bound::encode).writeNullable(upper, Bound::encode);
-    }
   }
 
   /** Matches any of {@code values}, which may be empty, unsorted and have duplicates. */
+  @Tag(3)
   record In(List<Value> values) implements Condition {
-    private static final int TAG = 3;
 
     public In {
       Limits.checkItemCount("value count of in", values.size());
@@ -84,9 +61,5 @@ public sealed interface Condition {
       values.forEach(Condition::checkScalar);
     }
 
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeByte(TAG).writeList(values, Value::encode);
-    }
   }
 }

@@ -1,35 +1,22 @@
 package io.curie.protocol;
 
+import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded.Tag;
 import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /** What an {@link Update} does to one field. */
+@Encoded
 public sealed interface FieldEdit {
   FieldPath path();
 
-  void encode(ByteWriter writer);
 
-  static FieldEdit decode(ByteReader reader) {
-    int tag = reader.readByte();
-    FieldPath path = FieldPath.decode(reader);
-    return switch (tag) {
-      case SetValue.TAG -> new SetValue(path, Value.decode(reader));
-      case Unset.TAG -> new Unset(path);
-      case EditElements.TAG ->
-          new EditElements(path, reader.readList(Value::decode), reader.readList(Value::decode));
-      case Increment.TAG -> new Increment(path, reader.readSignedVarLong());
-      case Put.TAG -> new Put(path, TypedValue.decode(reader), reader.readBoolean());
-      case FormInput.TAG -> new FormInput(path, TypedValue.decode(reader));
-      case Discard.TAG -> new Discard(path, reader.readList(Utf8::readString));
-      default -> throw new MalformedDataException("field edit has an unknown tag");
-    };
-  }
 
   /** Writes a register, or replaces a whole nested map if {@code value} is an object. */
+  @Tag(1)
   record SetValue(FieldPath path, Value value) implements FieldEdit {
-    private static final int TAG = 1;
 
     public SetValue {
       checkDepth(value, path.segments().size());
@@ -46,26 +33,15 @@ public sealed interface FieldEdit {
       }
     }
 
-    @Override
-    public void encode(ByteWriter writer) {
-      path.encode(writer.writeByte(TAG));
-      value.encode(writer);
-    }
   }
 
   /** Removes a field of any type. */
-  record Unset(FieldPath path) implements FieldEdit {
-    private static final int TAG = 2;
-
-    @Override
-    public void encode(ByteWriter writer) {
-      path.encode(writer.writeByte(TAG));
-    }
-  }
+  @Tag(2)
+  record Unset(FieldPath path) implements FieldEdit {}
 
   /** Adds and removes elements of a set: strings or numbers, all distinct by value. */
+  @Tag(3)
   record EditElements(FieldPath path, List<Value> added, List<Value> removed) implements FieldEdit {
-    private static final int TAG = 3;
 
     public EditElements {
       added = List.copyOf(added);
@@ -95,23 +71,11 @@ public sealed interface FieldEdit {
       }
     }
 
-    @Override
-    public void encode(ByteWriter writer) {
-      path.encode(writer.writeByte(TAG));
-      writer.writeList(added, Value::encode).writeList(removed, Value::encode);
-    }
   }
 
   /** Adds {@code amount}, which may be negative, to a counter. */
-  record Increment(FieldPath path, long amount) implements FieldEdit {
-    private static final int TAG = 4;
-
-    @Override
-    public void encode(ByteWriter writer) {
-      path.encode(writer.writeByte(TAG));
-      writer.writeSignedVarLong(amount);
-    }
-  }
+  @Tag(4)
+  record Increment(FieldPath path, @Signed long amount) implements FieldEdit {}
 
   /**
    * Writes a whole value of any type, as a copy of a record does; see {@link RecordContent}.
@@ -119,8 +83,8 @@ public sealed interface FieldEdit {
    * @param isConcurrent whether the write observed nothing: it replaces no value, and is displayed
    *     before the field's other values of its type. Otherwise it replaces the field.
    */
+  @Tag(5)
   record Put(FieldPath path, TypedValue value, boolean isConcurrent) implements FieldEdit {
-    private static final int TAG = 5;
 
     public Put {
       if (value.type() == TypedValue.Type.PLAIN) {
@@ -138,12 +102,6 @@ public sealed interface FieldEdit {
       return !edits.isEmpty();
     }
 
-    @Override
-    public void encode(ByteWriter writer) {
-      path.encode(writer.writeByte(TAG));
-      value.encode(writer);
-      writer.writeBoolean(isConcurrent);
-    }
   }
 
   /**
@@ -152,8 +110,8 @@ public sealed interface FieldEdit {
    *
    * @param value its type applies only if the field is absent
    */
+  @Tag(6)
   record FormInput(FieldPath path, TypedValue value) implements FieldEdit {
-    private static final int TAG = 6;
 
     public FormInput {
       if (value.type() == TypedValue.Type.PLAIN) {
@@ -161,11 +119,6 @@ public sealed interface FieldEdit {
       }
     }
 
-    @Override
-    public void encode(ByteWriter writer) {
-      path.encode(writer.writeByte(TAG));
-      value.encode(writer);
-    }
   }
 
   /**
@@ -173,17 +126,12 @@ public sealed interface FieldEdit {
    *
    * @param ids from {@link RecordBody.Candidate#id}; those that name no value are ignored
    */
+  @Tag(7)
   record Discard(FieldPath path, List<String> ids) implements FieldEdit {
-    private static final int TAG = 7;
 
     public Discard {
       ids = List.copyOf(ids);
     }
 
-    @Override
-    public void encode(ByteWriter writer) {
-      path.encode(writer.writeByte(TAG));
-      writer.writeList(ids, Codecs::writeString);
-    }
   }
 }

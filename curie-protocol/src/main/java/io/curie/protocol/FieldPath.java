@@ -7,6 +7,7 @@ import java.util.List;
  * The name of a field, with one segment per level of nesting. Paths sort segment by segment, so a
  * path directly precedes its descendants.
  */
+@Encoded
 public record FieldPath(List<String> segments) implements Comparable<FieldPath> {
   public FieldPath {
     segments = List.copyOf(segments);
@@ -93,13 +94,7 @@ public record FieldPath(List<String> segments) implements Comparable<FieldPath> 
     return name.substring(0, name.length() - 1);
   }
 
-  public void encode(ByteWriter writer) {
-    writer.writeList(segments, (segment, output) -> output.writeString(segment));
-  }
 
-  public static FieldPath decode(ByteReader reader) {
-    return new FieldPath(reader.readList(Utf8::readString));
-  }
 
   private static boolean isEscapable(String text, int index) {
     return text.startsWith(".", index) || text.startsWith("\\", index);

@@ -7,4 +7,8 @@ public final class MalformedDataException extends RuntimeException {
   public MalformedDataException(String message) {
     super(message);
   }
+
+  public static MalformedDataException unknownTag(String typeName, int tag) {
+    return new MalformedDataException(typeName + " has the unknown tag=" + tag);
+  }
 }

@@ -66,7 +66,7 @@ public record RecordBody(
   public static RecordBody decodeRest(Value.ObjectValue fields, ByteReader reader) {
     Map<FieldPath, List<Candidate>> conflicts = new LinkedHashMap<>();
     while (reader.readBoolean()) {
-      conflicts.put(FieldPath.decode(reader), readCandidates(reader));
+      conflicts.put(FieldPathCodec.decode(reader), readCandidates(reader));
     }
     boolean deletedConcurrently = reader.readBoolean();
     if (reader.hasRemaining()) {

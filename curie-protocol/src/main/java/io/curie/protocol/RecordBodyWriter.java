@@ -65,7 +65,7 @@ public final class RecordBodyWriter {
   }
 
   public void beginConflict(FieldPath path) {
-    path.encode(writer.writeBoolean(true));
+    FieldPathCodec.encode(path, writer.writeBoolean(true));
   }
 
   public void beginCandidate(String site, long timeMillis) {

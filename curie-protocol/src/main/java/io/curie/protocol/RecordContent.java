@@ -29,7 +29,7 @@ public record RecordContent(
     reader.skip(1);
     readMembers(reader, List.of(), fields);
     while (reader.readBoolean()) {
-      FieldPath path = FieldPath.decode(reader);
+      FieldPath path = FieldPathCodec.decode(reader);
       List<TypedValue> values = new ArrayList<>();
       while (reader.readBoolean()) {
         reader.readString();

@@ -7,6 +7,7 @@ package io.curie.protocol;
  * @param context opaque; limits a later write of this record to replacing what this read saw
  * @param version opaque; makes another site wait for what this read saw
  */
+@Encoded
 public record RecordData(String key, byte[] body, byte[] context, byte[] version) {
   /** Decodes the body anew on each call. */
   public RecordBody decodeBody() {
@@ -18,12 +19,5 @@ public record RecordData(String key, byte[] body, byte[] context, byte[] version
     return RecordContent.fromBody(body);
   }
 
-  public void encode(ByteWriter writer) {
-    writer.writeString(key).writeBytes(body).writeBytes(context).writeBytes(version);
-  }
 
-  public static RecordData decode(ByteReader reader) {
-    return new RecordData(
-        reader.readString(), reader.readBytes(), reader.readBytes(), reader.readBytes());
-  }
 }

@@ -1,5 +1,10 @@
 package io.curie.protocol;
 
+import java.util.Arrays;
+import java.security.NoSuchAlgorithmException;
+import java.security.MessageDigest;
+import io.curie.protocol.Encoded.With;
+import io.curie.protocol.Encoded.Tag;
 import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +14,10 @@ import org.jspecify.annotations.Nullable;
  * instance is always well formed. Contexts, versions and cursors are opaque. A null {@code fields}
  * selects the whole record, and a null {@code cursor} the first page.
  */
+@Encoded
 public sealed interface Request {
   default void encode(ByteWriter writer) {
-    RequestCodec.write(this, writer);
+    RequestCodec.encode(this, writer);
   }
 
   /**
@@ -21,7 +27,7 @@ public sealed interface Request {
    * @throws CurieException if the request is invalid
    */
   static Request decode(ByteReader reader) {
-    return RequestCodec.read(reader);
+    return RequestCodec.decode(reader);
   }
 
   /** Returns this request without its {@link After} wrapper, if it has one. */
@@ -45,7 +51,17 @@ public sealed interface Request {
 
     /** Returns a 16-byte digest of everything but the idempotency key. */
     default byte[] computeDigest() {
-      return RequestCodec.computeDigest(this);
+      ByteWriter writer = RequestCodec.encode(this, new ByteWriter(256));
+      // The key is the last component. Writing it again gives its length.
+      int size = writer.size();
+      int keySize = IdempotencyKeyCodec.encode(idempotencyKey(), writer).size() - size;
+      try {
+        MessageDigest digest = MessageDigest.getInstance("SHA-256");
+        digest.update(writer.array(), 0, size - keySize);
+        return Arrays.copyOf(digest.digest(), 16);
+      } catch (NoSuchAlgorithmException e) {
+        throw new IllegalStateException("every JVM provides SHA-256", e);
+      }
     }
   }
 
@@ -53,6 +69,7 @@ public sealed interface Request {
   sealed interface RecordWrite extends RecordRequest, Write {}
 
   /** Runs {@code request} once the site has everything that each of {@code versions} saw. */
+  @Tag(21)
   record After(List<byte[]> versions, Request request) implements Request {
     public After {
       Limits.checkItemCount("version count", versions.size());
@@ -65,9 +82,19 @@ public sealed interface Request {
     public Request unwrap() {
       return request;
     }
+  
+    static After decodeFields(ByteReader reader) {
+      List<byte[]> versions = reader.readList(ByteReader::readBytes);
+      // The nested tag is checked before decoding, which bounds the recursion.
+      if (reader.hasRemaining() && reader.array()[reader.position()] == RequestCodec.AFTER_TAG) {
+        throw new MalformedDataException("after is nested");
+      }
+      return new After(versions, RequestCodec.decode(reader));
+    }
   }
 
   /** Returns {@link Response.Found}, or fails with {@code not_found}. */
+  @Tag(5)
   record Get(String table, String key, @Nullable List<FieldPath> fields) implements RecordRequest {
     public Get {
       Limits.checkTableName(table);
@@ -77,8 +104,9 @@ public sealed interface Request {
   }
 
   /** Creates or updates a record. */
+  @Tag(1)
   record UpdateRecord(
-      String table, String key, Update update, @Nullable IdempotencyKey idempotencyKey)
+      String table, String key, Update update, @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
       implements RecordWrite {
     public UpdateRecord {
       checkRecordAddress(table, key);
@@ -89,14 +117,20 @@ public sealed interface Request {
    * Removes what {@code context} saw of a record or, without one, what the site holds. {@code
    * require} and {@code overwrite} are as in an {@link Update}.
    */
+  @Tag(2)
   record DeleteRecord(
       String table,
       String key,
       byte @Nullable [] context,
       Requirement require,
       boolean overwrite,
-      @Nullable IdempotencyKey idempotencyKey)
+      @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
       implements RecordWrite {
+    private static final int CONTEXT_FLAG = 1;
+    private static final int OVERWRITE_FLAG = 2;
+    private static final int REQUIREMENT_SHIFT = 2;
+    private static final List<Requirement> REQUIREMENTS = List.of(Requirement.values());
+
     // Explicit, because a compact constructor loses @Nullable on arrays in the class file.
     public DeleteRecord(
         String table,
@@ -123,10 +157,40 @@ public sealed interface Request {
         @Nullable IdempotencyKey idempotencyKey) {
       this(table, key, context, Requirement.NONE, false, idempotencyKey);
     }
+  
+    void encodeFields(ByteWriter writer) {
+      writer.writeString(table).writeString(key);
+      writer.writeByte(
+          (context != null ? CONTEXT_FLAG : 0)
+              | (overwrite ? OVERWRITE_FLAG : 0)
+              | (REQUIREMENTS.indexOf(require) << REQUIREMENT_SHIFT));
+      if (context != null) {
+        writer.writeBytes(context);
+      }
+      IdempotencyKeyCodec.encode(idempotencyKey, writer);
+    }
+
+    static DeleteRecord decodeFields(ByteReader reader) {
+      String table = reader.readString();
+      String key = reader.readString();
+      int flags = reader.readByte();
+      if (flags >>> REQUIREMENT_SHIFT >= REQUIREMENTS.size()) {
+        throw new MalformedDataException("delete has an unknown flag");
+      }
+      return new DeleteRecord(
+          table,
+          key,
+          (flags & CONTEXT_FLAG) != 0 ? reader.readBytes() : null,
+          REQUIREMENTS.get(flags >>> REQUIREMENT_SHIFT),
+          (flags & OVERWRITE_FLAG) != 0,
+          IdempotencyKeyCodec.decode(reader));
+    }
+
   }
 
   /** Removes a record for good, defeating concurrent and later writes. */
-  record EraseRecord(String table, String key, @Nullable IdempotencyKey idempotencyKey)
+  @Tag(3)
+  record EraseRecord(String table, String key, @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
       implements RecordWrite {
     public EraseRecord {
       checkRecordAddress(table, key);
@@ -138,7 +202,8 @@ public sealed interface Request {
    *
    * @param operations updates and deletes in {@code table}, without idempotency keys of their own
    */
-  record Bulk(String table, List<RecordWrite> operations, @Nullable IdempotencyKey idempotencyKey)
+  @Tag(4)
+  record Bulk(String table, List<RecordWrite> operations, @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
       implements Write {
     public Bulk {
       Limits.checkTableName(table);
@@ -156,6 +221,7 @@ public sealed interface Request {
   }
 
   /** Returns {@link Response.Records} that are causally consistent with each other. */
+  @Tag(6)
   record MultiGet(String table, List<String> keys, @Nullable List<FieldPath> fields)
       implements TableRequest {
     public MultiGet {
@@ -168,6 +234,7 @@ public sealed interface Request {
   }
 
   /** Returns a {@link Response.RecordPage} of a scan. A cursor overrides {@code segment}. */
+  @Tag(7)
   record Scan(
       String table,
       int limit,
@@ -203,8 +270,12 @@ public sealed interface Request {
    *
    * @param field unless null, only conflicts of this field, its ancestors and descendants count
    */
+  @Tag(8)
   record ListConflicts(String table, int limit, byte @Nullable [] cursor, @Nullable FieldPath field)
       implements TableRequest {
+    private static final int CURSOR_FLAG = 1;
+    private static final int FIELD_FLAG = 2;
+
     public ListConflicts(String table, int limit, byte @Nullable [] cursor) {
       this(table, limit, cursor, null);
     }
@@ -218,9 +289,36 @@ public sealed interface Request {
       this.cursor = cursor;
       this.field = field;
     }
+  
+    void encodeFields(ByteWriter writer) {
+      writer.writeString(table).writeVarInt(limit);
+      writer.writeByte((cursor != null ? CURSOR_FLAG : 0) | (field != null ? FIELD_FLAG : 0));
+      if (cursor != null) {
+        writer.writeBytes(cursor);
+      }
+      if (field != null) {
+        FieldPathCodec.encode(field, writer);
+      }
+    }
+
+    static ListConflicts decodeFields(ByteReader reader) {
+      String table = reader.readString();
+      int limit = reader.readVarInt();
+      int flags = reader.readByte();
+      if (flags > (CURSOR_FLAG | FIELD_FLAG)) {
+        throw new MalformedDataException("conflict list has an unknown flag");
+      }
+      return new ListConflicts(
+          table,
+          limit,
+          (flags & CURSOR_FLAG) != 0 ? reader.readBytes() : null,
+          (flags & FIELD_FLAG) != 0 ? FieldPathCodec.decode(reader) : null);
+    }
+
   }
 
   /** Returns a {@link Response.ChangePage}, after waiting up to {@code waitMillis} for a change. */
+  @Tag(9)
   record ReadChanges(String table, int limit, byte @Nullable [] cursor, long waitMillis)
       implements TableRequest {
     public ReadChanges(String table, int limit, byte @Nullable [] cursor, long waitMillis) {
@@ -238,6 +336,7 @@ public sealed interface Request {
   }
 
   /** Returns a {@link Response.QueryPage}, which has records only if {@code fields} is not null. */
+  @Tag(10)
   record Query(
       String table,
       String index,
@@ -269,6 +368,7 @@ public sealed interface Request {
   }
 
   /** Returns {@link Response.Counts}. */
+  @Tag(11)
   record Count(String table, String index, List<Grouping> groupings, Where where)
       implements TableRequest {
     public Count {
@@ -290,6 +390,32 @@ public sealed interface Request {
     public @Nullable FieldPath groupBy() {
       return groupings.isEmpty() ? null : groupings.get(0).field();
     }
+  
+    void encodeFields(ByteWriter writer) {
+      writer.writeString(table).writeString(index);
+      where.encode(writer);
+      if (groupings.isEmpty()) {
+        writer.writeByte(0);
+      } else if (groupings.size() == 1 && groupings.get(0).bucket() == null) {
+        FieldPathCodec.encode(groupings.get(0).field(), writer.writeByte(1));
+      } else {
+        writer.writeByte(2).writeList(groupings, GroupingCodec::encode);
+      }
+    }
+
+    static Count decodeFields(ByteReader reader) {
+      String table = reader.readString();
+      String index = reader.readString();
+      Where where = Where.decode(reader);
+      int tag = reader.readByte();
+return switch (tag) {
+        case 0 -> new Count(table, index, where, null);
+        case 1 -> new Count(table, index, where, FieldPathCodec.decode(reader));
+        case 2 -> new Count(table, index, reader.readList(GroupingCodec::decode), where);
+        default -> throw MalformedDataException.unknownTag("groupings", tag);
+      };
+    }
+
   }
 
   /**
@@ -297,6 +423,7 @@ public sealed interface Request {
    *
    * @param requireContext null keeps the setting of an existing table; a new one has true
    */
+  @Tag(12)
   record PutTable(String table, @Nullable Boolean requireContext) implements TableRequest {
     public PutTable {
       Limits.checkName("table", table);
@@ -304,6 +431,7 @@ public sealed interface Request {
   }
 
   /** Returns {@link Response.TableInfo}. */
+  @Tag(13)
   record GetTable(String table) implements TableRequest {
     public GetTable {
       Limits.checkTableName(table);
@@ -311,9 +439,11 @@ public sealed interface Request {
   }
 
   /** Returns {@link Response.Tables}. */
+  @Tag(14)
   record ListTables() implements Request {}
 
   /** Defines an index for all sites, idempotently; returns {@link Response.Done}. */
+  @Tag(15)
   record PutIndex(String table, String index, List<FieldPath> fields) implements TableRequest {
     public PutIndex {
       checkIndex(table, index);
@@ -328,6 +458,7 @@ public sealed interface Request {
   }
 
   /** Returns {@link Response.IndexInfo}. */
+  @Tag(16)
   record GetIndex(String table, String index) implements TableRequest {
     public GetIndex {
       checkIndex(table, index);
@@ -335,6 +466,7 @@ public sealed interface Request {
   }
 
   /** Drops an index in all sites; returns {@link Response.Done}. */
+  @Tag(17)
   record DropIndex(String table, String index) implements TableRequest {
     public DropIndex {
       checkIndex(table, index);
@@ -342,6 +474,7 @@ public sealed interface Request {
   }
 
   /** Returns {@link Response.Indexes}. */
+  @Tag(18)
   record ListIndexes(String table) implements TableRequest {
     public ListIndexes {
       Limits.checkTableName(table);
@@ -352,9 +485,11 @@ public sealed interface Request {
    * Returns {@link Topology} from the node's memory, for any valid token. Clients also use it as a
    * liveness probe, so it never waits for another node.
    */
+  @Tag(19)
   record GetTopology() implements Request {}
 
   /** An administrative operation, such as {@code status}; returns {@link Response.Admin}. */
+  @Tag(20)
   record Admin(String operation, Value arguments) implements Request {
     public Admin {
       Limits.checkName("operation", operation);

@@ -1,5 +1,6 @@
 package io.curie.protocol;
 
+import io.curie.protocol.Encoded.Tag;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Versions are opaque except for their order: of two versions from one site, the greater in
  * unsigned byte order saw everything that the other saw.
  */
+@Encoded
 public sealed interface Response
     permits Response.Done,
         Response.WriteResult,
@@ -29,23 +31,27 @@ public sealed interface Response
         Response.Admin,
         Topology {
   default void encode(ByteWriter writer) {
-    ResponseCodec.write(this, writer);
+    ResponseCodec.encode(this, writer);
   }
 
   static Response decode(ByteReader reader) {
-    return ResponseCodec.read(reader);
+    return ResponseCodec.decode(reader);
   }
 
   /** Success with no data. */
+  @Tag(1)
   record Done() implements Response {}
 
   /** The result of one {@link Request.RecordWrite}. */
   sealed interface WriteResult extends Response {}
 
   /** A write that is durable in the site. */
+  @Tag(3)
   record Written(byte[] version) implements WriteResult {}
 
   /** An error. The message never contains a key or a field's value. */
+  @Encoded
+  @Tag(2)
   record Failure(ErrorCode code, String message) implements WriteResult {
     public static Failure of(CurieException exception) {
       return new Failure(exception.getCode(), exception.getMessage());
@@ -57,6 +63,7 @@ public sealed interface Response
   }
 
   /** One result for each operation of a bulk, in order. */
+  @Tag(4)
   record BulkResults(List<WriteResult> results) implements Response {
     public int countFailures() {
       int failureCount = 0;
@@ -68,21 +75,27 @@ public sealed interface Response
   }
 
   /** A record that exists. */
+  @Tag(5)
   record Found(RecordData record) implements Response {}
 
   /** One element for each requested key, in order; null for an absent record. */
+  @Tag(6)
   record Records(List<@Nullable RecordData> records) implements Response {}
 
   /** A page of a scan. */
+  @Tag(7)
   record RecordPage(List<RecordData> records, byte @Nullable [] cursor) implements Response {}
 
   /** A page of the conflict list. */
+  @Tag(8)
   record KeyPage(List<String> keys, byte @Nullable [] cursor) implements Response {}
 
   /** A changed key and its current record, which is null after a delete. */
+  @Encoded
   record Change(String key, @Nullable RecordData record) {}
 
   /** A page of the change feed, which has no end. */
+  @Tag(9)
   record ChangePage(List<Change> changes, byte[] cursor) implements Response {}
 
   /**
@@ -92,6 +105,7 @@ public sealed interface Response
    * @param indexing always false
    * @param asOfMillis for each other site's name, the wall time up to which its writes are included
    */
+  @Tag(10)
   record QueryPage(
       List<String> keys,
       @Nullable List<RecordData> records,
@@ -106,21 +120,27 @@ public sealed interface Response
   /**
    * The result of a count; {@code groups} is empty without {@code group_by}. See {@link QueryPage}.
    */
+  @Tag(11)
   record Counts(long count, List<Group> groups, boolean indexing, Map<String, Long> asOfMillis)
       implements Response {}
 
   /** A table's definition. */
+  @Tag(12)
   record TableInfo(String name, boolean requireContext) implements Response {}
 
   /** All tables, sorted by name. */
+  @Tag(13)
   record Tables(List<TableInfo> tables) implements Response {}
 
   /** An index's definition, and whether this site has finished building it. */
+  @Tag(14)
   record IndexInfo(String name, List<FieldPath> fields, boolean ready) implements Response {}
 
   /** A table's indexes, sorted by name. */
+  @Tag(15)
   record Indexes(List<IndexInfo> indexes) implements Response {}
 
   /** The result of an administrative operation. */
+  @Tag(17)
   record Admin(Value result) implements Response {}
 }

@@ -4,6 +4,7 @@ package io.curie.protocol;
  * One of {@code count} disjoint parts of a table, which can be scanned concurrently. The parts have
  * about equal sizes unless {@code count} approaches the number of partitions.
  */
+@Encoded
 public record ScanSegment(int index, int count) {
   public static final ScanSegment WHOLE_TABLE = new ScanSegment(0, 1);
 
@@ -19,11 +20,5 @@ public record ScanSegment(int index, int count) {
     return partition % count == index;
   }
 
-  void encode(ByteWriter writer) {
-    writer.writeVarInt(index).writeVarInt(count);
-  }
 
-  static ScanSegment decode(ByteReader reader) {
-    return new ScanSegment(reader.readVarInt(), reader.readVarInt());
-  }
 }

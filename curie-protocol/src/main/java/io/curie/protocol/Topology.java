@@ -1,5 +1,6 @@
 package io.curie.protocol;
 
+import io.curie.protocol.Encoded.Tag;
 import java.util.Arrays;
 import java.util.List;
 
@@ -9,6 +10,7 @@ import java.util.List;
  * @param shardCount partition {@code p} is on shard {@code p % shardCount} of its replica nodes
  * @param leaderNodeIds for each partition, the id of the presumed leader, or -1
  */
+@Tag(16)
 public record Topology(String site, int shardCount, List<Node> nodes, int[] leaderNodeIds)
     implements Response {
   /** A node and the {@code host:port} of its client listener. */
@@ -18,7 +20,7 @@ public record Topology(String site, int shardCount, List<Node> nodes, int[] lead
     return leaderNodeIds.length;
   }
 
-  void writeFields(ByteWriter writer) {
+  void encodeFields(ByteWriter writer) {
     writer.writeString(site).writeVarInt(shardCount);
     writer.writeList(
         nodes, (node, output) -> output.writeVarInt(node.id()).writeString(node.clientEndpoint()));
@@ -28,7 +30,7 @@ public record Topology(String site, int shardCount, List<Node> nodes, int[] lead
     }
   }
 
-  static Topology readFields(ByteReader reader) {
+  static Topology decodeFields(ByteReader reader) {
     String site = reader.readString();
     int shardCount = reader.readVarInt();
     List<Node> nodes = reader.readList(input -> new Node(input.readVarInt(), input.readString()));

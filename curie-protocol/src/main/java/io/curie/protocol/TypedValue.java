@@ -8,6 +8,7 @@ import java.util.TreeSet;
  * A value with its field type, which JSON alone does not show. Equal sets and equal counters are
  * {@code equals}: elements are sorted and distinct, and a counter is written as a plain integer.
  */
+@Encoded
 public record TypedValue(Type type, Value value) {
   /** Covers 64 bits, and keeps a short text from expanding into a long integer. */
   private static final int MAX_COUNTER_EXPONENT = 18;
@@ -33,14 +34,7 @@ public record TypedValue(Type type, Value value) {
     return new TypedValue(Type.PLAIN, value);
   }
 
-  void encode(ByteWriter writer) {
-    Codecs.writeEnum(type, writer);
-    value.encode(writer);
-  }
 
-  static TypedValue decode(ByteReader reader) {
-    return new TypedValue(Codecs.readEnum(Type.values(), reader), Value.decode(reader));
-  }
 
   private static Value normalizeSet(Value value) {
     if (!(value instanceof Value.ArrayValue array)) {

@@ -129,15 +129,15 @@ public record Update(
   }
 
   public void encode(ByteWriter writer) {
-    writer.writeList(edits, FieldEdit::encode);
+    writer.writeList(edits, FieldEditCodec::encode);
     writer.writeByte(
         (keep ? KEEP_FLAG : 0) | (overwrite ? OVERWRITE_FLAG : 0) | (isRestore ? RESTORE_FLAG : 0));
-    Codecs.writeNullableBytes(context, writer);
-    Codecs.writeEnum(require, writer);
+    writer.writeNullable(context, (bytes, output) -> output.writeBytes(bytes));
+    writer.writeEnum(require);
   }
 
   public static Update decode(ByteReader reader) {
-    List<FieldEdit> edits = reader.readList(FieldEdit::decode);
+    List<FieldEdit> edits = reader.readList(FieldEditCodec::decode);
     int flags = reader.readByte();
     if (flags > (KEEP_FLAG | OVERWRITE_FLAG | RESTORE_FLAG)) {
       throw new MalformedDataException("update has an unknown flag");
@@ -145,8 +145,8 @@ public record Update(
     return new Update(
         edits,
         (flags & KEEP_FLAG) != 0,
-        Codecs.readNullableBytes(reader),
-        Codecs.readEnum(REQUIREMENTS, reader),
+        reader.readNullable(ByteReader::readBytes),
+        reader.readEnum(REQUIREMENTS),
         (flags & OVERWRITE_FLAG) != 0,
         (flags & RESTORE_FLAG) != 0);
   }

@@ -57,10 +57,6 @@ public final class Utf8 {
     return usedBits < 0x80;
   }
 
-  /** Reads what {@link ByteWriter#writeString} wrote. */
-  static String readString(ByteReader reader) {
-    return readRaw(reader, reader.readVarInt());
-  }
 
   static String readRaw(ByteReader reader, int length) {
     int offset = reader.skip(length);

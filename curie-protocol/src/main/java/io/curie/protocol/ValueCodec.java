@@ -119,10 +119,10 @@ public final class ValueCodec {
       case FALSE -> Value.FALSE;
       case TRUE -> Value.TRUE;
       case NUMBER, COUNTER -> new Value.NumberValue(reader.readString());
-      case STRING -> new Value.StringValue(Utf8.readString(reader));
+      case STRING -> new Value.StringValue(reader.readString());
       case ARRAY, SET -> readArray(reader, depth + 1);
       case OBJECT -> readObject(reader, depth + 1);
-      default -> throw new MalformedDataException("value has an unknown tag");
+      default -> throw MalformedDataException.unknownTag("value", tag);
     };
   }
 

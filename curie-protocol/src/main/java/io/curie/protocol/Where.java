@@ -139,15 +139,15 @@ public record Where(
   private static void writeConditions(Map<FieldPath, Condition> conditions, ByteWriter writer) {
     conditions.forEach(
         (path, condition) -> {
-          path.encode(writer);
-          condition.encode(writer);
+          FieldPathCodec.encode(path, writer);
+          ConditionCodec.encode(condition, writer);
         });
   }
 
   private static Where readConditions(int conditionCount, ByteReader reader) {
     Where where = ALL;
     for (int index = 0; index < conditionCount; index++) {
-      where = where.and(FieldPath.decode(reader), Condition.decode(reader));
+      where = where.and(FieldPathCodec.decode(reader), ConditionCodec.decode(reader));
     }
     return where;
   }

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
@@ -7,6 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Identifies an index. A definition with the same name and other fields is another index. */
+@Encoded
 public record IndexDefinition(String table, String name, List<FieldPath> fields) {
   public IndexDefinition {
     fields = List.copyOf(fields);
@@ -30,12 +32,5 @@ public record IndexDefinition(String table, String name, List<FieldPath> fields)
     return fields.stream().anyMatch(field -> field.segments().size() > 1);
   }
 
-  public void encode(ByteWriter writer) {
-    writer.writeString(table).writeString(name).writeList(fields, FieldPath::encode);
-  }
 
-  public static IndexDefinition decode(ByteReader reader) {
-    return new IndexDefinition(
-        reader.readString(), reader.readString(), reader.readList(FieldPath::decode));
-  }
 }

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.protocol.Encoded;
 import com.google.common.hash.Hashing;
 import io.curie.crdt.IndexTerms;
 import io.curie.protocol.ByteReader;
@@ -10,6 +11,7 @@ import io.curie.protocol.Where;
  * The first {@code fieldCount} fields of an index. It summarizes a posting as a {@link TermEntry},
  * which is the same on all nodes.
  */
+@Encoded
 public record IndexPrefix(IndexDefinition index, int fieldCount) {
   /** Returns the fields, possibly none, that {@code where} restricts to one value. */
   public static IndexPrefix of(IndexDefinition index, Where where) {
@@ -34,12 +36,5 @@ public record IndexPrefix(IndexDefinition index, int fieldCount) {
     return TermEntry.getHash(termHash ^ indexHash * 0x9E3779B97F4A7C15L);
   }
 
-  public void encode(ByteWriter writer) {
-    index.encode(writer);
-    writer.writeVarInt(fieldCount);
-  }
 
-  public static IndexPrefix decode(ByteReader reader) {
-    return new IndexPrefix(IndexDefinition.decode(reader), reader.readVarInt());
-  }
 }

@@ -263,7 +263,7 @@ public final class IndexStore {
   private void saveState() {
     var state = new ByteWriter().writeVarInt(nextIndexId).writeVarInt(writers.size());
     for (IndexWriter writer : writers) {
-      writer.getLayout().getDefinition().encode(state);
+      IndexDefinitionCodec.encode(writer.getLayout().getDefinition(), state);
       state.writeVarInt(writer.getLayout().getId());
       state.writeNullable(writer.getBuildPosition(), (position, out) -> out.writeBytes(position));
     }
@@ -271,7 +271,7 @@ public final class IndexStore {
   }
 
   private IndexWriter readWriter(ByteReader reader) {
-    var layout = new IndexLayout(IndexDefinition.decode(reader), reader.readVarInt());
+    var layout = new IndexLayout(IndexDefinitionCodec.decode(reader), reader.readVarInt());
     return openWriter(layout, reader.readNullable(ByteReader::readBytes));
   }
 

@@ -1,5 +1,6 @@
 package io.curie.runtime;
 
+import io.curie.protocol.Encoded;
 import com.google.common.hash.Hashing;
 import java.util.List;
 
@@ -16,6 +17,7 @@ public record ClusterConfig(
   public record Site(String name, List<Node> nodes) {}
 
   /** A node, with the {@code host:port} of its peer listener and of its client listener. */
+  @Encoded
   public record Node(int id, String zone, String peerEndpoint, String clientEndpoint) {}
 
   /** Creates the configuration of a cluster whose secret has never been replaced. */

@@ -3,12 +3,9 @@ package io.curie.runtime;
 import io.curie.protocol.ByteWriter;
 
 /**
- * An immutable message between shards. Each protocol package extends this interface once, with a
- * static {@code decode} method that {@code MessageCodec} calls.
+ * An immutable message between shards. Each protocol package extends this interface once, and has a generated codec that {@code MessageCodec} calls.
  */
 public interface Message {
-  /** Writes the message, starting with its type tag within its package. */
-  void encode(ByteWriter writer);
 
   /** Returns whether the transport sends this message behind all live traffic. */
   default boolean isBulk() {

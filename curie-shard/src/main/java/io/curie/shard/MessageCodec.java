@@ -1,5 +1,10 @@
 package io.curie.shard;
 
+import io.curie.shard.rpc.RequestMessageCodec;
+import io.curie.partition.stream.StreamMessageCodec;
+import io.curie.partition.catchup.CatchUpMessageCodec;
+import io.curie.multiraft.GroupMessageCodec;
+import io.curie.partition.scrub.ScrubDigestCodec;
 import io.curie.control.ControlMessageCodec;
 import io.curie.control.api.ControlMessage;
 import io.curie.multiraft.GroupMessage;
@@ -24,29 +29,28 @@ public final class MessageCodec {
   private MessageCodec() {}
 
   public static void encode(Message message, ByteWriter writer) {
-    writer.writeByte(
-        switch (message) {
-          case GroupMessage _ -> GROUP;
-          case ControlMessage _ -> CONTROL;
-          case StreamMessage _ -> STREAM;
-          case CatchUpMessage _ -> CATCH_UP;
-          case RequestMessage _ -> REQUEST;
-          case ScrubDigest _ -> SCRUB;
-          default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
-        });
-    message.encode(writer);
+    switch (message) {
+case GroupMessage group -> GroupMessageCodec.encode(group, writer.writeByte(GROUP));
+case ControlMessage control -> ControlMessageCodec.encode(control, writer.writeByte(CONTROL));
+case StreamMessage stream -> StreamMessageCodec.encode(stream, writer.writeByte(STREAM));
+case CatchUpMessage catchUp -> CatchUpMessageCodec.encode(catchUp, writer.writeByte(CATCH_UP));
+case RequestMessage request -> RequestMessageCodec.encode(request, writer.writeByte(REQUEST));
+case ScrubDigest digest -> ScrubDigestCodec.encode(digest, writer.writeByte(SCRUB));
+default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
+}
   }
 
   /** Reads one message, which keeps no reference to the reader's array. */
   public static Message decode(ByteReader reader) {
-    return switch (reader.readByte()) {
-      case GROUP -> GroupMessage.decode(reader);
+    int tag = reader.readByte();
+return switch (tag) {
+      case GROUP -> GroupMessageCodec.decode(reader);
       case CONTROL -> ControlMessageCodec.decode(reader);
-      case STREAM -> StreamMessage.decode(reader);
-      case CATCH_UP -> CatchUpMessage.decode(reader);
-      case REQUEST -> RequestMessage.decode(reader);
-      case SCRUB -> ScrubDigest.decode(reader);
-      default -> throw new MalformedDataException("message has an unknown protocol");
+      case STREAM -> StreamMessageCodec.decode(reader);
+      case CATCH_UP -> CatchUpMessageCodec.decode(reader);
+      case REQUEST -> RequestMessageCodec.decode(reader);
+      case SCRUB -> ScrubDigestCodec.decode(reader);
+      default -> throw MalformedDataException.unknownTag("message", tag);
     };
   }
 }

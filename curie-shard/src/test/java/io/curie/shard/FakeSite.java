@@ -2,6 +2,7 @@ package io.curie.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.shard.rpc.RequestMessageCodec;
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
@@ -322,7 +323,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
         callCount++;
       }
       var writer = new ByteWriter();
-      message.encode(writer);
+      RequestMessageCodec.encode((RequestMessage) message, writer);
       if (!isLive(source.node()) || random.nextDouble() < lossProbability) {
         return;
       }
@@ -335,7 +336,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
 
     private void deliver(Address destination, byte[] bytes) {
       var reader = new ByteReader(bytes);
-      RequestMessage message = RequestMessage.decode(reader);
+      RequestMessage message = RequestMessageCodec.decode(reader);
       assertThat(reader.remaining()).isZero();
       if (isLive(destination.node())) {
         routers.get(destination).receive(source, message);

@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import static io.curie.simulator.AdminCalls.getMember;
 
+import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
@@ -217,7 +218,7 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
           return null;
         }
         BackupPage page =
-            BackupPage.decode(AdminArguments.openEncoded(getMember(result, "page").asString()));
+            BackupPageCodec.decode(AdminArguments.openEncoded(getMember(result, "page").asString()));
         for (Row row : Row.decodeAll(page.rows())) {
           records.put(
               row.key(), CrdtRecord.EMPTY.join(VersionVector.EMPTY, row.diff(), page.sequences()));

@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import io.curie.partition.state.WriteCommandCodec;
 import io.curie.crdt.Mutation;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.GroupMessage;
@@ -76,7 +77,7 @@ final class SurvivingLogs implements SimulatedNetwork.Observer {
           logEnds.put(sender, position);
           var reader = new ByteReader(entry.data());
           if (entry.type() == Entry.Type.COMMAND && reader.readByte() == WRITE_COMMAND_TAG) {
-            loggedWrites.add(new LoggedWrite(position, WriteCommand.decode(reader)));
+            loggedWrites.add(new LoggedWrite(position, WriteCommandCodec.decode(reader)));
           }
         }
       }

@@ -1,5 +1,6 @@
 package io.curie.cli.backup;
 
+import io.curie.partition.catchup.BackupPageCodec;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.curie.cli.api.ApiClient;
@@ -228,7 +229,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
       String after = null;
       do {
         JsonNode response = site.send(request.withParameter("after", after));
-        page = BackupPage.decode(AdminArguments.openEncoded(response.path("page").asText()));
+        page = BackupPageCodec.decode(AdminArguments.openEncoded(response.path("page").asText()));
         output.writeInt(page.rows().length);
         output.write(page.rows());
         rowCount += page.rowCount();

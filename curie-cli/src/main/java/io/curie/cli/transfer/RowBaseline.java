@@ -2,6 +2,7 @@ package io.curie.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.curie.protocol.FieldPathCodec;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteWriter;
@@ -178,7 +179,7 @@ final class RowBaseline {
 
   private static ByteWriter encodePath(FieldPath path) {
     var writer = new ByteWriter(128);
-    path.encode(writer);
+    FieldPathCodec.encode(path, writer);
     return writer;
   }
 

@@ -1,5 +1,6 @@
 package io.curie.control.api;
 
+import io.curie.runtime.ClusterConfigNodeCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
@@ -36,20 +37,12 @@ public final class ControlCodecs {
   }
 
   public static void writeNodes(List<Node> nodes, ByteWriter writer) {
-    writer.writeList(nodes, ControlCodecs::writeNode);
+    writer.writeList(nodes, ClusterConfigNodeCodec::encode);
   }
 
   public static List<Node> readNodes(ByteReader reader) {
-    return reader.readList(ControlCodecs::readNode);
+    return reader.readList(ClusterConfigNodeCodec::decode);
   }
 
-  private static void writeNode(Node node, ByteWriter writer) {
-    writer.writeVarInt(node.id()).writeString(node.zone());
-    writer.writeString(node.peerEndpoint()).writeString(node.clientEndpoint());
-  }
 
-  private static Node readNode(ByteReader reader) {
-    return new Node(
-        reader.readVarInt(), reader.readString(), reader.readString(), reader.readString());
-  }
 }

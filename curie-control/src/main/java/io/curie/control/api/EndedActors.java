@@ -1,5 +1,7 @@
 package io.curie.control.api;
 
+import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -15,7 +17,8 @@ import java.util.stream.Stream;
  * @param retired those of {@code fenced} that await no salvage, so that their metadata may be
  *     pruned; ascending
  */
-public record EndedActors(List<Integer> fenced, List<Integer> retired) {
+@Encoded
+public record EndedActors(List<@Signed Integer> fenced, List<@Signed Integer> retired) {
   public static final EndedActors EMPTY = new EndedActors(List.of(), List.of());
 
   public EndedActors merge(EndedActors other) {
@@ -31,14 +34,7 @@ public record EndedActors(List<Integer> fenced, List<Integer> retired) {
     return fenced.stream().anyMatch(actor -> vector.get(actor) > other.get(actor));
   }
 
-  public void encode(ByteWriter writer) {
-    ControlCodecs.writeIds(fenced, writer);
-    ControlCodecs.writeIds(retired, writer);
-  }
 
-  public static EndedActors decode(ByteReader reader) {
-    return new EndedActors(ControlCodecs.readIds(reader), ControlCodecs.readIds(reader));
-  }
 
   private static List<Integer> getUnion(List<Integer> left, List<Integer> right) {
     return Stream.concat(left.stream(), right.stream()).distinct().sorted().toList();

@@ -1,5 +1,8 @@
 package io.curie.control.api;
 
+import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -19,30 +22,12 @@ import org.jspecify.annotations.Nullable;
  *     {@code vector}
  * @param asOfMillis per site index, the wall time up to which its writes are visible; 0 if none is
  */
+@Encoded
 public record Epoch(
     long number,
-    int actor,
+    @Fixed int actor,
     VersionVector vector,
     List<Pin> pins,
     @Nullable CatchUp catchUp,
-    List<Integer> closedActors,
-    List<Long> asOfMillis) {
-  public void encode(ByteWriter writer) {
-    writer.writeVarLong(number).writeInt(actor);
-    vector.encode(writer);
-    writer.writeList(pins, Pin::encode).writeNullable(catchUp, CatchUp::encode);
-    ControlCodecs.writeIds(closedActors, writer);
-    writer.writeList(asOfMillis, (millis, output) -> output.writeVarLong(millis));
-  }
-
-  public static Epoch decode(ByteReader reader) {
-    return new Epoch(
-        reader.readVarLong(),
-        reader.readInt(),
-        VersionVector.decode(reader),
-        reader.readList(Pin::decode),
-        reader.readNullable(CatchUp::decode),
-        ControlCodecs.readIds(reader),
-        reader.readList(ByteReader::readVarLong));
-  }
-}
+    List<@Signed Integer> closedActors,
+    List<Long> asOfMillis) {}

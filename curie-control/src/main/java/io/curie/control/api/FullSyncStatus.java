@@ -1,5 +1,6 @@
 package io.curie.control.api;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.List;
  * @param droppedCount the partitions that have dropped a change index which another site needs, so
  *     that they will send it a full sync
  */
+@Encoded
 public record FullSyncStatus(int receivingCount, int indexPercent, int droppedCount) {
   public static final FullSyncStatus NONE = new FullSyncStatus(0, 0, 0);
 
@@ -20,13 +22,7 @@ public record FullSyncStatus(int receivingCount, int indexPercent, int droppedCo
     return reports.stream().map(PartitionProgress::fullSync).reduce(NONE, FullSyncStatus::add);
   }
 
-  void encode(ByteWriter writer) {
-    writer.writeVarInt(receivingCount).writeVarInt(indexPercent).writeVarInt(droppedCount);
-  }
 
-  static FullSyncStatus decode(ByteReader reader) {
-    return new FullSyncStatus(reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
-  }
 
   private FullSyncStatus add(FullSyncStatus other) {
     return new FullSyncStatus(

@@ -1,5 +1,9 @@
 package io.curie.control.api;
 
+import io.curie.protocol.Encoded.With;
+import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded.Biased;
+import io.curie.protocol.Encoded;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -31,62 +35,43 @@ import java.util.List;
  * @param matchedActors the actors of the sites that this leader has found to hold no lost local
  *     branch
  */
+@Encoded
 public record PartitionProgress(
     int partition,
     long epoch,
     long releasedEpoch,
     VersionVector admissibleEpochs,
     boolean hasWork,
-    int catchUpSourceSite,
+    @Biased int catchUpSourceSite,
     boolean hasCatchUpState,
     long stagedPinId,
     long appliedCatchUpId,
     long lostPinId,
     long backlogBytes,
     TransferSize transferSize,
-    double catchUpFraction,
+    @With(FractionCodec.class) double catchUpFraction,
     int requestRate,
     FullSyncStatus fullSync,
-    List<Integer> divergedActors,
-    List<Integer> matchedActors) {
+    List<@Signed Integer> divergedActors,
+    List<@Signed Integer> matchedActors) {
   /**
    * {@code admissibleEpochs} exceeds the last applied epoch by more than this only if the epochs in
    * between hold few deltas.
    */
   public static final int WINDOW_EPOCH_COUNT = 16;
 
-  private static final double FRACTION_SCALE = 10_000;
+  /** Encodes a fraction in basis points. */
+  interface FractionCodec {
+    double SCALE = 10_000;
 
-  public void encode(ByteWriter writer) {
-    writer.writeVarInt(partition).writeVarLong(epoch).writeVarLong(releasedEpoch);
-    admissibleEpochs.encode(writer);
-    writer.writeBoolean(hasWork).writeVarInt(catchUpSourceSite + 1);
-    writer.writeBoolean(hasCatchUpState).writeVarLong(stagedPinId).writeVarLong(appliedCatchUpId);
-    transferSize.encode(writer.writeVarLong(lostPinId).writeVarLong(backlogBytes));
-    writer.writeVarInt((int) (catchUpFraction * FRACTION_SCALE)).writeVarInt(requestRate);
-    fullSync.encode(writer);
-    ControlCodecs.writeIds(divergedActors, writer);
-    ControlCodecs.writeIds(matchedActors, writer);
+    static void encode(double fraction, ByteWriter writer) {
+      writer.writeVarInt((int) (fraction * SCALE));
+    }
+
+    static double decode(ByteReader reader) {
+      return reader.readVarInt() / SCALE;
+    }
   }
 
-  public static PartitionProgress decode(ByteReader reader) {
-    return new PartitionProgress(
-        reader.readVarInt(),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        VersionVector.decode(reader),
-        reader.readBoolean(),
-        reader.readVarInt() - 1,
-        reader.readBoolean(),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        reader.readVarLong(),
-        TransferSize.decode(reader),
-        reader.readVarInt() / FRACTION_SCALE,
-        reader.readVarInt(),
-        FullSyncStatus.decode(reader),
-        ControlCodecs.readIds(reader),
-        ControlCodecs.readIds(reader));
-  }
+
 }

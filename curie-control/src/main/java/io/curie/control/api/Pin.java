@@ -1,5 +1,7 @@
 package io.curie.control.api;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
@@ -11,17 +13,10 @@ import io.curie.protocol.ByteWriter;
  *
  * @param vector the site's vector in {@code epoch}
  */
-public record Pin(long catchUpId, int receiverSite, long epoch, VersionVector vector) {
+@Encoded
+public record Pin(@Fixed long catchUpId, int receiverSite, long epoch, VersionVector vector) {
   /** The site index that stands for a backup, as a pin's receiver and as a catch-up's source. */
   public static final int BACKUP_SITE = Actor.MAX_SITE_COUNT;
 
-  public void encode(ByteWriter writer) {
-    writer.writeLong(catchUpId).writeVarInt(receiverSite).writeVarLong(epoch);
-    vector.encode(writer);
-  }
 
-  public static Pin decode(ByteReader reader) {
-    return new Pin(
-        reader.readLong(), reader.readVarInt(), reader.readVarLong(), VersionVector.decode(reader));
-  }
 }

@@ -1,5 +1,6 @@
 package io.curie.control.api;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 
@@ -10,6 +11,7 @@ import io.curie.protocol.ByteWriter;
  * @param replicaMismatchCount mismatches between replicas in the last 24 hours
  * @param indexMismatchCount wrong indexes in the last 24 hours
  */
+@Encoded
 public record ScrubStatus(int pendingCount, int replicaMismatchCount, int indexMismatchCount) {
   public static final ScrubStatus EMPTY = new ScrubStatus(0, 0, 0);
 
@@ -20,12 +22,5 @@ public record ScrubStatus(int pendingCount, int replicaMismatchCount, int indexM
         indexMismatchCount + other.indexMismatchCount);
   }
 
-  public void encode(ByteWriter writer) {
-    writer.writeVarInt(pendingCount).writeVarInt(replicaMismatchCount);
-    writer.writeVarInt(indexMismatchCount);
-  }
 
-  public static ScrubStatus decode(ByteReader reader) {
-    return new ScrubStatus(reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
-  }
 }

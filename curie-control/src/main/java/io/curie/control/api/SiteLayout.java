@@ -1,5 +1,7 @@
 package io.curie.control.api;
 
+import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded;
 import io.curie.crdt.Actor;
 import io.curie.multiraft.GroupHost;
 import io.curie.protocol.ByteReader;
@@ -46,34 +48,17 @@ public record SiteLayout(
    * @param version the layout version that last changed the group's members
    * @param leavingNodeIds former members, which keep their replicas until the move ends
    */
-  public record Move(int group, long version, int joiningNodeId, List<Integer> leavingNodeIds) {
-    void encode(ByteWriter writer) {
-      writer.writeSignedVarLong(group).writeVarLong(version).writeVarInt(joiningNodeId);
-      ControlCodecs.writeIds(leavingNodeIds, writer);
-    }
-
-    static Move decode(ByteReader reader) {
-      return new Move(
-          (int) reader.readSignedVarLong(),
-          reader.readVarLong(),
-          reader.readVarInt(),
-          ControlCodecs.readIds(reader));
-    }
-  }
+  @Encoded
+  public record Move(@Signed int group, long version, int joiningNodeId, List<@Signed Integer> leavingNodeIds) {}
 
   /** The members of the epoch register. Consecutive versions differ by one member. */
-  public record RegisterConfig(int version, List<Integer> members) {
+  @Encoded
+  public record RegisterConfig(int version, List<@Signed Integer> members) {
     public int getMajoritySize() {
       return members.size() / 2 + 1;
     }
 
-    public void encode(ByteWriter writer) {
-      ControlCodecs.writeIds(members, writer.writeVarInt(version));
-    }
 
-    public static RegisterConfig decode(ByteReader reader) {
-      return new RegisterConfig(reader.readVarInt(), ControlCodecs.readIds(reader));
-    }
   }
 
   /** Returns the nodes of the local site. */
@@ -117,11 +102,11 @@ public record SiteLayout(
     writer.writeByte((isOpen ? OPEN_FLAG : 0) | (isRolledBack ? ROLLED_BACK_FLAG : 0));
     writer.writeList(siteNodes, ControlCodecs::writeNodes);
     ControlCodecs.writeIds(retiredSites, writer);
-    endedActors.encode(writer);
+    EndedActorsCodec.encode(endedActors, writer);
     ControlCodecs.writeIds(drainedNodeIds, writer);
     ControlCodecs.writeIds(controlMembers, writer);
-    writer.writeList(replicas, ControlCodecs::writeIds).writeList(moves, Move::encode);
-    register.encode(writer);
+    writer.writeList(replicas, ControlCodecs::writeIds).writeList(moves, SiteLayoutMoveCodec::encode);
+    SiteLayoutRegisterConfigCodec.encode(register, writer);
   }
 
   public static SiteLayout decode(ByteReader reader) {
@@ -135,11 +120,11 @@ public record SiteLayout(
         (flags & ROLLED_BACK_FLAG) != 0,
         reader.readList(ControlCodecs::readNodes),
         ControlCodecs.readIds(reader),
-        EndedActors.decode(reader),
+        EndedActorsCodec.decode(reader),
         ControlCodecs.readIds(reader),
         ControlCodecs.readIds(reader),
         reader.readList(ControlCodecs::readIds),
-        reader.readList(Move::decode),
-        RegisterConfig.decode(reader));
+        reader.readList(SiteLayoutMoveCodec::decode),
+        SiteLayoutRegisterConfigCodec.decode(reader));
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.control.api;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.List;
  * @param byteCount their size
  * @param nextRowCount the estimated rows of another round
  */
+@Encoded
 public record TransferSize(long rowCount, long byteCount, long nextRowCount) {
   public static final TransferSize NONE = new TransferSize(0, 0, 0);
 
@@ -19,13 +21,7 @@ public record TransferSize(long rowCount, long byteCount, long nextRowCount) {
     return reports.stream().map(PartitionProgress::transferSize).reduce(NONE, TransferSize::add);
   }
 
-  void encode(ByteWriter writer) {
-    writer.writeVarLong(rowCount).writeVarLong(byteCount).writeVarLong(nextRowCount);
-  }
 
-  static TransferSize decode(ByteReader reader) {
-    return new TransferSize(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
-  }
 
   private TransferSize add(TransferSize other) {
     return new TransferSize(

@@ -2,6 +2,7 @@ package io.curie.control.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.curie.control.api.EpochCodec;
 import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.SiteLayout;
@@ -50,16 +51,16 @@ final class ControlState {
     if (row != null) {
       ByteReader reader = ControlCodecs.openVersioned(row);
       layout = reader.readNullable(SiteLayout::decode);
-      epoch = reader.readNullable(Epoch::decode);
+      epoch = reader.readNullable(EpochCodec::decode);
       isRolledBack = reader.readBoolean();
-      terms = TermHistory.decode(reader);
+      terms = TermHistoryCodec.decode(reader);
     }
   }
 
   void save() {
     ByteWriter writer = ControlCodecs.createVersionedWriter();
-    writer.writeNullable(layout, SiteLayout::encode).writeNullable(epoch, Epoch::encode);
-    terms.encode(writer.writeBoolean(isRolledBack));
+    writer.writeNullable(layout, SiteLayout::encode).writeNullable(epoch, EpochCodec::encode);
+    TermHistoryCodec.encode(terms, writer.writeBoolean(isRolledBack));
     store.put(StoreTable.STREAMS, KEY_PREFIX, writer.toByteArray());
     histories.values().forEach(SequenceLog::save);
   }

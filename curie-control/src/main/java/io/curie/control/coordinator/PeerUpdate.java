@@ -1,5 +1,7 @@
 package io.curie.control.coordinator;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.ControlMessage;
@@ -27,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  * @param nodes the sender's nodes, or empty if the recipient knows them
  * @param downNodeIds the sender's nodes that are down and not drained; only the status uses them
  */
+@Tag(11)
 public record PeerUpdate(
-    int actor,
+    @Fixed int actor,
     int coordinatorNode,
     long sequence,
     boolean isInboundLinkUp,
@@ -39,11 +42,10 @@ public record PeerUpdate(
     History history,
     CatchUpState catchUp,
     EndedActors endedActors,
-    int knownNodesHash,
+    @Fixed int knownNodesHash,
     List<Node> nodes,
     List<Integer> downNodeIds)
     implements ControlMessage {
-  public static final int TAG = 11;
 
   /**
    * The exchange of epoch summaries.
@@ -56,22 +58,7 @@ public record PeerUpdate(
       VersionVector floors,
       VersionVector termIds,
       VersionVector requests,
-      List<HistorySegment> segments) {
-    void encode(ByteWriter writer) {
-      floors.encode(writer);
-      termIds.encode(writer);
-      requests.encode(writer);
-      writer.writeList(segments, HistorySegment::encode);
-    }
-
-    static History decode(ByteReader reader) {
-      return new History(
-          VersionVector.decode(reader),
-          VersionVector.decode(reader),
-          VersionVector.decode(reader),
-          reader.readList(HistorySegment::decode));
-    }
-  }
+      List<HistorySegment> segments) {}
 
   /**
    * The sender's part in catch-ups.
@@ -99,21 +86,7 @@ public record PeerUpdate(
               .isEmpty();
     }
 
-    void encode(ByteWriter writer) {
-      rounds.encode(writer.writeVarLong(pinRequestId).writeVarLong(heldPinId));
-      admissibleEpochs.encode(writer);
-      terms.encode(writer.writeNullable(grantedPin, Pin::encode));
-    }
 
-    static CatchUpState decode(ByteReader reader) {
-      return new CatchUpState(
-          reader.readVarLong(),
-          reader.readVarLong(),
-          RoundStatus.decode(reader),
-          VersionVector.decode(reader),
-          reader.readNullable(Pin::decode),
-          TermHistory.decode(reader));
-    }
   }
 
   int getSite() {
@@ -132,37 +105,5 @@ public record PeerUpdate(
             : getEpoch() < other.getEpoch());
   }
 
-  @Override
-  public void encode(ByteWriter writer) {
-    writer.writeByte(TAG).writeInt(actor).writeVarInt(coordinatorNode).writeVarLong(sequence);
-    vector.encode(
-        writer
-            .writeBoolean(isInboundLinkUp)
-            .writeBoolean(isRolledBack)
-            .writeBoolean(seesDivergence)
-            .writeBoolean(isOpen));
-    history.encode(writer);
-    catchUp.encode(writer);
-    endedActors.encode(writer);
-    ControlCodecs.writeNodes(nodes, writer.writeInt(knownNodesHash));
-    writer.writeList(downNodeIds, (nodeId, output) -> output.writeVarInt(nodeId));
-  }
 
-  public static PeerUpdate decode(ByteReader reader) {
-    return new PeerUpdate(
-        reader.readInt(),
-        reader.readVarInt(),
-        reader.readVarLong(),
-        reader.readBoolean(),
-        reader.readBoolean(),
-        reader.readBoolean(),
-        reader.readBoolean(),
-        VersionVector.decode(reader),
-        History.decode(reader),
-        CatchUpState.decode(reader),
-        EndedActors.decode(reader),
-        reader.readInt(),
-        ControlCodecs.readNodes(reader),
-        reader.readList(ByteReader::readVarInt));
-  }
 }

@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 
@@ -10,6 +11,7 @@ import io.curie.protocol.ByteWriter;
  * @param targetRound the number of the round that it intends to admit, or 0 if none is to come
  * @param byteCount the bytes of rows that it has received
  */
+@Encoded
 public record RoundStatus(int stagedRound, int targetRound, long byteCount) {
   static final RoundStatus IDLE = new RoundStatus(0, 0, 0);
 
@@ -21,11 +23,5 @@ public record RoundStatus(int stagedRound, int targetRound, long byteCount) {
     return targetRound == 0 && stagedRound != 0;
   }
 
-  void encode(ByteWriter writer) {
-    writer.writeVarInt(stagedRound).writeVarInt(targetRound).writeVarLong(byteCount);
-  }
 
-  static RoundStatus decode(ByteReader reader) {
-    return new RoundStatus(reader.readVarInt(), reader.readVarInt(), reader.readVarLong());
-  }
 }

@@ -1,5 +1,7 @@
 package io.curie.control.coordinator;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded;
 import io.curie.control.api.CatchUp;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
@@ -14,14 +16,15 @@ import java.util.TreeMap;
  * different term ids for one epoch hold different branches of a site that was rolled back. Unlike
  * the summaries, it outlasts any split, and a catch-up brings it.
  */
-public record TermHistory(SortedMap<Integer, List<Term>> termsByActor) {
+@Encoded
+public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
   static final TermHistory EMPTY = new TermHistory(new TreeMap<>());
 
   private static final int UNKNOWN = 0;
   private static final int MAX_TERM_COUNT = 64;
 
   /** The epochs from {@code firstEpoch} to the next term's. */
-  public record Term(long firstEpoch, int id) {}
+  public record Term(long firstEpoch, @Fixed int id) {}
 
   /** Returns the term id of each epoch of {@code vector} for which it is known. */
   VersionVector getTermIds(VersionVector vector) {
@@ -82,26 +85,7 @@ public record TermHistory(SortedMap<Integer, List<Term>> termsByActor) {
     return result;
   }
 
-  void encode(ByteWriter writer) {
-    writer.writeVarInt(termsByActor.size());
-    termsByActor.forEach(
-        (actor, terms) ->
-            writer
-                .writeInt(actor)
-                .writeList(
-                    terms,
-                    (term, output) -> output.writeVarLong(term.firstEpoch()).writeInt(term.id())));
-  }
 
-  static TermHistory decode(ByteReader reader) {
-    SortedMap<Integer, List<Term>> termsByActor = new TreeMap<>();
-    for (int remaining = reader.readCount(); remaining > 0; remaining--) {
-      termsByActor.put(
-          reader.readInt(),
-          reader.readList(input -> new Term(input.readVarLong(), input.readInt())));
-    }
-    return new TermHistory(termsByActor);
-  }
 
   private TermHistory append(int actor, Term term) {
     if (getTermId(actor, term.firstEpoch()) == term.id()) {

@@ -1,5 +1,7 @@
 package io.curie.partition.catchup;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -22,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param digest the sum of {@link #computeDigest} over the rows' whole records
  * @param lastKey the key after which the next page starts, or null if this page is the last
  */
+@Encoded
 public record BackupPage(
-    VersionVector sequences, int rowCount, byte[] rows, long digest, @Nullable RecordKey lastKey) {
+    VersionVector sequences, int rowCount, byte[] rows, @Fixed long digest, @Nullable RecordKey lastKey) {
 
   /** Bounds the time for which one page, or one restored chunk, blocks a shard. */
   public static final int MAX_ROW_COUNT = 128;
@@ -74,18 +77,5 @@ public record BackupPage(
     return new BackupPage(sequences, rows.size(), Row.encodeAll(rows), digest, lastKey);
   }
 
-  public void encode(ByteWriter writer) {
-    sequences.encode(writer);
-    writer.writeVarInt(rowCount).writeBytes(rows).writeLong(digest);
-    writer.writeNullable(lastKey, RecordKey::encode);
-  }
 
-  public static BackupPage decode(ByteReader reader) {
-    return new BackupPage(
-        VersionVector.decode(reader),
-        reader.readVarInt(),
-        reader.readBytes(),
-        reader.readLong(),
-        reader.readNullable(RecordKey::decode));
-  }
 }

@@ -1,5 +1,6 @@
 package io.curie.partition.catchup;
 
+import io.curie.protocol.Encoded;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequences those of the last complete round, which hold for the keys after all ranges
  * @param fullSync the full sync that has not reached the last key, or null if there is none
  */
+@Encoded
 public record Coverage(List<Range> ranges, VersionVector sequences, @Nullable FullSync fullSync) {
   static final Coverage NONE = new Coverage(List.of(), VersionVector.EMPTY, null);
 
@@ -68,28 +70,5 @@ public record Coverage(List<Range> ranges, VersionVector sequences, @Nullable Fu
     return new Coverage(List.copyOf(extended), sequences, sync);
   }
 
-  void encode(ByteWriter writer) {
-    writer.writeList(
-        ranges,
-        (range, output) -> {
-          range.lastKey().encode(output);
-          range.sequences().encode(output);
-        });
-    sequences.encode(writer);
-    writer.writeNullable(
-        fullSync,
-        (sync, output) -> {
-          sync.sequences().encode(output);
-          output.writeNullable(sync.lastKey(), RecordKey::encode);
-        });
-  }
 
-  static Coverage decode(ByteReader reader) {
-    return new Coverage(
-        reader.readList(input -> new Range(RecordKey.decode(input), VersionVector.decode(input))),
-        VersionVector.decode(reader),
-        reader.readNullable(
-            input ->
-                new FullSync(VersionVector.decode(input), input.readNullable(RecordKey::decode))));
-  }
 }

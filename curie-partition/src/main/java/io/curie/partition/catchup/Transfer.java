@@ -121,8 +121,8 @@ public final class Transfer {
   }
 
   void encode(ByteWriter writer) {
-    coverage.encode(writer.writeLong(pinId));
-    position.encode(writer);
+    CoverageCodec.encode(coverage, writer.writeLong(pinId));
+    CatchUpMessagePositionCodec.encode(position, writer);
     sequences.encode(writer);
     writer.writeBoolean(isFullSync).writeVarLong(earlierRowCount).writeVarLong(byteCount);
   }
@@ -130,8 +130,8 @@ public final class Transfer {
   static Transfer decode(ByteReader reader) {
     var transfer = new Transfer();
     transfer.pinId = reader.readLong();
-    transfer.coverage = Coverage.decode(reader);
-    transfer.position = Position.decode(reader);
+    transfer.coverage = CoverageCodec.decode(reader);
+    transfer.position = CatchUpMessagePositionCodec.decode(reader);
     transfer.sequences = VersionVector.decode(reader);
     transfer.isFullSync = reader.readBoolean();
     transfer.earlierRowCount = reader.readVarLong();
@@ -143,7 +143,7 @@ public final class Transfer {
   static Transfer decodeVersion1(ByteReader reader, long catchUpId) {
     var transfer = new Transfer();
     transfer.pinId = catchUpId;
-    transfer.position = Position.decode(reader);
+    transfer.position = CatchUpMessagePositionCodec.decode(reader);
     transfer.byteCount = reader.readVarLong();
     transfer.sequences = VersionVector.decode(reader);
     if (transfer.position.isFullSync()) {

@@ -1,5 +1,11 @@
 package io.curie.partition.state;
 
+import io.curie.partition.stream.DeltaRunCodec;
+import io.curie.control.api.EpochCodec;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded.Tag;
+import io.curie.protocol.Encoded;
 import io.curie.control.api.Epoch;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
@@ -18,9 +24,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of a partition's Raft log: a tag byte, then the components in order. */
+@Encoded
 public sealed interface Command {
   /** Evaluates a client's write. The timestamp only chooses which concurrent value is displayed. */
-  record Write(WriteCommand write, long timestampMillis) implements Command {}
+  @Tag(0)
+  record Write(WriteCommand write, @Signed long timestampMillis) implements Command {}
 
   /**
    * Moves the partition to {@code epoch}, through every admission and pin on the way.
@@ -28,15 +36,33 @@ public sealed interface Command {
    * @param isVersion1 whether the change feed gets an entry per delta that changes its record, as
    *     in format version 1, instead of one per admitted key
    */
-  record Advance(Epoch epoch, boolean isVersion1) implements Command {}
+  @Tag({10, Advance.VERSION_1_TAG})
+  record Advance(Epoch epoch, boolean isVersion1) implements Command {
+    private static final int VERSION_1_TAG = 1;
+
+    int getTag() {
+      return isVersion1 ? VERSION_1_TAG : CommandCodec.ADVANCE_TAG;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      EpochCodec.encode(epoch, writer);
+    }
+
+    static Advance decodeFields(ByteReader reader, int tag) {
+      return new Advance(EpochCodec.decode(reader), tag == VERSION_1_TAG);
+    }
+  }
 
   /** Stages deltas of another site's stream. */
+  @Tag(2)
   record StageDeltas(DeltaRun run) implements Command {}
 
   /** Stages rows of a catch-up. */
+  @Tag(8)
   record StageRows(RowChunk chunk) implements Command {}
 
   /** Like {@link StageRows}, as format version 1 proposed it. */
+  @Tag(3)
   record StageVersion1Rows(RowChunk chunk) implements Command {}
 
   /**
@@ -44,15 +70,32 @@ public sealed interface Command {
    *
    * @param isUrgent whether an admission may be waiting for it
    */
-  record ApplyRows(int keyCount, boolean isUrgent) implements Command {}
+  @Tag({4, ApplyRows.URGENT_TAG})
+  record ApplyRows(int keyCount, boolean isUrgent) implements Command {
+    private static final int URGENT_TAG = 9;
+
+    int getTag() {
+      return isUrgent ? URGENT_TAG : CommandCodec.APPLY_ROWS_TAG;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      writer.writeVarInt(keyCount);
+    }
+
+    static ApplyRows decodeFields(ByteReader reader, int tag) {
+      return new ApplyRows(reader.readVarInt(), tag == URGENT_TAG);
+    }
+  }
 
   /** Prunes the backlog and the change index; see {@link ChangeIndex#prune}. */
+  @Tag(5)
   record PruneBacklog(VersionVector acknowledged, VersionVector delivered) implements Command {}
 
   /**
    * Prunes, in {@code keys}, the floors of {@code owner}'s runs that {@code seenByOwner} covers.
    */
-  record PruneFloors(int owner, VersionVector seenByOwner, List<RecordKey> keys)
+  @Tag(6)
+  record PruneFloors(@Fixed int owner, VersionVector seenByOwner, List<RecordKey> keys)
       implements Command {
     public static CrdtRecord prune(CrdtRecord record, int owner, VersionVector seenByOwner) {
       return record.pruneFloors(
@@ -61,12 +104,15 @@ public sealed interface Command {
   }
 
   /** Starts a new generation of idempotency records, and drops the one before the last. */
+  @Tag(7)
   record RotateIdempotency() implements Command {}
 
   /** Makes each replica hash the records that follow {@code after}; see {@code ReplicaScrub}. */
-  record Scrub(long stepId, int leaderNode, @Nullable RecordKey after) implements Command {}
+  @Tag(16)
+  record Scrub(@Fixed long stepId, int leaderNode, @Nullable RecordKey after) implements Command {}
 
   /** Makes the replica on {@code node}, which differs from the others, discard its state. */
+  @Tag(17)
   record Discard(int node) implements Command {}
 
   /**
@@ -74,58 +120,28 @@ public sealed interface Command {
    *
    * @param mayFollowRollback whether all replicas may have restarted since the last write
    */
-  record StartBranch(long id, boolean mayFollowRollback) implements Command {}
+  @Tag(18)
+  record StartBranch(@Fixed long id, boolean mayFollowRollback) implements Command {}
 
   /** Is a leader's first command; see {@link FeedLineage}. */
-  record StartFeedBranch(long id) implements Command {}
+  @Tag(19)
+  record StartFeedBranch(@Fixed long id) implements Command {}
 
   default byte[] toBytes() {
     var writer =
         new ByteWriter(
             this instanceof StageDeltas stage ? stage.run().getByteCount() * 9 / 8 + 32 : 256);
-    switch (this) {
-      case Write(WriteCommand write, long timestampMillis) -> {
-        write.encode(writer.writeByte(0));
-        writer.writeSignedVarLong(timestampMillis);
-      }
-      case Advance(Epoch epoch, boolean isVersion1) ->
-          epoch.encode(writer.writeByte(isVersion1 ? 1 : 10));
-      case StageDeltas(DeltaRun run) -> run.encode(writer.writeByte(2));
-      case StageRows(RowChunk chunk) -> chunk.encode(writer.writeByte(8));
-      case StageVersion1Rows(RowChunk chunk) -> chunk.encode(writer.writeByte(3));
-      case ApplyRows(int keyCount, boolean isUrgent) ->
-          writer.writeByte(isUrgent ? 9 : 4).writeVarInt(keyCount);
-      case PruneBacklog(VersionVector acknowledged, VersionVector delivered) -> {
-        acknowledged.encode(writer.writeByte(5));
-        delivered.encode(writer);
-      }
-      case PruneFloors(int owner, VersionVector seenByOwner, List<RecordKey> keys) -> {
-        seenByOwner.encode(writer.writeByte(6).writeInt(owner));
-        writer.writeList(keys, RecordKey::encode);
-      }
-      case RotateIdempotency _ -> writer.writeByte(7);
-      case Scrub(long stepId, int leaderNode, RecordKey after) ->
-          writer
-              .writeByte(16)
-              .writeLong(stepId)
-              .writeVarInt(leaderNode)
-              .writeNullable(after, RecordKey::encode);
-      case Discard(int node) -> writer.writeByte(17).writeVarInt(node);
-      case StartBranch(long id, boolean mayFollowRollback) ->
-          writer.writeByte(18).writeLong(id).writeBoolean(mayFollowRollback);
-      case StartFeedBranch(long id) -> writer.writeByte(19).writeLong(id);
-    }
-    return writer.toByteArray();
+    return CommandCodec.encode(this, writer).toByteArray();
   }
 
   /** Returns the class of the encoded command. */
   static WorkClass getWorkClass(byte[] bytes) {
     return switch (bytes[0]) {
-      case 1, 2, 10 -> WorkClass.REMOTE_APPLY;
-      case 3, 8, 9 -> WorkClass.CATCH_UP_RECEIVE;
-      case 4 -> WorkClass.WRITE_BACK;
-      case 6 -> WorkClass.CLEANUP;
-      case 16 -> WorkClass.SCRUB;
+      case Advance.VERSION_1_TAG, CommandCodec.STAGE_DELTAS_TAG, CommandCodec.ADVANCE_TAG -> WorkClass.REMOTE_APPLY;
+      case CommandCodec.STAGE_VERSION1_ROWS_TAG, CommandCodec.STAGE_ROWS_TAG, ApplyRows.URGENT_TAG -> WorkClass.CATCH_UP_RECEIVE;
+      case CommandCodec.APPLY_ROWS_TAG -> WorkClass.WRITE_BACK;
+      case CommandCodec.PRUNE_FLOORS_TAG -> WorkClass.CLEANUP;
+      case CommandCodec.SCRUB_TAG -> WorkClass.SCRUB;
       default -> WorkClass.LOG_APPLY;
     };
   }
@@ -134,39 +150,18 @@ public sealed interface Command {
   static List<RecordKey> listReadKeys(byte[] bytes) {
     var reader = new ByteReader(bytes);
     return switch (reader.readByte()) {
-      case 0 -> List.of(RecordKey.decode(reader));
-      case 2 ->
-          DeltaRun.decode(reader).entries().stream()
+      case CommandCodec.WRITE_TAG -> List.of(RecordKey.decode(reader));
+      case CommandCodec.STAGE_DELTAS_TAG ->
+          DeltaRunCodec.decode(reader).entries().stream()
               .map(entry -> StreamEntry.readKey(new ByteReader(entry)))
               .toList();
-      case 6 -> ((PruneFloors) fromBytes(bytes)).keys();
-      case 8 -> Row.decodeKeys(RowChunk.decode(reader).rows());
+      case CommandCodec.PRUNE_FLOORS_TAG -> ((PruneFloors) fromBytes(bytes)).keys();
+      case CommandCodec.STAGE_ROWS_TAG -> Row.decodeKeys(RowChunk.decode(reader).rows());
       default -> List.of();
     };
   }
 
   static Command fromBytes(byte[] bytes) {
-    var reader = new ByteReader(bytes);
-    return switch (reader.readByte()) {
-      case 0 -> new Write(WriteCommand.decode(reader), reader.readSignedVarLong());
-      case 1 -> new Advance(Epoch.decode(reader), true);
-      case 2 -> new StageDeltas(DeltaRun.decode(reader));
-      case 3 -> new StageVersion1Rows(RowChunk.decode(reader));
-      case 4 -> new ApplyRows(reader.readVarInt(), false);
-      case 5 -> new PruneBacklog(VersionVector.decode(reader), VersionVector.decode(reader));
-      case 6 ->
-          new PruneFloors(
-              reader.readInt(), VersionVector.decode(reader), reader.readList(RecordKey::decode));
-      case 7 -> new RotateIdempotency();
-      case 8 -> new StageRows(RowChunk.decode(reader));
-      case 9 -> new ApplyRows(reader.readVarInt(), true);
-      case 10 -> new Advance(Epoch.decode(reader), false);
-      case 16 ->
-          new Scrub(reader.readLong(), reader.readVarInt(), reader.readNullable(RecordKey::decode));
-      case 17 -> new Discard(reader.readVarInt());
-      case 18 -> new StartBranch(reader.readLong(), reader.readBoolean());
-      case 19 -> new StartFeedBranch(reader.readLong());
-      default -> throw new MalformedDataException("partition command has an unknown tag");
-    };
+    return CommandCodec.decode(new ByteReader(bytes));
   }
 }

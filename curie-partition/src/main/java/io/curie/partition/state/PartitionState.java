@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import io.curie.control.api.EpochCodec;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.FullSyncStatus;
@@ -108,7 +109,7 @@ public final class PartitionState implements PartitionView {
     if (saved != null) {
       lastWriteEpoch = saved.readVarLong();
       restartSequence = saved.readVarLong();
-      Epoch savedEpoch = saved.readNullable(Epoch::decode);
+      Epoch savedEpoch = saved.readNullable(EpochCodec::decode);
       if (savedEpoch != null) {
         setEpoch(savedEpoch);
       }
@@ -128,7 +129,7 @@ public final class PartitionState implements PartitionView {
     rows.save(writer);
     idempotency.save(writer);
     writer.writeVarLong(lastWriteEpoch).writeVarLong(restartSequence);
-    writer.writeNullable(epoch, Epoch::encode);
+    writer.writeNullable(epoch, EpochCodec::encode);
     feed.save(writer);
     writer.writeVarLong(restartEpoch);
     store.put(StoreTable.METADATA, getMetadataKey(partition), writer.toByteArray());

@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import io.curie.protocol.Encoded;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
@@ -12,21 +13,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param context the client's context, already authenticated
  */
+@Encoded
 public record WriteCommand(
-    RecordKey key, Mutation mutation, @Nullable ReadContext context, WriteId id) {
-
-  public void encode(ByteWriter writer) {
-    key.encode(writer);
-    mutation.encode(writer);
-    writer.writeNullable(context, ReadContext::encode);
-    id.encode(writer);
-  }
-
-  public static WriteCommand decode(ByteReader reader) {
-    return new WriteCommand(
-        RecordKey.decode(reader),
-        Mutation.decode(reader),
-        reader.readNullable(ReadContext::decode),
-        WriteId.decode(reader));
-  }
-}
+    RecordKey key, Mutation mutation, @Nullable ReadContext context, WriteId id) {}

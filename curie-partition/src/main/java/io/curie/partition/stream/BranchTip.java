@@ -1,5 +1,7 @@
 package io.curie.partition.stream;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 
@@ -8,14 +10,9 @@ import io.curie.protocol.ByteWriter;
  *
  * @param branchId the id of the leadership that wrote it, or {@link #UNKNOWN_BRANCH}
  */
-public record BranchTip(int actor, long sequence, long branchId) {
+@Encoded
+public record BranchTip(@Fixed int actor, long sequence, @Fixed long branchId) {
   public static final long UNKNOWN_BRANCH = 0;
 
-  void encode(ByteWriter writer) {
-    writer.writeInt(actor).writeVarLong(sequence).writeLong(branchId);
-  }
 
-  static BranchTip decode(ByteReader reader) {
-    return new BranchTip(reader.readInt(), reader.readVarLong(), reader.readLong());
-  }
 }

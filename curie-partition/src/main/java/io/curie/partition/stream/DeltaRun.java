@@ -1,11 +1,14 @@
 package io.curie.partition.stream;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.List;
 
 /** Encoded {@link StreamEntry} values of one actor with consecutive sequence numbers. */
-public record DeltaRun(int actor, long firstSequence, List<byte[]> entries) {
+@Encoded
+public record DeltaRun(@Fixed int actor, long firstSequence, List<byte[]> entries) {
   /** Returns the last sequence number, which precedes the first if the run is empty. */
   long getLastSequence() {
     return firstSequence + entries.size() - 1;
@@ -19,13 +22,5 @@ public record DeltaRun(int actor, long firstSequence, List<byte[]> entries) {
     return byteCount;
   }
 
-  public void encode(ByteWriter writer) {
-    writer.writeInt(actor).writeVarLong(firstSequence);
-    writer.writeList(entries, (entry, output) -> output.writeBytes(entry));
-  }
 
-  public static DeltaRun decode(ByteReader reader) {
-    return new DeltaRun(
-        reader.readInt(), reader.readVarLong(), reader.readList(ByteReader::readBytes));
-  }
 }

@@ -1,5 +1,8 @@
 package io.curie.partition.stream;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -9,35 +12,8 @@ import io.curie.runtime.PartitionMessage;
 import java.util.List;
 
 /** The messages of the stream. */
+@Encoded
 public sealed interface StreamMessage extends PartitionMessage {
-  static StreamMessage decode(ByteReader reader) {
-    return switch (reader.readByte()) {
-      case Status.TAG ->
-          new Status(
-              reader.readVarInt(),
-              Address.decode(reader),
-              reader.readVarInt(),
-              reader.readInt(),
-              reader.readBoolean(),
-              reader.readBoolean(),
-              VersionVector.decode(reader),
-              VersionVector.decode(reader),
-              VersionVector.decode(reader),
-              VersionVector.decode(reader),
-              VersionVector.decode(reader),
-              reader.readList(BranchTip::decode));
-      case Batch.TAG ->
-          new Batch(
-              reader.readVarInt(),
-              reader.readVarLong(),
-              DeltaRun.decode(reader),
-              reader.readVarLong(),
-              reader.readVarLong());
-      case Unavailable.TAG ->
-          new Unavailable(reader.readVarInt(), reader.readInt(), reader.readVarLong());
-      default -> throw new MalformedDataException("stream message has an unknown tag");
-    };
-  }
 
   /**
    * A leader's heartbeat, acknowledgment and subscription. A node that does not lead the partition
@@ -49,11 +25,12 @@ public sealed interface StreamMessage extends PartitionMessage {
    * @param subscriptions for each actor whose deltas the destination shall send, a generation. A
    *     new generation restarts the stream after {@code receivedSequences}.
    */
+  @Tag(0)
   record Status(
       int partition,
       Address sender,
       int hopCount,
-      int actor,
+      @Fixed int actor,
       boolean isInboundLinkUp,
       boolean isRestartAcknowledged,
       VersionVector appliedSequences,
@@ -63,7 +40,6 @@ public sealed interface StreamMessage extends PartitionMessage {
       VersionVector admittedEpochs,
       List<BranchTip> tips)
       implements StreamMessage {
-    private static final int TAG = 0;
 
     /** Returns the copy that a node which is not the leader passes on. */
     public Status forward() {
@@ -82,45 +58,17 @@ public sealed interface StreamMessage extends PartitionMessage {
           tips);
     }
 
-    @Override
-    public void encode(ByteWriter writer) {
-      sender.encode(writer.writeByte(TAG).writeVarInt(partition));
-      writer
-          .writeVarInt(hopCount)
-          .writeInt(actor)
-          .writeBoolean(isInboundLinkUp)
-          .writeBoolean(isRestartAcknowledged);
-      appliedSequences.encode(writer);
-      receivedSequences.encode(writer);
-      sealedEpochs.encode(writer);
-      subscriptions.encode(writer);
-      admittedEpochs.encode(writer);
-      writer.writeList(tips, BranchTip::encode);
-    }
   }
 
   /**
    * The next deltas of a subscription, possibly none, and a seal: no delta of the actor after
    * {@code sealedSequence} belongs to an epoch up to {@code sealedEpoch}.
    */
+  @Tag(1)
   record Batch(int partition, long generation, DeltaRun run, long sealedEpoch, long sealedSequence)
-      implements StreamMessage {
-    private static final int TAG = 1;
-
-    @Override
-    public void encode(ByteWriter writer) {
-      run.encode(writer.writeByte(TAG).writeVarInt(partition).writeVarLong(generation));
-      writer.writeVarLong(sealedEpoch).writeVarLong(sealedSequence);
-    }
-  }
+      implements StreamMessage {}
 
   /** Says that the sender has applied the delta at {@code sequence} but no longer holds it. */
-  record Unavailable(int partition, int actor, long sequence) implements StreamMessage {
-    private static final int TAG = 2;
-
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeByte(TAG).writeVarInt(partition).writeInt(actor).writeVarLong(sequence);
-    }
-  }
+  @Tag(2)
+  record Unavailable(int partition, @Fixed int actor, long sequence) implements StreamMessage {}
 }

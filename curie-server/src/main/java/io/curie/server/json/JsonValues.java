@@ -202,7 +202,7 @@ public final class JsonValues {
         }
         json.writeEndObject();
       }
-      default -> throw new MalformedDataException("value has the unknown tag=" + tag);
+      default -> throw MalformedDataException.unknownTag("value", tag);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.curie.server.peer;
 
+import io.curie.runtime.AddressCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
@@ -81,8 +82,8 @@ final class Handshake {
 
   byte[] createHello(Hello hello) {
     var writer = new ByteWriter().writeInt(MAGIC).writeVarInt(MIN_VERSION).writeVarInt(MAX_VERSION);
-    hello.source().encode(writer);
-    hello.destination().encode(writer);
+    AddressCodec.encode(hello.source(), writer);
+    AddressCodec.encode(hello.destination(), writer);
     writer.writeBoolean(hello.isBulk()).writeString(hello.endpoint());
     writer.writeLong(hello.processId()).writeString(constants);
     return writer.writeRaw(generateNonce()).toByteArray();
@@ -102,8 +103,8 @@ final class Handshake {
     }
     var hello =
         new Hello(
-            Address.decode(reader),
-            Address.decode(reader),
+            AddressCodec.decode(reader),
+            AddressCodec.decode(reader),
             reader.readBoolean(),
             reader.readString(),
             reader.readLong());

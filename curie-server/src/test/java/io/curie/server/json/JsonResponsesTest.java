@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.curie.protocol.FieldPathCodec;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
@@ -51,7 +52,7 @@ final class JsonResponsesTest {
   void writesRecordsWithConflicts() throws IOException {
     var body = new ByteWriter();
     parse("{\"status\": \"closed\"}").encode(body);
-    FieldPath.of("status").encode(body.writeBoolean(true));
+    FieldPathCodec.encode(FieldPath.of("status"), body.writeBoolean(true));
     Value.of("closed").encode(body.writeBoolean(true).writeString("site3").writeVarLong(1000));
     body.writeBoolean(false).writeBoolean(false).writeBoolean(true).writeString("1f");
     var record = new RecordData("case-17", body.toByteArray(), new byte[] {1}, new byte[] {2});

@@ -39,8 +39,7 @@ final class PeerTransportTest {
   private static final Address RECEIVER = new Address(1, 0, 1);
 
   private record TestMessage(byte[] content, boolean isBulk) implements Message {
-    @Override
-    public void encode(ByteWriter writer) {
+    void encode(ByteWriter writer) {
       writer.writeBytes(content).writeBoolean(isBulk);
     }
   }
@@ -62,7 +61,7 @@ final class PeerTransportTest {
       resources.add(this);
       var codec =
           new PeerTransport.Codec(
-              Message::encode, reader -> new TestMessage(reader.readBytes(), reader.readBoolean()));
+              (message, writer) -> ((TestMessage) message).encode(writer), reader -> new TestMessage(reader.readBytes(), reader.readBoolean()));
       transport =
           new PeerTransport(
               config.cluster(),

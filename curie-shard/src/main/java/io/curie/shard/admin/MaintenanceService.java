@@ -1,5 +1,6 @@
 package io.curie.shard.admin;
 
+import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.CrdtRecord;
@@ -68,7 +69,7 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
         partition,
         ReplicaReply.BackedUp.class,
         request,
-        reply -> respond(Map.of("page", AdminArguments.encode(reply.page()::encode)), callback),
+        reply -> respond(Map.of("page", AdminArguments.encode(writer -> BackupPageCodec.encode(reply.page(), writer))), callback),
         callback);
   }
 

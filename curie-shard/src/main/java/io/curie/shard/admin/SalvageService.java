@@ -1,5 +1,6 @@
 package io.curie.shard.admin;
 
+import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.RecordKey;
@@ -62,7 +63,7 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
                 callback.accept(
                     reply instanceof ReplicaReply.BackedUp(BackupPage page)
                         ? new Response.Admin(
-                            Value.from(Map.of("page", AdminArguments.encode(page::encode))))
+                            Value.from(Map.of("page", AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer)))))
                         : new Response.Failure(
                             ErrorCode.NO_QUORUM,
                             "node %d has no stopped replica of partition %d"

@@ -10,7 +10,6 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Response.Change;
 import io.curie.shard.replica.ChangeExecutor;
 import io.curie.shard.replica.Tokens;
-import io.curie.shard.rpc.CallCodecs;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -91,8 +90,8 @@ public final class ChangeFeedRead {
     } else if (cursorActor != actor) {
       throw ChangeExecutor.CURSOR_EXPIRED.toException();
     }
-    positions = CallCodecs.readPositions(payload);
-    scanCursor = payload.readNullable(PageCursor::decode);
+    positions = payload.readList(ByteReader::readVarLong);
+    scanCursor = payload.readNullable(PageCursorCodec::decode);
     if (payload.hasRemaining()) {
       digest = OptionalLong.of(payload.readLong());
     }
@@ -173,8 +172,8 @@ public final class ChangeFeedRead {
   /** An empty page means that the feed is drained, so changes of other tables are skipped first. */
   private void respondOrPoll(boolean hasMore) {
     if (!changesByKey.isEmpty() || (!hasMore && siteClient.hasPassed(deadlineNanos))) {
-      ByteWriter payload = CallCodecs.writePositions(positions, new ByteWriter().writeInt(actor));
-      payload.writeNullable(scanCursor, PageCursor::encode).writeLong(digest.orElseThrow());
+      ByteWriter payload = new ByteWriter().writeInt(actor).writeList(positions, (position, output) -> output.writeVarLong(position));
+      payload.writeNullable(scanCursor, PageCursorCodec::encode).writeLong(digest.orElseThrow());
       byte[] cursor = tokens.sign(getScope(), payload);
       callback.accept(new Response.ChangePage(List.copyOf(changesByKey.values()), cursor));
     } else if (hasMore) {

@@ -1,9 +1,9 @@
 package io.curie.shard.query;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.records.IndexHit;
-import io.curie.shard.rpc.CallCodecs;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -15,20 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param current the partitions whose hits are being merged; empty between two such groups
  * @param position the last hit of {@code current} that was passed, or null before the first
  */
+@Encoded
 record PageCursor(BitSet unvisited, BitSet current, @Nullable IndexHit position) {
   static PageCursor createInitial(BitSet partitions) {
     return new PageCursor(partitions, new BitSet(), null);
   }
 
-  void encode(ByteWriter writer) {
-    CallCodecs.writePartitions(unvisited, writer);
-    CallCodecs.writePartitions(current, writer).writeNullable(position, IndexHit::encode);
-  }
 
-  static PageCursor decode(ByteReader reader) {
-    return new PageCursor(
-        CallCodecs.readPartitions(reader),
-        CallCodecs.readPartitions(reader),
-        reader.readNullable(IndexHit::decode));
-  }
 }

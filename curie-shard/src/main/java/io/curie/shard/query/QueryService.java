@@ -1,5 +1,6 @@
 package io.curie.shard.query;
 
+import io.curie.shard.rpc.PageSourceCodec;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermGroups;
@@ -207,7 +208,7 @@ public final class QueryService {
   private PageCursor openCursor(PageSource source, byte @Nullable [] token, BitSet partitions) {
     return token == null
         ? PageCursor.createInitial(partitions)
-        : PageCursor.decode(
+        : PageCursorCodec.decode(
             tokens.verify(
                 getScope(source), token, "cursor is malformed or belongs to another query"));
   }
@@ -217,13 +218,13 @@ public final class QueryService {
       return null;
     }
     var payload = new ByteWriter(128);
-    cursor.encode(payload);
+    PageCursorCodec.encode(cursor, payload);
     return tokens.sign(getScope(source), payload);
   }
 
   private static byte[] getScope(PageSource source) {
     var scope = new ByteWriter(128);
-    source.encode(scope);
+    PageSourceCodec.encode(source, scope);
     return scope.toByteArray();
   }
 

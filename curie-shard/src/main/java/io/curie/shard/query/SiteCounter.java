@@ -1,5 +1,6 @@
 package io.curie.shard.query;
 
+import io.curie.shard.rpc.CountQueryCodec;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.curie.control.api.EpochService;
@@ -201,7 +202,7 @@ public final class SiteCounter {
 
   private static HashCode computeKey(CountQuery query) {
     var writer = new ByteWriter(128);
-    query.encode(writer);
+    CountQueryCodec.encode(query, writer);
     return Hashing.sha256().hashBytes(writer.array(), 0, writer.size());
   }
 

@@ -1,5 +1,6 @@
 package io.curie.shard.rpc;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Grouping;
@@ -8,15 +9,5 @@ import io.curie.records.IndexDefinition;
 import java.util.List;
 
 /** What to count. */
-public record CountQuery(IndexDefinition index, Where where, List<Grouping> groupings) {
-  public void encode(ByteWriter writer) {
-    index.encode(writer);
-    where.encode(writer);
-    writer.writeList(groupings, Grouping::encode);
-  }
-
-  static CountQuery decode(ByteReader reader) {
-    return new CountQuery(
-        IndexDefinition.decode(reader), Where.decode(reader), reader.readList(Grouping::decode));
-  }
-}
+@Encoded
+public record CountQuery(IndexDefinition index, Where where, List<Grouping> groupings) {}

@@ -1,5 +1,7 @@
 package io.curie.shard.rpc;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
@@ -14,7 +16,8 @@ import java.util.List;
  * @param position for a present record, the sum of its frontier, which rises with each change. An
  *     absent one has no frontier, so this is the partition's change position instead.
  */
-public record RecordStamp(long digest, long position) {
+@Encoded
+public record RecordStamp(@Fixed long digest, long position) {
   private static final int MAX_CHECKED_CHANGE_COUNT = 256;
 
   public static RecordStamp of(Partition partition, CrdtRecord record) {
@@ -38,11 +41,5 @@ public record RecordStamp(long digest, long position) {
         && !changedKeys.contains(key);
   }
 
-  void encode(ByteWriter writer) {
-    writer.writeLong(digest).writeVarLong(position);
-  }
 
-  static RecordStamp decode(ByteReader reader) {
-    return new RecordStamp(reader.readLong(), reader.readVarLong());
-  }
 }

@@ -1,5 +1,6 @@
 package io.curie.shard.rpc;
 
+import io.curie.protocol.Encoded.Tag;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.scrub.TableDigest;
 import io.curie.protocol.ByteReader;
@@ -8,6 +9,7 @@ import io.curie.records.IndexDefinition;
 import java.util.List;
 
 /** What one shard found when it checked its replicas. */
+@Tag(15)
 public record VerificationReport(
     List<ReplicaDigest> digests,
     List<IndexMismatch> mismatches,
@@ -15,48 +17,10 @@ public record VerificationReport(
     implements ReplicaReply {
   /** A replica's record hashes. Replicas at one change position must agree on them. */
   public record ReplicaDigest(
-      int partition, long changePosition, List<TableDigest> tables, long tombstoneCount) {
-    void encode(ByteWriter writer) {
-      writer
-          .writeVarInt(partition)
-          .writeVarLong(changePosition)
-          .writeList(tables, TableDigest::encode)
-          .writeVarLong(tombstoneCount);
-    }
-
-    static ReplicaDigest decode(ByteReader reader) {
-      return new ReplicaDigest(
-          reader.readVarInt(),
-          reader.readVarLong(),
-          reader.readList(TableDigest::decode),
-          reader.readVarLong());
-    }
-  }
+      int partition, long changePosition, List<TableDigest> tables, long tombstoneCount) {}
 
   /** An index that differs from a full scan; {@code keys} is empty if only its counts do. */
-  public record IndexMismatch(IndexDefinition index, List<RecordKey> keys) {
-    void encode(ByteWriter writer) {
-      index.encode(writer);
-      writer.writeList(keys, RecordKey::encode);
-    }
+  public record IndexMismatch(IndexDefinition index, List<RecordKey> keys) {}
 
-    static IndexMismatch decode(ByteReader reader) {
-      return new IndexMismatch(IndexDefinition.decode(reader), reader.readList(RecordKey::decode));
-    }
-  }
 
-  @Override
-  public void encode(ByteWriter writer) {
-    writer.writeByte(15).writeList(digests, ReplicaDigest::encode);
-    writer
-        .writeList(mismatches, IndexMismatch::encode)
-        .writeList(buildingIndexes, IndexDefinition::encode);
-  }
-
-  static VerificationReport decode(ByteReader reader) {
-    return new VerificationReport(
-        reader.readList(ReplicaDigest::decode),
-        reader.readList(IndexMismatch::decode),
-        reader.readList(IndexDefinition::decode));
-  }
 }

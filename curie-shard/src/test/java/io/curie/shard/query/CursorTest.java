@@ -21,14 +21,14 @@ final class CursorTest {
 
   @Test
   void damagedPayloadFailsOnlyWithDeclaredExceptions() {
-    DecoderFuzzer.fuzz(cursor::encode, PageCursor::decode);
+    DecoderFuzzer.fuzz(writer -> PageCursorCodec.encode(cursor, writer), PageCursorCodec::decode);
   }
 
   @Test
   void onlyTheUnchangedTokenIsAccepted() {
     var tokens = new Tokens(new byte[32]);
     var payload = new ByteWriter();
-    cursor.encode(payload);
+    PageCursorCodec.encode(cursor, payload);
     byte[] token = tokens.sign(SCOPE, payload);
 
     DecoderFuzzer.fuzz(
