@@ -4,20 +4,28 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
 import io.curie.storage.Store;
+import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the rows of {@link StoreTable#RECORDS} through the cache. */
 record RecordRows(Store store, RecordCache cache, Generations generations) {
-  /** Returns the visible version of the record. */
-  CrdtRecord get(int partition, RecordKey key) {
-    if (generations.get(partition).isWritingBack()) {
+  /**
+   * Returns the visible version of the record. With {@code cachesPrepared}, one read of the row
+   * also serves the prepared version.
+   */
+  CrdtRecord get(int partition, RecordKey key, boolean cachesPrepared) {
+    Generation generation = generations.get(partition);
+    if (generation.phase() == Generation.Phase.PUBLISHED) {
       cache.removeIfPrepared(key);
     }
     CrdtRecord record = cache.get(key);
     if (record == null) {
-      DeltaChain chain =
-          decode(partition, store.get(StoreTable.RECORDS, RecordKeys.encode(partition, key)));
+      byte[] row = store.get(StoreTable.RECORDS, RecordKeys.encode(partition, key));
+      DeltaChain chain = decode(partition, row);
+      if (cachesPrepared && chain.hasHiddenChange() && !generation.isWritingBack()) {
+        cache.putPrepared(key, DeltaChain.decodePrepared(row).record());
+      }
       record = chain.record();
       cache.add(key, chain);
     }
@@ -48,17 +56,20 @@ record RecordRows(Store store, RecordCache cache, Generations generations) {
     return isAppended;
   }
 
-  /** Replaces the row of {@code before}, which is absent if that is empty. */
+  /** Replaces the row of {@code before}. */
   void replace(byte[] storeKey, RecordKey key, CrdtRecord before, CrdtRecord after) {
+    // A record that a publication has deleted keeps its row until the write-back.
+    boolean isAbsent =
+        before.isEmpty() && !generations.get(StoreKeys.readPartition(storeKey, 0)).isWritingBack();
     if (RecordCache.isKeptAsObject(before, after)) {
       store.putDeferred(
           StoreTable.RECORDS,
           storeKey,
           () -> DeltaChain.encodeRow(after),
           after.getSizeBytes(),
-          before.isEmpty());
+          isAbsent);
     } else if (!after.isEmpty()) {
-      store.put(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(after), before.isEmpty());
+      store.put(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(after), isAbsent);
     } else if (!before.isEmpty()) {
       store.delete(StoreTable.RECORDS, storeKey);
     }

@@ -93,7 +93,12 @@ public final class RecordStore {
 
   /** Returns the record, or {@link CrdtRecord#EMPTY}. */
   public CrdtRecord get(int partition, RecordKey key) {
-    return rows.get(partition, key);
+    return rows.get(partition, key, /* cachesPrepared= */ false);
+  }
+
+  /** Like {@link #get}, for a record that the caller is about to change. */
+  public CrdtRecord getForUpdate(int partition, RecordKey key) {
+    return rows.get(partition, key, /* cachesPrepared= */ true);
   }
 
   /**
@@ -111,7 +116,7 @@ public final class RecordStore {
     }
 
     byte[] storeKey = RecordKeys.encode(partition, key);
-    writeBack.writeKey(partition, storeKey);
+    writeBack.prepareChange(partition, storeKey, before, after);
     if (!rows.tryAppend(storeKey, key, before, after, delta, false)) {
       rows.replace(storeKey, key, before, after);
     }
@@ -135,7 +140,7 @@ public final class RecordStore {
    */
   public void put(int partition, RecordKey key, CrdtRecord before, CrdtRecord after) {
     byte[] storeKey = RecordKeys.encode(partition, key);
-    writeBack.writeKey(partition, storeKey);
+    writeBack.prepareChange(partition, storeKey, before, after);
     rows.replace(storeKey, key, before, after);
     derived.update(storeKey, before, after);
   }

@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.records.Generation.Phase;
 import io.curie.storage.KeyRange;
@@ -11,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Reduces published or discarded {@link PreparedRecords} to their visible version: in key order,
- * and for a single key before a change to it. No reader can tell how far it has come.
+ * Reduces published or discarded {@link PreparedRecords} to their visible version, in key order. No
+ * reader can tell how far it has come.
  */
 public final class WriteBack {
   /** A store key and a few postings. */
@@ -68,14 +69,25 @@ public final class WriteBack {
         () -> store.prefetch(StoreTable.RECORDS, listRewrittenKeys(partition, keyCount), onLoaded));
   }
 
-  /** Must precede each change to a record, which could not know the tags of its postings. */
-  void writeKey(int partition, byte[] storeKey) {
+  /**
+   * Must precede each change to a record. One that changes a posting or list entry could not know
+   * its tag, so the record's tags are removed first. Any other leaves all work to the background.
+   */
+  void prepareChange(int partition, byte[] storeKey, CrdtRecord before, CrdtRecord after) {
     Generation generation = generations.get(partition);
-    if (generation.isWritingBack() && StoreKeys.isBelow(generation.writeBackPosition(), storeKey)) {
-      byte[] entry = store.get(StoreTable.STAGING, storeKey);
-      if (entry != null) {
-        writeRecord(partition, new PendingRecord(storeKey, WriteBackEntry.fromBytes(entry)));
-        store.delete(StoreTable.STAGING, storeKey);
+    if (!generation.isWritingBack()
+        || !StoreKeys.isBelow(generation.writeBackPosition(), storeKey)
+        || !derived.mayDiffer(storeKey, RecordVersions.of(before), RecordVersions.of(after))) {
+      return;
+    }
+    byte[] row = store.get(StoreTable.STAGING, storeKey);
+    if (row != null) {
+      WriteBackEntry entry = WriteBackEntry.fromBytes(row);
+      WriteBackEntry remaining = WriteBackEntry.withoutTags(entry.needsRewrite());
+      if (!entry.equals(remaining)) {
+        derived.removeTags(storeKey, entry, isPublished(partition));
+        // The key stays, because replicas may have different indexes and must take equal steps.
+        store.put(StoreTable.STAGING, storeKey, remaining.toBytes());
       }
     }
   }

@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scenarios under load, on slow machines that a few thousand requests a second saturate. */
 final class OverloadTest {
@@ -45,20 +47,13 @@ final class OverloadTest {
   private long maxLatencyNanos;
   private boolean isLoadRunning;
 
-  @Test
-  void healOfAQuarterOfTheKeysFailsNoRequestAndLosesNoLeadership() {
+  @ParameterizedTest
+  @ValueSource(ints = {KEY_COUNT / 2, KEY_COUNT})
+  void healAt60PercentLoadFailsNoRequestAndLosesNoLeadership(int keyCount) {
+    changedKeyCount = keyCount;
     runHealAt60PercentLoad();
 
     verifyUndisturbed(CatchUpMessage.RowChunk.class);
-  }
-
-  /** The target is no failed request; journal/open-problems.md lists the miss. */
-  @Test
-  void healOfHalfTheKeysFailsRequestsOnlyAsOverloadedAndLosesNoLeadership() {
-    changedKeyCount = KEY_COUNT / 2;
-    runHealAt60PercentLoad();
-
-    verifyUndisturbed(CatchUpMessage.RowChunk.class, ErrorCode.OVERLOADED);
   }
 
   private void runHealAt60PercentLoad() {
@@ -143,10 +138,10 @@ final class OverloadTest {
     return runClosedLoop(0, 3 * KEY_COUNT, _ -> createMixedRequest());
   }
 
-  private void verifyUndisturbed(Class<?> transferMessageType, ErrorCode... allowedErrors) {
+  private void verifyUndisturbed(Class<?> transferMessageType) {
     stopLoad();
     assertThat(messageTypes).contains(transferMessageType);
-    assertThat(errors).isSubsetOf(allowedErrors);
+    assertThat(errors).isEmpty();
     assertThat(preVoteCount).isZero();
     assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT);
   }

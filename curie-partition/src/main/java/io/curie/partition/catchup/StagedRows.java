@@ -223,7 +223,7 @@ public final class StagedRows implements StagedRowsView {
 
   /** Like {@link #read}, but makes that the stored record. It must precede each change to it. */
   public CrdtRecord readForUpdate(RecordKey key) {
-    CrdtRecord stored = records.get(partition, key);
+    CrdtRecord stored = records.getForUpdate(partition, key);
     Version1Rows rows = isAdmitted ? version1Rows : null;
     CrdtRecord joined = rows == null ? null : rows.join(key, stored);
     if (rows == null || joined == null) {
