@@ -7,17 +7,25 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>curie-support</artifactId>
-  <description>Blocking utilities of the command-line tools and benchmarks</description>
+  <description>The HTTP client and blocking utilities of the command-line tools and benchmarks</description>
 
   <dependencies>
     <dependency>
       <groupId>io.curie</groupId>
-      <artifactId>curie-protocol</artifactId>
+      <artifactId>curie-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package io.curie.cli;
 
+import io.curie.server.ServerCommand;
 import io.curie.cli.backup.BackupDirectory;
 import io.curie.cli.backup.BackupWriter;
 import io.curie.cli.backup.Manifest;
@@ -96,7 +97,7 @@ final class BackupCommand {
           directory.checkFileSizes(directory.readChain(manifest));
         } catch (IOException e) {
           table.addRow(id, "damaged", "-", "-", "-");
-          printRemark(id + " cannot be restored: " + ExitCodes.describeFailure(e));
+          printRemark(id + " cannot be restored: " + ServerCommand.describeFailure(e));
           continue;
         }
         table.addRow(

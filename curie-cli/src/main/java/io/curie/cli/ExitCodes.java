@@ -1,5 +1,6 @@
 package io.curie.cli;
 
+import io.curie.server.ServerCommand;
 import io.curie.cli.api.ApiException;
 import io.curie.protocol.CurieException;
 import io.curie.server.ConfigurationException;
@@ -23,16 +24,8 @@ final class ExitCodes {
   /** Prints one line for an expected failure, and a stack trace for a bug. */
   static int reportFailure(Exception failure, CommandLine command, ParseResult parseResult)
       throws Exception {
-    int exitCode =
-        switch (failure) {
-          case ApiException e -> mapStatus(e.getStatus());
-          case IllegalArgumentException _, CurieException _, ConfigurationException _ ->
-              INVALID_INPUT;
-          case IOException _, UncheckedIOException _ -> FAILURE;
-          default -> throw failure;
-        };
-    command.getErr().println("curie: " + describeFailure(failure));
-    return exitCode;
+    int exitCode = ServerCommand.reportFailure(failure, command);
+    return failure instanceof ApiException e ? mapStatus(e.getStatus()) : exitCode;
   }
 
   private static int mapStatus(int status) {
@@ -45,11 +38,4 @@ final class ExitCodes {
     };
   }
 
-  static String describeFailure(Exception failure) {
-    // The message of such an exception is often only the path.
-    if (failure instanceof FileSystemException e && e.getReason() == null) {
-      return e.getMessage() + ": " + e.getClass().getSimpleName();
-    }
-    return failure.getMessage() == null ? failure.toString() : failure.getMessage();
-  }
 }

@@ -2,6 +2,7 @@ package io.curie.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.curie.server.ServerCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -15,7 +16,7 @@ import picocli.CommandLine.ScopeType;
     name = "curie",
     description = "A key-value store that keeps serving in every site through network splits.",
     mixinStandardHelpOptions = true,
-    versionProvider = Main.VersionProvider.class,
+    versionProvider = ServerCommand.VersionProvider.class,
     sortOptions = false,
     usageHelpWidth = 100,
     scope = ScopeType.INHERIT)
@@ -82,12 +83,5 @@ public final class Main {
       }
     }
     return SUBCOMMANDS;
-  }
-
-  static final class VersionProvider implements CommandLine.IVersionProvider {
-    @Override
-    public String[] getVersion() {
-      return new String[] {"curie " + Main.class.getPackage().getImplementationVersion()};
-    }
   }
 }

@@ -18,22 +18,6 @@ final class RetryPolicy {
   private static final Set<String> READ_ONLY_ADMIN_OPERATIONS =
       Set.of("status", "verify", "credential.list");
 
-  private static final Set<ErrorCode> TRANSIENT_CODES =
-      EnumSet.of(
-          ErrorCode.OVERLOADED,
-          ErrorCode.NO_QUORUM,
-          ErrorCode.SITE_BEHIND,
-          ErrorCode.OUTCOME_UNKNOWN);
-
-  /** Decided in the partition's log after the idempotency check, so they hold for all attempts. */
-  private static final Set<ErrorCode> REPLICATED_REJECTIONS =
-      EnumSet.of(
-          ErrorCode.TYPE_MISMATCH,
-          ErrorCode.PRECONDITION_FAILED,
-          ErrorCode.CONTEXT_REQUIRED,
-          ErrorCode.ERASED,
-          ErrorCode.TOO_LARGE,
-          ErrorCode.IDEMPOTENCY_KEY_REUSED);
 
   private RetryPolicy() {}
 
@@ -114,11 +98,11 @@ final class RetryPolicy {
   /** Returns whether every later attempt has the same outcome as {@code response}. */
   private static boolean isDecided(Response response) {
     return !(response instanceof Response.Failure failure)
-        || REPLICATED_REJECTIONS.contains(failure.code());
+        || failure.code().isReplicatedRejection();
   }
 
   private static boolean isTransient(Response response) {
-    return response instanceof Response.Failure failure && TRANSIENT_CODES.contains(failure.code());
+    return response instanceof Response.Failure failure && failure.code().isTransient();
   }
 
   private static boolean isUnknown(Response response) {

@@ -56,6 +56,20 @@ public enum ErrorCode {
     return this == OUTCOME_UNKNOWN || this == INTERNAL;
   }
 
+  /** Returns whether the same request may succeed later or on another node. */
+  public boolean isTransient() {
+    return this == OVERLOADED || this == NO_QUORUM || this == SITE_BEHIND || this == OUTCOME_UNKNOWN;
+  }
+
+  /** Returns whether the log decides it after the idempotency check, and so for all attempts. */
+  public boolean isReplicatedRejection() {
+    return switch (this) {
+      case TYPE_MISMATCH, PRECONDITION_FAILED, CONTEXT_REQUIRED -> true;
+      case ERASED, TOO_LARGE, IDEMPOTENCY_KEY_REUSED -> true;
+      default -> false;
+    };
+  }
+
   /** Returns the code named {@code wireName}, or {@link #INTERNAL} if this version has none. */
   public static ErrorCode fromWireName(String wireName) {
     return BY_WIRE_NAME.getOrDefault(wireName, INTERNAL);

@@ -1,12 +1,16 @@
 package io.curie.bench.check;
 
+import io.netty.handler.codec.http.FullHttpRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.ExecutionException;
+import java.util.Map;
+import io.curie.support.HttpClient;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.curie.bench.driver.Endpoints;
 import io.curie.client.TrustedCertificates;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -32,14 +36,7 @@ final class HttpTransport implements Transport, AutoCloseable {
   HttpTransport(Endpoints endpoints, String tablePrefix) throws IOException {
     this.endpoints = endpoints;
     this.tablePrefix = tablePrefix;
-    HttpClient.Builder builder =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(CONNECT_TIMEOUT);
-    if (endpoints.caCertificate() != null) {
-      builder.sslContext(TrustedCertificates.read(endpoints.caCertificate()).createSslContext());
-    }
-    client = builder.build();
+    client = HttpClient.create(endpoints.caCertificate(), CONNECT_TIMEOUT);
   }
 
   void setEndpoints(Endpoints endpoints) {
@@ -63,25 +60,24 @@ final class HttpTransport implements Transport, AutoCloseable {
         "/v1/tables/"
             + call.table().getName(tablePrefix)
             + call.kind().pathFormat.formatted(call.target());
-    HttpRequest.Builder request =
+    FullHttpRequest request =
         method.equals("GET") || method.equals("DELETE")
-            ? buildRequest(method, url + path + formatQuery(call.body()), "")
+            ? buildRequest(method, path + formatQuery(call.body()), "")
             : buildRequest(
-                method, url + path, call.kind() == Call.Kind.ERASE ? "" : call.body().toString());
+                method, path, call.kind() == Call.Kind.ERASE ? "" : call.body().toString());
     if (idempotencyKey != null) {
-      request.header("Idempotency-Key", idempotencyKey);
+      request.headers().set("Idempotency-Key", idempotencyKey);
     }
     if (call.after() != null) {
-      request.header("Curie-After", call.after());
+      request.headers().set("Curie-After", call.after());
     }
-    return exchange(request);
+    return exchange(url, request, REQUEST_TIMEOUT);
   }
 
   /** Returns whether every node of {@code site} reports the site as healthy. */
   boolean isHealthy(int site) throws InterruptedException {
     for (String url : listUrls(site)) {
-      if (!exchange(buildRequest("GET", url + "/v1/status", ""))
-          .getText("/state")
+      if (!readState(url)
           .equals("healthy")) {
         return false;
       }
@@ -92,26 +88,29 @@ final class HttpTransport implements Transport, AutoCloseable {
   /** Returns whether each partition keeps a healthy majority without {@code nodeId}. */
   boolean isOkToStop(int site, int nodeId) throws InterruptedException {
     String body = Json.createObject().put("id", nodeId).toString();
-    return exchange(buildRequest("POST", selectUrl(site) + "/v1/admin/node.ok_to_stop", body))
+    return exchange(selectUrl(site), buildRequest("POST", "/v1/admin/node.ok_to_stop", body), REQUEST_TIMEOUT)
         .getText("/ok")
         .equals("true");
   }
 
   /** Returns the state in the status of {@code site}. */
   String readState(int site) throws InterruptedException {
-    return exchange(buildRequest("GET", selectUrl(site) + "/v1/status", "")).getText("/state");
+    return readState(selectUrl(site));
+  }
+
+  private String readState(String url) throws InterruptedException {
+    return exchange(url, buildRequest("GET", "/v1/status", ""), REQUEST_TIMEOUT).getText("/state");
   }
 
   /** Compares the replicas within {@code site}. */
   Reply verifyReplicas(int site) throws InterruptedException {
     return exchange(
-        buildRequest("POST", selectUrl(site) + "/v1/admin/verify", "{}")
-            .timeout(ADMINISTRATION_TIMEOUT));
+        selectUrl(site), buildRequest("POST", "/v1/admin/verify", "{}"), ADMINISTRATION_TIMEOUT);
   }
 
   @Override
   public void close() {
-    client.shutdownNow();
+    client.close();
   }
 
   private String selectUrl(int site) {
@@ -119,21 +118,17 @@ final class HttpTransport implements Transport, AutoCloseable {
     return urls.get(ThreadLocalRandom.current().nextInt(urls.size()));
   }
 
-  private HttpRequest.Builder buildRequest(String method, String url, String body) {
-    return HttpRequest.newBuilder(URI.create(url))
-        .method(method, HttpRequest.BodyPublishers.ofString(body))
-        .header("Authorization", "Bearer " + endpoints.token())
-        .timeout(REQUEST_TIMEOUT);
+  private FullHttpRequest buildRequest(String method, String target, String body) {
+    return HttpClient.createRequest(method, target, Map.of("Authorization", "Bearer " + endpoints.token()), body);
   }
 
-  private Reply exchange(HttpRequest.Builder request) throws InterruptedException {
+  private Reply exchange(String url, FullHttpRequest request, Duration timeout) throws InterruptedException {
     try {
-      return Reply.ofBody(
-          Json.parse(client.send(request.build(), HttpResponse.BodyHandlers.ofString()).body()));
-    } catch (ConnectException | HttpConnectTimeoutException e) {
-      return Reply.ofError(Reply.UNREACHABLE, e.toString());
-    } catch (IOException e) {
-      return Reply.ofError(Reply.NO_RESPONSE, e.toString());
+      byte[] body = client.sendAsync(url, request, timeout).get().body();
+      return Reply.ofBody(Json.parse(new String(body, StandardCharsets.UTF_8)));
+    } catch (ExecutionException e) {
+      String code = e.getCause() instanceof ConnectException ? Reply.UNREACHABLE : Reply.NO_RESPONSE;
+      return Reply.ofError(code, String.valueOf(e.getCause()));
     }
   }
 

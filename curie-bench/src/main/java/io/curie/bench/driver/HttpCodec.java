@@ -2,6 +2,8 @@ package io.curie.bench.driver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.curie.support.HttpClient;
+import java.nio.ByteBuffer;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
@@ -86,8 +88,8 @@ final class HttpCodec {
     };
   }
 
-  static Response decodeResponse(Request request, FullHttpResponse message) {
-    Value body = JsonValues.parse(message.content().nioBuffer());
+  static Response decodeResponse(Request request, HttpClient.Reply reply) {
+    Value body = JsonValues.parse(ByteBuffer.wrap(reply.body()));
     if (body.asMap().get("error") instanceof Value.ObjectValue error) {
       return new Response.Failure(
           ErrorCode.fromWireName(getMember(error, "code").asString()),

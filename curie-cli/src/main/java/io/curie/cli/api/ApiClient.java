@@ -1,5 +1,12 @@
 package io.curie.cli.api;
 
+import java.util.Objects;
+import io.curie.protocol.ErrorCode;
+import java.util.HashMap;
+import java.util.Map;
+import io.netty.channel.ConnectTimeoutException;
+import java.net.SocketTimeoutException;
+import io.curie.support.HttpClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.protocol.Limits;
 import io.curie.support.Parallel;
@@ -8,7 +15,6 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -54,7 +60,7 @@ public final class ApiClient {
         throw new IllegalArgumentException("url must be http[s]://HOST:PORT, but is " + url);
       }
     }
-    this.httpClient = HttpClients.getClient(caCertificate);
+    this.httpClient = HttpClient.getShared(caCertificate);
     this.urls = urls.stream().map(url -> url.replaceFirst("/$", "")).toList();
     this.token = token;
     this.timeout = timeout;
@@ -78,7 +84,7 @@ public final class ApiClient {
         return sendOnce(url, request, attemptTimeout.plus(request.serverWait()));
       } catch (ApiException e) {
         if (!e.isTransient()) {
-          throw mayHaveApplied && !isStoredOutcome(e) ? describeUnknownOutcome(request, e) : e;
+          throw mayHaveApplied && !e.isReplicatedRejection() ? describeUnknownOutcome(request, e) : e;
         }
         failure = e;
         refusedCount = 0;
@@ -94,12 +100,12 @@ public final class ApiClient {
       } catch (InterruptedIOException e) {
         throw new IOException(url + ": " + e.getMessage(), e);
       } catch (IOException e) {
-        boolean isRefused = e instanceof ConnectException;
+        boolean isRefused = e instanceof ConnectException && !(e instanceof ConnectTimeoutException);
         String reason = isRefused ? "cannot connect" : e.getMessage();
         failure = new ApiException(ApiException.UNREACHABLE, "unreachable", url + ": " + reason);
         refusedCount = isRefused ? refusedCount + 1 : 0;
-        mayHaveApplied |= !isRefused && !(e instanceof HttpConnectTimeoutException);
-        if (e instanceof HttpTimeoutException) {
+        mayHaveApplied |= !(e instanceof ConnectException);
+        if (e instanceof SocketTimeoutException) {
           attemptTimeout = attemptTimeout.multipliedBy(2);
         }
       }
@@ -176,9 +182,9 @@ public final class ApiClient {
   }
 
   private boolean isSuccessful(String path) throws IOException {
-    var request = HttpRequest.newBuilder(URI.create(urls.getFirst() + path));
+    var request = HttpClient.createRequest("GET", path, Map.of(), "");
     try {
-      return HttpClients.send(httpClient, request.timeout(FIRST_ATTEMPT_TIMEOUT).build()).status()
+      return httpClient.send(urls.getFirst(), request, FIRST_ATTEMPT_TIMEOUT).status()
           == 200;
     } catch (InterruptedIOException e) {
       throw e;
@@ -189,17 +195,12 @@ public final class ApiClient {
 
   private JsonNode sendOnce(String url, ApiRequest request, Duration attemptTimeout)
       throws IOException {
-    JsonNode body = request.body();
-    HttpRequest.Builder builder =
-        HttpRequest.newBuilder(URI.create(url + request.target()))
-            .timeout(attemptTimeout)
-            .header("Authorization", "Bearer " + token)
-            .header("Content-Type", "application/json")
-            .method(
-                request.method(),
-                body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(body.toString()));
-    request.headers().forEach(builder::header);
-    HttpClients.Reply response = HttpClients.send(httpClient, builder.build());
+    var headers = new HashMap<>(request.headers());
+    headers.put("Authorization", "Bearer " + token);
+    headers.put("Content-Type", "application/json");
+    String body = Objects.toString(request.body(), "");
+    var message = HttpClient.createRequest(request.method(), request.target(), headers, body);
+    HttpClient.Reply response = httpClient.send(url, message, attemptTimeout);
     int status = response.status();
     JsonNode result;
     try {
@@ -213,10 +214,6 @@ public final class ApiClient {
     return result;
   }
 
-  /** Only an error from evaluating a write also holds for its earlier attempts. */
-  private static boolean isStoredOutcome(ApiException error) {
-    return Set.of(409, 410, 412, 413, 422).contains(error.getStatus());
-  }
 
   private static IOException describeUnknownOutcome(ApiRequest request, IOException failure) {
     String idempotencyKey = request.getIdempotencyKey();

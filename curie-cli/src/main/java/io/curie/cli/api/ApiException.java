@@ -1,5 +1,8 @@
 package io.curie.cli.api;
 
+import java.util.stream.Stream;
+import java.util.Arrays;
+import io.curie.protocol.ErrorCode;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 
@@ -41,6 +44,15 @@ public final class ApiException extends IOException {
   }
 
   static boolean isTransient(int status) {
-    return status == UNREACHABLE || status == 429 || status == 503 || status == 504;
+    return status == UNREACHABLE || streamCodes(status).anyMatch(ErrorCode::isTransient);
+  }
+
+  boolean isReplicatedRejection() {
+    return streamCodes(status).anyMatch(ErrorCode::isReplicatedRejection);
+  }
+
+  /** The status decides, because a proxy's response has no error code. */
+  private static Stream<ErrorCode> streamCodes(int status) {
+    return Arrays.stream(ErrorCode.values()).filter(code -> code.getHttpStatus() == status);
   }
 }

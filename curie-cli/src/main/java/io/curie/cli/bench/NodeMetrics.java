@@ -1,10 +1,10 @@
 package io.curie.cli.bench;
 
+import java.nio.charset.StandardCharsets;
 import io.curie.cli.api.ClusterFile;
-import io.curie.cli.api.HttpClients;
+import io.curie.support.HttpClient;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -22,7 +22,7 @@ final class NodeMetrics {
 
   NodeMetrics(ClusterFile cluster) throws IOException {
     client =
-        HttpClients.getClient(
+        HttpClient.getShared(
             cluster.caCertificate() == null ? null : Path.of(cluster.caCertificate()));
   }
 
@@ -44,11 +44,9 @@ final class NodeMetrics {
   }
 
   private CompletableFuture<String> fetchMetrics(String url) {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(url).resolve("/metrics")).timeout(TIMEOUT).build();
     return client
-        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
-        .thenApply(HttpResponse::body)
+        .sendAsync(url, HttpClient.createRequest("GET", "/metrics", Map.of(), ""), TIMEOUT)
+        .thenApply(reply -> new String(reply.body(), StandardCharsets.UTF_8))
         .exceptionally(_ -> "");
   }
 }

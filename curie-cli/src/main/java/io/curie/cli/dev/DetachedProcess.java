@@ -37,12 +37,12 @@ record DetachedProcess(Path directory) {
           .toList();
 
   /**
-   * Starts {@code mainClass} from this JVM's class path. It inherits no pipe.
+   * Starts {@code mainClass} from {@code classPath}. It inherits no pipe.
    *
    * @param commandPrefix a command that executes the JVM, such as {@code taskset}, or nothing
    */
   void start(
-      List<String> commandPrefix, List<String> jvmOptions, String mainClass, String... arguments)
+      List<String> commandPrefix, List<String> jvmOptions, List<String> classPath, Class<?> mainClass, String... arguments)
       throws IOException {
     // Native libraries are extracted here, and a killed JVM leaves them behind.
     Path temporaryDirectory = directory.resolve("tmp");
@@ -58,7 +58,7 @@ record DetachedProcess(Path directory) {
     command.add("-XX:+ExitOnOutOfMemoryError");
     command.add("-XX:+PerfDisableSharedMem");
     command.addAll(jvmOptions);
-    command.add(mainClass);
+    command.add(mainClass.getName());
     command.addAll(List.of(arguments));
     var builder =
         new ProcessBuilder(command)
@@ -66,7 +66,7 @@ record DetachedProcess(Path directory) {
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(getLogFile().toFile()))
             .redirectErrorStream(true);
-    builder.environment().put("CLASSPATH", getAbsoluteClassPath());
+    builder.environment().put("CLASSPATH", String.join(File.pathSeparator, classPath));
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     Process process = builder.start();
     PrivateFiles.write(getPidFile(), Long.toString(process.pid()));
@@ -183,9 +183,4 @@ record DetachedProcess(Path directory) {
     }
   }
 
-  private static String getAbsoluteClassPath() {
-    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
-        .collect(Collectors.joining(File.pathSeparator));
-  }
 }

@@ -1,5 +1,8 @@
 package io.curie.cli.dev;
 
+import java.util.Arrays;
+import java.io.File;
+import io.curie.server.ServerCommand;
 import io.curie.cli.api.Json;
 import io.curie.cli.proxy.ProxyProcess;
 import io.curie.server.NodeConfig;
@@ -15,7 +18,10 @@ import java.util.List;
 record Launcher(DevDirectory directory) {
   static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
-  private static final String SERVER_MAIN_CLASS = "io.curie.cli.Main";
+  private static final List<String> CLASS_PATH =
+      Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator)).map(entry -> Path.of(entry).toAbsolutePath().toString()).toList();
+  private static final List<String> NODE_CLASS_PATH =
+      CLASS_PATH.stream().filter(entry -> !entry.matches(".*/curie-(cli|bench)([^/]*\\.jar|/target/[\\w-]+)")).toList();
   private static final int AUDIT_MEBIBYTES = 64;
 
   // The script bin/curie has the same options; see journal/heap-and-collector.md.
@@ -40,7 +46,7 @@ record Launcher(DevDirectory directory) {
     DetachedProcess process = directory.getProxyProcess();
     if (!process.isRunning()) {
       process.start(
-          List.of(), PROXY_JVM_OPTIONS, ProxyProcess.class.getName(), configFile.toString());
+          List.of(), PROXY_JVM_OPTIONS, CLASS_PATH, ProxyProcess.class, configFile.toString());
     }
     int controlPort = state.getPorts().getControlPort();
     Polling.waitUntil("the link proxy responds", START_TIMEOUT, () -> tryReload(controlPort));
@@ -61,8 +67,7 @@ record Launcher(DevDirectory directory) {
             cores.getCommandPrefix(
                 state.nodes().indexOf(id), state.nodes().size(), state.shape().shardCount()),
             getNodeJvmOptions(state),
-            SERVER_MAIN_CLASS,
-            "server",
+            NODE_CLASS_PATH, ServerCommand.class,
             "--config",
             configFile.toString());
       }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import java.util.Map;
+import java.net.SocketTimeoutException;
+import io.curie.support.HttpClient;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -102,9 +105,9 @@ final class ApiClientTest {
           exchange.getResponseBody().write('{');
           exchange.getResponseBody().flush();
         });
-    var request = HttpRequest.newBuilder(URI.create(url)).timeout(Duration.ofSeconds(1)).build();
+    var request = HttpClient.createRequest("GET", "/", Map.of(), "");
 
-    assertThatExceptionOfType(HttpTimeoutException.class)
-        .isThrownBy(() -> HttpClients.send(HttpClients.getClient(null), request));
+    assertThatExceptionOfType(SocketTimeoutException.class)
+        .isThrownBy(() -> HttpClient.getShared(null).send(url, request, Duration.ofSeconds(1)));
   }
 }
