@@ -1,6 +1,5 @@
 package io.curie.cli;
 
-import io.curie.server.ServerCommand;
 import io.curie.cli.backup.BackupDirectory;
 import io.curie.cli.backup.BackupWriter;
 import io.curie.cli.backup.Manifest;
@@ -9,6 +8,7 @@ import io.curie.cli.backup.TableRestore;
 import io.curie.cli.text.TextTable;
 import io.curie.client.CurieClient;
 import io.curie.protocol.Limits;
+import io.curie.server.ServerCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;

@@ -1,12 +1,7 @@
 package io.curie.cli;
 
-import io.curie.server.ServerCommand;
 import io.curie.cli.api.ApiException;
-import io.curie.protocol.CurieException;
-import io.curie.server.ConfigurationException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.FileSystemException;
+import io.curie.server.ServerCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.ParseResult;
 
@@ -37,5 +32,4 @@ final class ExitCodes {
       default -> FAILURE;
     };
   }
-
 }

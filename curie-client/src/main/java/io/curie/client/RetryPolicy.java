@@ -1,10 +1,8 @@
 package io.curie.client;
 
-import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -17,7 +15,6 @@ final class RetryPolicy {
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
   private static final Set<String> READ_ONLY_ADMIN_OPERATIONS =
       Set.of("status", "verify", "credential.list");
-
 
   private RetryPolicy() {}
 

@@ -7,9 +7,12 @@ import static io.curie.codegen.Mirrors.hasAnnotation;
 import static io.curie.codegen.Mirrors.listComponents;
 import static io.curie.codegen.Mirrors.listValues;
 
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
@@ -29,12 +32,13 @@ final class CodecSource {
   private final Element codecPackage;
   private final List<Object> headerNames;
   private final Set<String> members = new LinkedHashSet<>();
+  private final Map<String, Integer> methodIds = new HashMap<>();
 
   CodecSource(Element annotated) {
     this.annotated = annotated;
     if (annotated instanceof TypeElement type) {
       root = type;
-      codecPackage = getTopLevelType(type).getEnclosingElement();
+      codecPackage = Objects.requireNonNull(getTopLevelType(type).getEnclosingElement());
     } else {
       root = listTypes("base").findFirst().orElseThrow();
       codecPackage = annotated;
@@ -75,8 +79,8 @@ final class CodecSource {
             root.getModifiers().contains(Modifier.PUBLIC) ? "public " : "",
             getFlatName(root),
             root,
-            format.getWrite("value", "writer"),
-            format.getRead("reader"),
+            format.getWrite("value"),
+            format.read(),
             String.join("\n", members).indent(2));
   }
 
@@ -92,10 +96,10 @@ final class CodecSource {
     List<VariableElement> components = listComponents(type);
     for (VariableElement component : components.subList(header.size(), components.size())) {
       Format format = getFormat(component.asType(), type);
-      writes.append(format.getWrite("value." + component + "()", "writer")).append(";\n");
-      reads.add(format.getRead("reader"));
+      writes.append(format.getWrite("value." + component + "()")).append(";\n");
+      reads.add(format.read());
     }
-    return addMethods(type, header, writes.toString(), reads.toString());
+    return addMethods(type.asType(), header, writes.toString(), reads.toString());
   }
 
   private Format addUnion(TypeElement type) {
@@ -106,8 +110,8 @@ final class CodecSource {
     var reads = new StringBuilder();
     for (VariableElement component : header) {
       Format format = getFormat(component.asType(), type);
-      writes.append(format.getWrite("value." + component + "()", "writer")).append(";\n");
-      reads.append("var %s = %s;\n".formatted(component, format.getRead("reader")));
+      writes.append(format.getWrite("value." + component + "()")).append(";\n");
+      reads.append("var %s = %s;\n".formatted(component, format.read()));
     }
     reads.append("int tag = reader.readByte();\nreturn switch (tag) {\n");
     for (TypeElement variant : variants) {
@@ -119,23 +123,28 @@ final class CodecSource {
               .formatted(constantName.toUpperCase(Locale.ROOT), tags.getFirst()));
       Format format = getVariantFormat(variant, header, tags.size() == 1 ? "" : ", tag");
       Object writtenTag = declaresMember(variant, "getTag") ? "variant.getTag()" : tags.getFirst();
-      String writer = "writer.writeByte(" + writtenTag + ")";
       writes.append(
-          "if (value instanceof %s variant) {\n  %s;\n} else "
-              .formatted(variant, format.getWrite("variant", writer)));
-      tags.forEach(tag -> reads.append("  case " + tag + " -> " + format.getRead("reader") + ";\n"));
+          "if (value instanceof %s variant) {\n  writer.writeByte(%s);\n  %s;\n} else "
+              .formatted(variant, writtenTag, format.getWrite("variant")));
+      tags.forEach(tag -> reads.append("  case " + tag + " -> " + format.read() + ";\n"));
     }
-    writes.append("{\n  throw new IllegalArgumentException(value.getClass() + \" has no tag\");\n}");
+    writes.append(
+        "{\n  throw new IllegalArgumentException(value.getClass() + \" has no tag\");\n}");
     reads.append(
         "  default -> throw io.curie.protocol.MalformedDataException.unknownTag(\"%s\", tag);\n};"
             .formatted(type.getSimpleName()));
-    return addMethods(type, List.of(), writes.toString(), reads.toString());
+    return addMethods(type.asType(), List.of(), writes.toString(), reads.toString());
   }
 
-  private Format getVariantFormat(TypeElement variant, List<VariableElement> header, String tagArgument) {
+  private Format getVariantFormat(
+      TypeElement variant, List<VariableElement> header, String tagArgument) {
     return new Format(
-        declaresMember(variant, "encodeFields") ? "$value.encodeFields($writer)" : addRecord(variant, header).writeTemplate(),
-        declaresMember(variant, "decodeFields") ? variant + ".decodeFields($reader" + tagArgument + ")" : addRecord(variant, header).readTemplate());
+        declaresMember(variant, "encodeFields")
+            ? "$value.encodeFields(writer)"
+            : addRecord(variant, header).writeTemplate(),
+        declaresMember(variant, "decodeFields")
+            ? variant + ".decodeFields(reader" + tagArgument + ")"
+            : addRecord(variant, header).read());
   }
 
   private void checkVariant(TypeElement variant, List<Object> tags) {
@@ -162,14 +171,15 @@ final class CodecSource {
   }
 
   private Format addMethods(
-      TypeElement type, List<VariableElement> header, String writes, String reads) {
+      TypeMirror type, List<VariableElement> header, String writes, String reads) {
     var parameters = new StringBuilder();
     var arguments = new StringBuilder();
     for (VariableElement component : header) {
       parameters.append(", ").append(component.asType()).append(' ').append(component);
       arguments.append(", ").append(component);
     }
-    String name = getFlatName(type);
+    int id = methodIds.computeIfAbsent(type + reads, _ -> methodIds.size());
+    String name = (type instanceof DeclaredType ? getFlatName(toElement(type)) : "Array") + id;
     members.add(
         """
         private static void write%1$s(%2$s value, ByteWriter writer) {
@@ -180,7 +190,7 @@ final class CodecSource {
         """
             .formatted(name, type, parameters, writes.indent(2), reads.indent(2)));
     return new Format(
-        "write" + name + "($value, $writer)", "read" + name + "($reader" + arguments + ")");
+        "write" + name + "($value, writer)", "read" + name + "(reader" + arguments + ")");
   }
 
   private Format getFormat(TypeMirror type, TypeElement owner) {
@@ -189,11 +199,15 @@ final class CodecSource {
       return Format.ofCodec(codecs.getFirst().toString());
     }
     Format format = getNonNullFormat(type, owner);
-    return hasAnnotation(type, "Nullable")
-        ? new Format(
-            "$writer.writeNullable($value, " + format.getEncoder() + ")",
-            "$reader.readBoolean() ? " + format.readTemplate() + " : null")
-        : format;
+    if (!hasAnnotation(type, "Nullable")) {
+      return format;
+    }
+    return addMethods(
+        type,
+        List.of(),
+        "writer.writeBoolean(value != null);\nif (value != null) {\n  %s;\n}"
+            .formatted(format.getWrite("value")),
+        "return reader.readBoolean() ? " + format.read() + " : null;");
   }
 
   private Format getNonNullFormat(TypeMirror type, TypeElement owner) {
@@ -205,10 +219,10 @@ final class CodecSource {
       case "BOOLEAN", "java.lang.Boolean" -> Format.ofPrimitive("Boolean");
       case "INT", "java.lang.Integer" -> {
         if (hasAnnotation(type, "Biased")) {
-          yield new Format("$writer.writeVarInt($value + 1)", "$reader.readVarInt() - 1");
+          yield new Format("writer.writeVarInt($value + 1)", "reader.readVarInt() - 1");
         }
         yield isSigned
-            ? new Format("$writer.writeSignedVarLong($value)", "(int) $reader.readSignedVarLong()")
+            ? new Format("writer.writeSignedVarLong($value)", "(int) reader.readSignedVarLong()")
             : Format.ofPrimitive(isFixed ? "Int" : "VarInt");
       }
       case "LONG", "java.lang.Long" ->
@@ -216,11 +230,9 @@ final class CodecSource {
       case "ARRAY" -> Format.ofPrimitive("Bytes");
       case "java.lang.String" -> Format.ofPrimitive("String");
       case "java.util.BitSet" -> Format.ofPrimitive("BitSet");
-      case "java.util.List" -> getCollectionFormat("List", type, owner, "");
-      case "java.util.Map" ->
-          getCollectionFormat("Map", type, owner, "new java.util.LinkedHashMap<>(), ");
-      case "java.util.SortedMap" ->
-          getCollectionFormat("Map", type, owner, "new java.util.TreeMap<>(), ");
+      case "java.util.List" -> addList((DeclaredType) type, owner);
+      case "java.util.Map" -> addMap((DeclaredType) type, owner, "LinkedHashMap");
+      case "java.util.SortedMap" -> addMap((DeclaredType) type, owner, "TreeMap");
       default -> {
         if (!(type instanceof DeclaredType)) {
           throw new IllegalArgumentException(type + " in " + owner + " needs @With");
@@ -230,26 +242,62 @@ final class CodecSource {
     };
   }
 
-  private Format getCollectionFormat(
-      String suffix, TypeMirror type, TypeElement owner, String firstReadArgument) {
-    var write = new StringJoiner(", ", "$writer.write" + suffix + "($value, ", ")");
-    var read = new StringJoiner(", ", "$reader.read" + suffix + "(" + firstReadArgument, ")");
-    for (TypeMirror argument : ((DeclaredType) type).getTypeArguments()) {
-      Format format = getFormat(argument, owner);
-      write.add(format.getEncoder());
-      read.add(format.getDecoder());
-    }
-    return new Format(write.toString(), read.toString());
+  /** Each list type gets its own loops, so that the calls for its items are monomorphic. */
+  private Format addList(DeclaredType type, TypeElement owner) {
+    Format item = getFormat(type.getTypeArguments().getFirst(), owner);
+    return addMethods(
+        type,
+        List.of(),
+        """
+        writer.writeVarInt(value.size());
+        for (var item : value) {
+          %s;
+        }
+        """
+            .formatted(item.getWrite("item")),
+        """
+        int count = reader.readItemCount();
+        %s items = new java.util.ArrayList<>(Math.min(count, 1024));
+        for (int index = 0; index < count; index++) {
+          items.add(%s);
+        }
+        return items;
+        """
+            .formatted(type, item.read()));
+  }
+
+  private Format addMap(DeclaredType type, TypeElement owner, String mapClass) {
+    Format key = getFormat(type.getTypeArguments().getFirst(), owner);
+    Format item = getFormat(type.getTypeArguments().getLast(), owner);
+    return addMethods(
+        type,
+        List.of(),
+        """
+        writer.writeVarInt(value.size());
+        for (var entry : value.entrySet()) {
+          %s;
+          %s;
+        }
+        """
+            .formatted(key.getWrite("entry.getKey()"), item.getWrite("entry.getValue()")),
+        """
+        %s map = new java.util.%s<>();
+        for (int remaining = reader.readCount(); remaining > 0; remaining--) {
+          map.put(%s, %s);
+        }
+        return map;
+        """
+            .formatted(type, mapClass, key.read(), item.read()));
   }
 
   private Format getDeclaredFormat(TypeElement type, TypeElement owner) {
     String name = getFlatName(type);
     if (declaresMember(type, "decode")) {
-      return new Format("$value.encode($writer)", type + ".decode($reader)");
+      return new Format("$value.encode(writer)", type + ".decode(reader)");
     }
     if (type.getKind() == ElementKind.ENUM) {
       members.add("private static final %1$s[] all%2$s = %1$s.values();\n".formatted(type, name));
-      return new Format("$writer.writeEnum($value)", "$reader.readEnum(all" + name + ")");
+      return new Format("writer.writeEnum($value)", "reader.readEnum(all" + name + ")");
     }
     Element topLevelType = getTopLevelType(type);
     return topLevelType.equals(getTopLevelType(owner))

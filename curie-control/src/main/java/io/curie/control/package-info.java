@@ -1,6 +1,13 @@
 /** A site's control plane: bootstrap, layout, epochs and their exchange between sites. */
 @NullMarked
-@Encoded(base = ControlMessage.class, subtypes = {RegisterMessage.class, LayoutMessage.class, CoordinatorMessage.class, PeerUpdate.class})
+@Encoded(
+    base = ControlMessage.class,
+    subtypes = {
+      RegisterMessage.class,
+      LayoutMessage.class,
+      CoordinatorMessage.class,
+      PeerUpdate.class
+    })
 package io.curie.control;
 
 import io.curie.control.coordinator.PeerUpdate;

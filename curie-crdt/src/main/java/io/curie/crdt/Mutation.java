@@ -1,12 +1,10 @@
 package io.curie.crdt;
 
-import io.curie.protocol.FieldEditCodec;
-import io.curie.protocol.Encoded.Tag;
-import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.FieldEdit;
-import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.FieldEditCodec;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import java.util.List;
@@ -39,9 +37,12 @@ public sealed interface Mutation {
 
     /** Version 1 logged tag 0 and no protection. */
     static Edit decodeFields(ByteReader reader, int tag) {
-      return new Edit(reader.readList(FieldEditCodec::decode), reader.readBoolean(), reader.readEnum(Requirement.values()), tag == 0 ? Protection.NONE : reader.readEnum(Protection.values()));
+      return new Edit(
+          reader.readList(FieldEditCodec::decode),
+          reader.readBoolean(),
+          reader.readEnum(Requirement.values()),
+          tag == 0 ? Protection.NONE : reader.readEnum(Protection.values()));
     }
-
   }
 
   /** Removes what the writer observed. */
@@ -49,9 +50,10 @@ public sealed interface Mutation {
   record Delete(Requirement require, Protection protection) implements Mutation {
     /** Version 1 logged only tag 1. */
     static Mutation decodeFields(ByteReader reader, int tag) {
-      return tag == 1 ? DELETE : new Delete(reader.readEnum(Requirement.values()), reader.readEnum(Protection.values()));
+      return tag == 1
+          ? DELETE
+          : new Delete(reader.readEnum(Requirement.values()), reader.readEnum(Protection.values()));
     }
-
   }
 
   /** Removes everything, including concurrent and later writes. */
@@ -74,6 +76,4 @@ public sealed interface Mutation {
         || edit instanceof FieldEdit.Put
         || edit instanceof FieldEdit.FormInput;
   }
-
-
 }

@@ -43,7 +43,10 @@ final class DecoderFuzzTest {
               encode(record.getContext(record.getFrontier(), null)::encode),
               bytes -> ReadContext.decode(new ByteReader(bytes)));
           Mutation mutation = history.mutations.createMutation();
-          fuzz(random, encode(writer -> MutationCodec.encode(mutation, writer)), bytes -> MutationCodec.decode(new ByteReader(bytes)));
+          fuzz(
+              random,
+              encode(writer -> MutationCodec.encode(mutation, writer)),
+              bytes -> MutationCodec.decode(new ByteReader(bytes)));
           fuzz(random, new Replica(0).write(mutation, null).toBytes(), Delta::fromBytes);
           fuzz(random, replica.write(Mutation.DELETE, null).toBytes(), Delta::fromBytes);
         });

@@ -1,12 +1,9 @@
 package io.curie.multiraft;
 
-import io.curie.protocol.Encoded.Signed;
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
-import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.raft.LogPrefix;
 import io.curie.raft.RaftMessage;
 import io.curie.runtime.Message;
@@ -43,8 +40,6 @@ public sealed interface GroupMessage extends Message {
     boolean isAfter(TransferId other) {
       return term == other.term ? tick > other.tick : term > other.term;
     }
-
-
   }
 
   /** Message 0 of a transfer. It is acknowledged once the receiver has cleared its state. */
@@ -70,11 +65,9 @@ public sealed interface GroupMessage extends Message {
   @Tag(3)
   record SnapshotReply(TransferId id, @Signed long nextSequence) implements GroupMessage {
     static final long REJECTED = -1;
-
   }
 
   /** Tells a leader that the sender has charged the background entries up to {@code index}. */
   @Tag(4)
   record CreditGrant(int groupId, long index) implements GroupMessage {}
-
 }

@@ -1,9 +1,7 @@
 package io.curie.multiraft;
 
-import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded.Fixed;
 
 /** A position that a shard's write-ahead log reached durably during one of its generations. */
 @Encoded
@@ -15,6 +13,4 @@ public record LogMark(@Fixed long generation, long position) {
         ? position > other.position
         : generation > other.generation;
   }
-
-
 }

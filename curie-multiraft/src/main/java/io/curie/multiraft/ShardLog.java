@@ -43,7 +43,8 @@ final class ShardLog {
   boolean recover(Runnable durabilityListener) {
     log.setDurabilityListener(durabilityListener);
     checkpointNanos = environment.clock().getMonotonicNanos();
-    return log.recover(state.checkpointPosition, reader -> state.apply(ShardRecordCodec.decode(reader)));
+    return log.recover(
+        state.checkpointPosition, reader -> state.apply(ShardRecordCodec.decode(reader)));
   }
 
   /** Logs a change that Raft has already made to a replica's state, and returns its position. */

@@ -1,11 +1,10 @@
 package io.curie.multiraft;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded.Tag;
-import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.raft.LogUpdate;
 import io.curie.raft.ReplicaState;
 
@@ -38,5 +37,4 @@ sealed interface ShardRecord {
   /** The highest mark that this shard has seen from its peer on {@code node}. */
   @Tag(4)
   record PeerMark(int node, LogMark mark) implements ShardRecord {}
-
 }

@@ -1,8 +1,6 @@
 package io.curie.multiraft;
 
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import java.util.Comparator;
 
 /**
@@ -15,6 +13,4 @@ public record StoppedReplica(int groupId, long term, long index, long committedS
   /** Orders the replicas of one group as a Raft election does. */
   public static final Comparator<StoppedReplica> BY_LOG_POSITION =
       Comparator.comparingLong(StoppedReplica::term).thenComparingLong(StoppedReplica::index);
-
-
 }

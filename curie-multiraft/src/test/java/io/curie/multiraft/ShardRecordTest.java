@@ -18,7 +18,8 @@ final class ShardRecordTest {
             new ShardRecord.ReplicaDestruction(3),
             new ShardRecord.GenerationStart(4, 500, true),
             new ShardRecord.PeerMark(1, new LogMark(4, 500)))) {
-      DecoderFuzzer.fuzz(writer -> ShardRecordCodec.encode(record, writer), ShardRecordCodec::decode);
+      DecoderFuzzer.fuzz(
+          writer -> ShardRecordCodec.encode(record, writer), ShardRecordCodec::decode);
     }
   }
 }

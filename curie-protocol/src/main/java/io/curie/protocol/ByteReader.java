@@ -1,11 +1,8 @@
 package io.curie.protocol;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.Map;
-import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -139,22 +136,21 @@ public final class ByteReader {
   public <E extends Enum<E>> E readEnum(E[] constants) {
     int ordinal = readByte();
     if (ordinal >= constants.length) {
-      throw MalformedDataException.unknownTag(constants[0].getDeclaringClass().getSimpleName(), ordinal);
+      throw MalformedDataException.unknownTag(
+          constants[0].getDeclaringClass().getSimpleName(), ordinal);
     }
     return constants[ordinal];
   }
 
-  /** Adds the entries to {@code map}, and returns it. */
-  public <K, V, M extends Map<K, V>> M readMap(M map, Function<ByteReader, K> keyDecoder, Function<ByteReader, V> valueDecoder) {
-    for (int remaining = readCount(); remaining > 0; remaining--) {
-      map.put(keyDecoder.apply(this), valueDecoder.apply(this));
-    }
-    return map;
+  /** Like {@link #readCount}, and counts the items toward a request's limit. */
+  public int readItemCount() {
+    int count = readCount();
+    countTokens(count);
+    return count;
   }
 
   public <T> List<T> readList(Function<ByteReader, T> decoder) {
-    int count = readCount();
-    countTokens(count);
+    int count = readItemCount();
     List<T> items = new ArrayList<>(Math.min(count, 1024));
     for (int index = 0; index < count; index++) {
       items.add(decoder.apply(this));

@@ -2,12 +2,11 @@ package io.curie.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Map;
-import java.util.BitSet;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -126,15 +125,6 @@ public final class ByteWriter {
   @SuppressWarnings("EnumOrdinal") // Constants of the encoded enums are only ever appended.
   public ByteWriter writeEnum(Enum<?> constant) {
     return writeByte(constant.ordinal());
-  }
-
-  public <K, V> ByteWriter writeMap(Map<K, V> map, BiConsumer<K, ByteWriter> keyEncoder, BiConsumer<V, ByteWriter> valueEncoder) {
-    writeVarInt(map.size());
-    for (Map.Entry<K, V> entry : map.entrySet()) {
-      keyEncoder.accept(entry.getKey(), this);
-      valueEncoder.accept(entry.getValue(), this);
-    }
-    return this;
   }
 
   public <T> ByteWriter writeList(Collection<T> items, BiConsumer<T, ByteWriter> encoder) {

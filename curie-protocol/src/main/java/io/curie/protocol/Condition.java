@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 @Encoded
 public sealed interface Condition {
 
-
   private static void checkScalar(Value operand) {
     if (!operand.isScalar()) {
       throw CurieException.invalidRequest("operands of where must not be arrays or objects");
@@ -22,7 +21,6 @@ public sealed interface Condition {
     public Equal {
       checkScalar(value);
     }
-
   }
 
   /** One end of a {@link Range}: a string or a number. */
@@ -32,8 +30,6 @@ public sealed interface Condition {
         throw CurieException.invalidRequest("bounds of a range must be strings or numbers");
       }
     }
-
-
   }
 
   /** Matches values of the bounds' type between the bounds, of which at most one is null. */
@@ -48,7 +44,6 @@ public sealed interface Condition {
         throw CurieException.invalidRequest("bounds of a range must have the same type");
       }
     }
-
   }
 
   /** Matches any of {@code values}, which may be empty, unsorted and have duplicates. */
@@ -60,6 +55,5 @@ public sealed interface Condition {
       values = List.copyOf(values);
       values.forEach(Condition::checkScalar);
     }
-
   }
 }

@@ -29,7 +29,9 @@ public @interface Encoded {
 
   /**
    * Identifies a record among the subtypes of an interface. A record with an irregular layout
-   * declares {@code encodeFields(ByteWriter)} and a static {@code decodeFields(ByteReader)}. With several tags, {@code decodeFields} also receives the tag, and the first is written unless the record declares {@code getTag()}.
+   * declares {@code encodeFields(ByteWriter)} and a static {@code decodeFields(ByteReader)}. With
+   * several tags, {@code decodeFields} also receives the tag, and the first is written unless the
+   * record declares {@code getTag()}.
    */
   @Target(ElementType.TYPE)
   @interface Tag {

@@ -58,7 +58,10 @@ public enum ErrorCode {
 
   /** Returns whether the same request may succeed later or on another node. */
   public boolean isTransient() {
-    return this == OVERLOADED || this == NO_QUORUM || this == SITE_BEHIND || this == OUTCOME_UNKNOWN;
+    return this == OVERLOADED
+        || this == NO_QUORUM
+        || this == SITE_BEHIND
+        || this == OUTCOME_UNKNOWN;
   }
 
   /** Returns whether the log decides it after the idempotency check, and so for all attempts. */

@@ -12,8 +12,6 @@ import java.util.Set;
 public sealed interface FieldEdit {
   FieldPath path();
 
-
-
   /** Writes a register, or replaces a whole nested map if {@code value} is an object. */
   @Tag(1)
   record SetValue(FieldPath path, Value value) implements FieldEdit {
@@ -32,7 +30,6 @@ public sealed interface FieldEdit {
         object.members().forEach((name, member) -> checkDepth(member, depth + 1));
       }
     }
-
   }
 
   /** Removes a field of any type. */
@@ -70,7 +67,6 @@ public sealed interface FieldEdit {
         throw CurieException.invalidRequest("add and remove name the same element of a set twice");
       }
     }
-
   }
 
   /** Adds {@code amount}, which may be negative, to a counter. */
@@ -101,7 +97,6 @@ public sealed interface FieldEdit {
       }
       return !edits.isEmpty();
     }
-
   }
 
   /**
@@ -118,7 +113,6 @@ public sealed interface FieldEdit {
         SetValue.checkDepth(value.value(), path.segments().size());
       }
     }
-
   }
 
   /**
@@ -132,6 +126,5 @@ public sealed interface FieldEdit {
     public Discard {
       ids = List.copyOf(ids);
     }
-
   }
 }

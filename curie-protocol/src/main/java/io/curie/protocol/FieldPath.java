@@ -94,8 +94,6 @@ public record FieldPath(List<String> segments) implements Comparable<FieldPath> 
     return name.substring(0, name.length() - 1);
   }
 
-
-
   private static boolean isEscapable(String text, int index) {
     return text.startsWith(".", index) || text.startsWith("\\", index);
   }

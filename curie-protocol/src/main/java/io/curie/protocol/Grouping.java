@@ -12,6 +12,4 @@ public record Grouping(FieldPath field, @Nullable DateBucket bucket) {
   public static Grouping of(String dottedName, DateBucket bucket) {
     return new Grouping(FieldPath.parse(dottedName), bucket);
   }
-
-
 }

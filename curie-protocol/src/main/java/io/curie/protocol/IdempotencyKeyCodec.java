@@ -21,7 +21,7 @@ final class IdempotencyKeyCodec {
 
   static @Nullable IdempotencyKey decode(ByteReader reader) {
     int tag = reader.readByte();
-return switch (tag) {
+    return switch (tag) {
       case 0 -> null;
       case 1 -> new IdempotencyKey.Named(reader.readString());
       case 2 ->

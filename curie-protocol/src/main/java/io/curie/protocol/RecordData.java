@@ -18,6 +18,4 @@ public record RecordData(String key, byte[] body, byte[] context, byte[] version
   public RecordContent decodeContent() {
     return RecordContent.fromBody(body);
   }
-
-
 }

@@ -1,10 +1,10 @@
 package io.curie.protocol;
 
-import java.util.Arrays;
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
-import io.curie.protocol.Encoded.With;
 import io.curie.protocol.Encoded.Tag;
+import io.curie.protocol.Encoded.With;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +82,7 @@ public sealed interface Request {
     public Request unwrap() {
       return request;
     }
-  
+
     static After decodeFields(ByteReader reader) {
       List<byte[]> versions = reader.readList(ByteReader::readBytes);
       // The nested tag is checked before decoding, which bounds the recursion.
@@ -106,7 +106,10 @@ public sealed interface Request {
   /** Creates or updates a record. */
   @Tag(1)
   record UpdateRecord(
-      String table, String key, Update update, @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
+      String table,
+      String key,
+      Update update,
+      @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
       implements RecordWrite {
     public UpdateRecord {
       checkRecordAddress(table, key);
@@ -157,7 +160,7 @@ public sealed interface Request {
         @Nullable IdempotencyKey idempotencyKey) {
       this(table, key, context, Requirement.NONE, false, idempotencyKey);
     }
-  
+
     void encodeFields(ByteWriter writer) {
       writer.writeString(table).writeString(key);
       writer.writeByte(
@@ -185,12 +188,14 @@ public sealed interface Request {
           (flags & OVERWRITE_FLAG) != 0,
           IdempotencyKeyCodec.decode(reader));
     }
-
   }
 
   /** Removes a record for good, defeating concurrent and later writes. */
   @Tag(3)
-  record EraseRecord(String table, String key, @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
+  record EraseRecord(
+      String table,
+      String key,
+      @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
       implements RecordWrite {
     public EraseRecord {
       checkRecordAddress(table, key);
@@ -203,7 +208,10 @@ public sealed interface Request {
    * @param operations updates and deletes in {@code table}, without idempotency keys of their own
    */
   @Tag(4)
-  record Bulk(String table, List<RecordWrite> operations, @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
+  record Bulk(
+      String table,
+      List<RecordWrite> operations,
+      @With(IdempotencyKeyCodec.class) @Nullable IdempotencyKey idempotencyKey)
       implements Write {
     public Bulk {
       Limits.checkTableName(table);
@@ -289,7 +297,7 @@ public sealed interface Request {
       this.cursor = cursor;
       this.field = field;
     }
-  
+
     void encodeFields(ByteWriter writer) {
       writer.writeString(table).writeVarInt(limit);
       writer.writeByte((cursor != null ? CURSOR_FLAG : 0) | (field != null ? FIELD_FLAG : 0));
@@ -314,7 +322,6 @@ public sealed interface Request {
           (flags & CURSOR_FLAG) != 0 ? reader.readBytes() : null,
           (flags & FIELD_FLAG) != 0 ? FieldPathCodec.decode(reader) : null);
     }
-
   }
 
   /** Returns a {@link Response.ChangePage}, after waiting up to {@code waitMillis} for a change. */
@@ -390,7 +397,7 @@ public sealed interface Request {
     public @Nullable FieldPath groupBy() {
       return groupings.isEmpty() ? null : groupings.get(0).field();
     }
-  
+
     void encodeFields(ByteWriter writer) {
       writer.writeString(table).writeString(index);
       where.encode(writer);
@@ -408,14 +415,13 @@ public sealed interface Request {
       String index = reader.readString();
       Where where = Where.decode(reader);
       int tag = reader.readByte();
-return switch (tag) {
+      return switch (tag) {
         case 0 -> new Count(table, index, where, null);
         case 1 -> new Count(table, index, where, FieldPathCodec.decode(reader));
         case 2 -> new Count(table, index, reader.readList(GroupingCodec::decode), where);
         default -> throw MalformedDataException.unknownTag("groupings", tag);
       };
     }
-
   }
 
   /**

@@ -19,6 +19,4 @@ public record ScanSegment(int index, int count) {
   public boolean containsPartition(int partition) {
     return partition % count == index;
   }
-
-
 }

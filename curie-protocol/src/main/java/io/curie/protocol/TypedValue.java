@@ -34,8 +34,6 @@ public record TypedValue(Type type, Value value) {
     return new TypedValue(Type.PLAIN, value);
   }
 
-
-
   private static Value normalizeSet(Value value) {
     if (!(value instanceof Value.ArrayValue array)) {
       throw CurieException.invalidRequest("a set must be an array");

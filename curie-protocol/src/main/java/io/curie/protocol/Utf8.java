@@ -57,7 +57,6 @@ public final class Utf8 {
     return usedBits < 0x80;
   }
 
-
   static String readRaw(ByteReader reader, int length) {
     int offset = reader.skip(length);
     String text = new String(reader.array(), offset, length, UTF_8);

@@ -1,8 +1,6 @@
 package io.curie.records;
 
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +29,4 @@ public record IndexDefinition(String table, String name, List<FieldPath> fields)
   boolean hasNestedField() {
     return fields.stream().anyMatch(field -> field.segments().size() > 1);
   }
-
-
 }

@@ -1,10 +1,8 @@
 package io.curie.records;
 
-import io.curie.protocol.Encoded;
 import com.google.common.hash.Hashing;
 import io.curie.crdt.IndexTerms;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.Where;
 
 /**
@@ -35,6 +33,4 @@ public record IndexPrefix(IndexDefinition index, int fieldCount) {
     long indexHash = (long) index.table().hashCode() << Integer.SIZE ^ index.name().hashCode();
     return TermEntry.getHash(termHash ^ indexHash * 0x9E3779B97F4A7C15L);
   }
-
-
 }

@@ -1,8 +1,6 @@
 package io.curie.runtime;
 
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 
 /** Names one shard: the site's index, the node's id within the site, and the shard's index. */
 @Encoded
@@ -11,6 +9,4 @@ public record Address(int site, int node, int shard) {
   public Address withNode(int otherNode) {
     return new Address(site, otherNode, shard);
   }
-
-
 }

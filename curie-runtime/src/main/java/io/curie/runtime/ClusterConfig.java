@@ -1,7 +1,7 @@
 package io.curie.runtime;
 
-import io.curie.protocol.Encoded;
 import com.google.common.hash.Hashing;
+import io.curie.protocol.Encoded;
 import java.util.List;
 
 /**

@@ -1,9 +1,8 @@
 package io.curie.runtime;
 
-import io.curie.protocol.ByteWriter;
-
 /**
- * An immutable message between shards. Each protocol package extends this interface once, and has a generated codec that {@code MessageCodec} calls.
+ * An immutable message between shards. Each protocol package extends this interface once, and has a
+ * generated codec that {@code MessageCodec} calls.
  */
 public interface Message {
 

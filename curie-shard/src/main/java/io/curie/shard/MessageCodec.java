@@ -1,21 +1,21 @@
 package io.curie.shard;
 
-import io.curie.shard.rpc.RequestMessageCodec;
-import io.curie.partition.stream.StreamMessageCodec;
-import io.curie.partition.catchup.CatchUpMessageCodec;
-import io.curie.multiraft.GroupMessageCodec;
-import io.curie.partition.scrub.ScrubDigestCodec;
 import io.curie.control.ControlMessageCodec;
 import io.curie.control.api.ControlMessage;
 import io.curie.multiraft.GroupMessage;
+import io.curie.multiraft.GroupMessageCodec;
 import io.curie.partition.catchup.CatchUpMessage;
+import io.curie.partition.catchup.CatchUpMessageCodec;
 import io.curie.partition.scrub.ScrubDigest;
+import io.curie.partition.scrub.ScrubDigestCodec;
 import io.curie.partition.stream.StreamMessage;
+import io.curie.partition.stream.StreamMessageCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import io.curie.runtime.Message;
 import io.curie.shard.rpc.RequestMessage;
+import io.curie.shard.rpc.RequestMessageCodec;
 
 /** The wire format of messages between shards: a byte for the protocol, then its own encoding. */
 public final class MessageCodec {
@@ -30,20 +30,21 @@ public final class MessageCodec {
 
   public static void encode(Message message, ByteWriter writer) {
     switch (message) {
-case GroupMessage group -> GroupMessageCodec.encode(group, writer.writeByte(GROUP));
-case ControlMessage control -> ControlMessageCodec.encode(control, writer.writeByte(CONTROL));
-case StreamMessage stream -> StreamMessageCodec.encode(stream, writer.writeByte(STREAM));
-case CatchUpMessage catchUp -> CatchUpMessageCodec.encode(catchUp, writer.writeByte(CATCH_UP));
-case RequestMessage request -> RequestMessageCodec.encode(request, writer.writeByte(REQUEST));
-case ScrubDigest digest -> ScrubDigestCodec.encode(digest, writer.writeByte(SCRUB));
-default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
-}
+      case GroupMessage group -> GroupMessageCodec.encode(group, writer.writeByte(GROUP));
+      case ControlMessage control -> ControlMessageCodec.encode(control, writer.writeByte(CONTROL));
+      case StreamMessage stream -> StreamMessageCodec.encode(stream, writer.writeByte(STREAM));
+      case CatchUpMessage catchUp ->
+          CatchUpMessageCodec.encode(catchUp, writer.writeByte(CATCH_UP));
+      case RequestMessage request -> RequestMessageCodec.encode(request, writer.writeByte(REQUEST));
+      case ScrubDigest digest -> ScrubDigestCodec.encode(digest, writer.writeByte(SCRUB));
+      default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
+    }
   }
 
   /** Reads one message, which keeps no reference to the reader's array. */
   public static Message decode(ByteReader reader) {
     int tag = reader.readByte();
-return switch (tag) {
+    return switch (tag) {
       case GROUP -> GroupMessageCodec.decode(reader);
       case CONTROL -> ControlMessageCodec.decode(reader);
       case STREAM -> StreamMessageCodec.decode(reader);

@@ -2,7 +2,6 @@ package io.curie.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.curie.shard.rpc.RequestMessageCodec;
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
@@ -31,6 +30,7 @@ import io.curie.runtime.Tuning;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.RequestMessage;
+import io.curie.shard.rpc.RequestMessageCodec;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
 import java.time.Duration;

@@ -7,7 +7,6 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Value;
-import io.curie.raft.Membership;
 import io.curie.raft.ReplicaState;
 import java.io.IOException;
 import java.lang.reflect.AnnotatedParameterizedType;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -101,7 +99,8 @@ final class RandomRecords {
       default ->
           rawType.isEnum()
               ? chooseElement(List.of(rawType.getEnumConstants()))
-              : createRecord(rawType.isRecord() ? rawType : chooseElement(listRecordTypes(rawType)));
+              : createRecord(
+                  rawType.isRecord() ? rawType : chooseElement(listRecordTypes(rawType)));
     };
   }
 

@@ -2,13 +2,13 @@ package io.curie.simulator;
 
 import static io.curie.simulator.AdminCalls.getMember;
 
-import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.control.api.AdminArguments;
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
@@ -218,7 +218,8 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
           return null;
         }
         BackupPage page =
-            BackupPageCodec.decode(AdminArguments.openEncoded(getMember(result, "page").asString()));
+            BackupPageCodec.decode(
+                AdminArguments.openEncoded(getMember(result, "page").asString()));
         for (Row row : Row.decodeAll(page.rows())) {
           records.put(
               row.key(), CrdtRecord.EMPTY.join(VersionVector.EMPTY, row.diff(), page.sequences()));

@@ -1,10 +1,10 @@
 package io.curie.simulator;
 
-import io.curie.partition.state.WriteCommandCodec;
 import io.curie.crdt.Mutation;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.GroupMessage;
 import io.curie.partition.state.WriteCommand;
+import io.curie.partition.state.WriteCommandCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.raft.Entry;
 import io.curie.raft.RaftMessage;

@@ -86,7 +86,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
                   var _ = pool.release(channel);
                   result.complete(outcome.getNow());
                 } else {
-                  channel.close().addListener(_ -> pool.release(channel));
+                  channel
+                      .close()
+                      .addListener(
+                          _ -> {
+                            var _ = pool.release(channel);
+                          });
                   result.completeExceptionally(outcome.cause());
                 }
               });

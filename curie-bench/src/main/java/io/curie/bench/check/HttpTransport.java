@@ -1,21 +1,16 @@
 package io.curie.bench.check;
 
-import io.netty.handler.codec.http.FullHttpRequest;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.ExecutionException;
-import java.util.Map;
-import io.curie.support.HttpClient;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.curie.bench.driver.Endpoints;
-import io.curie.client.TrustedCertificates;
+import io.curie.support.HttpClient;
+import io.netty.handler.codec.http.FullHttpRequest;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.URI;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -77,8 +72,7 @@ final class HttpTransport implements Transport, AutoCloseable {
   /** Returns whether every node of {@code site} reports the site as healthy. */
   boolean isHealthy(int site) throws InterruptedException {
     for (String url : listUrls(site)) {
-      if (!readState(url)
-          .equals("healthy")) {
+      if (!readState(url).equals("healthy")) {
         return false;
       }
     }
@@ -88,7 +82,10 @@ final class HttpTransport implements Transport, AutoCloseable {
   /** Returns whether each partition keeps a healthy majority without {@code nodeId}. */
   boolean isOkToStop(int site, int nodeId) throws InterruptedException {
     String body = Json.createObject().put("id", nodeId).toString();
-    return exchange(selectUrl(site), buildRequest("POST", "/v1/admin/node.ok_to_stop", body), REQUEST_TIMEOUT)
+    return exchange(
+            selectUrl(site),
+            buildRequest("POST", "/v1/admin/node.ok_to_stop", body),
+            REQUEST_TIMEOUT)
         .getText("/ok")
         .equals("true");
   }
@@ -119,15 +116,18 @@ final class HttpTransport implements Transport, AutoCloseable {
   }
 
   private FullHttpRequest buildRequest(String method, String target, String body) {
-    return HttpClient.createRequest(method, target, Map.of("Authorization", "Bearer " + endpoints.token()), body);
+    return HttpClient.createRequest(
+        method, target, Map.of("Authorization", "Bearer " + endpoints.token()), body);
   }
 
-  private Reply exchange(String url, FullHttpRequest request, Duration timeout) throws InterruptedException {
+  private Reply exchange(String url, FullHttpRequest request, Duration timeout)
+      throws InterruptedException {
     try {
       byte[] body = client.sendAsync(url, request, timeout).get().body();
       return Reply.ofBody(Json.parse(new String(body, StandardCharsets.UTF_8)));
     } catch (ExecutionException e) {
-      String code = e.getCause() instanceof ConnectException ? Reply.UNREACHABLE : Reply.NO_RESPONSE;
+      String code =
+          e.getCause() instanceof ConnectException ? Reply.UNREACHABLE : Reply.NO_RESPONSE;
       return Reply.ofError(code, String.valueOf(e.getCause()));
     }
   }

@@ -2,8 +2,6 @@ package io.curie.bench.driver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.curie.support.HttpClient;
-import java.nio.ByteBuffer;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
@@ -18,10 +16,10 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
 import io.curie.server.json.JsonValues;
+import io.curie.support.HttpClient;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -29,6 +27,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;

@@ -1,43 +1,17 @@
 package io.curie.bench.driver;
 
-import java.net.ConnectException;
-import java.time.Duration;
-import io.curie.support.HttpClient;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.pool.AbstractChannelPoolHandler;
-import io.netty.channel.pool.ChannelPool;
-import io.netty.channel.pool.FixedChannelPool;
-import io.netty.channel.socket.nio.NioSocketChannel;
+import io.curie.support.HttpClient;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.FutureListener;
 import java.io.IOException;
-import java.net.URI;
-import java.util.ArrayList;
+import java.net.ConnectException;
+import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reaches Curie as an ordinary HTTP client does: over keep-alive connections with one request each
@@ -56,10 +30,15 @@ public final class HttpDriver implements Driver {
   @Override
   public Connection connect(int site) throws IOException {
     return new SiteConnection(
-        HttpClient.create(endpoints.caCertificate(), CONNECT_TIMEOUT), endpoints.urlsBySite().get(site), "Bearer " + endpoints.token(), new AtomicInteger());
+        HttpClient.create(endpoints.caCertificate(), CONNECT_TIMEOUT),
+        endpoints.urlsBySite().get(site),
+        "Bearer " + endpoints.token(),
+        new AtomicInteger());
   }
 
-  private record SiteConnection(HttpClient client, List<String> urls, String authorization, AtomicInteger requestCount) implements Connection {
+  private record SiteConnection(
+      HttpClient client, List<String> urls, String authorization, AtomicInteger requestCount)
+      implements Connection {
     @Override
     public CompletableFuture<Response> send(Request request) {
       return sendToAnyNode(request, requestCount.getAndIncrement(), urls.size());
@@ -70,18 +49,24 @@ public final class HttpDriver implements Driver {
       client.close();
     }
 
-    private CompletableFuture<Response> sendToAnyNode(Request request, int nodeIndex, int attemptCount) {
+    private CompletableFuture<Response> sendToAnyNode(
+        Request request, int nodeIndex, int attemptCount) {
       if (attemptCount == 0) {
-        return CompletableFuture.completedFuture(new Response.Failure(ErrorCode.NO_QUORUM, "no node accepts a connection"));
+        return CompletableFuture.completedFuture(
+            new Response.Failure(ErrorCode.NO_QUORUM, "no node accepts a connection"));
       }
       FullHttpRequest message = HttpCodec.encodeRequest(request);
       message.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
       return client
           .sendAsync(urls.get(Math.floorMod(nodeIndex, urls.size())), message, TIMEOUT)
           .thenApply(reply -> HttpCodec.decodeResponse(request, reply))
-          .exceptionallyCompose(failure -> failure.getCause() instanceof ConnectException
-              ? sendToAnyNode(request, nodeIndex + 1, attemptCount - 1)
-              : CompletableFuture.completedFuture(new Response.Failure(ErrorCode.OUTCOME_UNKNOWN, String.valueOf(failure.getCause()))));
+          .exceptionallyCompose(
+              failure ->
+                  failure.getCause() instanceof ConnectException
+                      ? sendToAnyNode(request, nodeIndex + 1, attemptCount - 1)
+                      : CompletableFuture.completedFuture(
+                          new Response.Failure(
+                              ErrorCode.OUTCOME_UNKNOWN, String.valueOf(failure.getCause()))));
     }
   }
 }

@@ -1,28 +1,21 @@
 package io.curie.cli.api;
 
-import java.util.Objects;
-import io.curie.protocol.ErrorCode;
-import java.util.HashMap;
-import java.util.Map;
-import io.netty.channel.ConnectTimeoutException;
-import java.net.SocketTimeoutException;
-import io.curie.support.HttpClient;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.protocol.Limits;
+import io.curie.support.HttpClient;
 import io.curie.support.Parallel;
 import io.curie.support.Polling;
+import io.netty.channel.ConnectTimeoutException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
-import java.net.URI;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpTimeoutException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
@@ -84,7 +77,9 @@ public final class ApiClient {
         return sendOnce(url, request, attemptTimeout.plus(request.serverWait()));
       } catch (ApiException e) {
         if (!e.isTransient()) {
-          throw mayHaveApplied && !e.isReplicatedRejection() ? describeUnknownOutcome(request, e) : e;
+          throw mayHaveApplied && !e.isReplicatedRejection()
+              ? describeUnknownOutcome(request, e)
+              : e;
         }
         failure = e;
         refusedCount = 0;
@@ -100,7 +95,8 @@ public final class ApiClient {
       } catch (InterruptedIOException e) {
         throw new IOException(url + ": " + e.getMessage(), e);
       } catch (IOException e) {
-        boolean isRefused = e instanceof ConnectException && !(e instanceof ConnectTimeoutException);
+        boolean isRefused =
+            e instanceof ConnectException && !(e instanceof ConnectTimeoutException);
         String reason = isRefused ? "cannot connect" : e.getMessage();
         failure = new ApiException(ApiException.UNREACHABLE, "unreachable", url + ": " + reason);
         refusedCount = isRefused ? refusedCount + 1 : 0;
@@ -184,8 +180,7 @@ public final class ApiClient {
   private boolean isSuccessful(String path) throws IOException {
     var request = HttpClient.createRequest("GET", path, Map.of(), "");
     try {
-      return httpClient.send(urls.getFirst(), request, FIRST_ATTEMPT_TIMEOUT).status()
-          == 200;
+      return httpClient.send(urls.getFirst(), request, FIRST_ATTEMPT_TIMEOUT).status() == 200;
     } catch (InterruptedIOException e) {
       throw e;
     } catch (IOException e) {
@@ -213,7 +208,6 @@ public final class ApiClient {
     }
     return result;
   }
-
 
   private static IOException describeUnknownOutcome(ApiRequest request, IOException failure) {
     String idempotencyKey = request.getIdempotencyKey();

@@ -1,10 +1,10 @@
 package io.curie.cli.api;
 
-import java.util.stream.Stream;
-import java.util.Arrays;
-import io.curie.protocol.ErrorCode;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.protocol.ErrorCode;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** An error response, or the lack of any response. */
 public final class ApiException extends IOException {

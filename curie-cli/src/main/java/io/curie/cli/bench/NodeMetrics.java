@@ -1,12 +1,9 @@
 package io.curie.cli.bench;
 
-import java.nio.charset.StandardCharsets;
 import io.curie.cli.api.ClusterFile;
 import io.curie.support.HttpClient;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;

@@ -11,10 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +40,11 @@ record DetachedProcess(Path directory) {
    * @param commandPrefix a command that executes the JVM, such as {@code taskset}, or nothing
    */
   void start(
-      List<String> commandPrefix, List<String> jvmOptions, List<String> classPath, Class<?> mainClass, String... arguments)
+      List<String> commandPrefix,
+      List<String> jvmOptions,
+      List<String> classPath,
+      Class<?> mainClass,
+      String... arguments)
       throws IOException {
     // Native libraries are extracted here, and a killed JVM leaves them behind.
     Path temporaryDirectory = directory.resolve("tmp");
@@ -182,5 +184,4 @@ record DetachedProcess(Path directory) {
       return "";
     }
   }
-
 }

@@ -1,17 +1,17 @@
 package io.curie.cli.dev;
 
-import java.util.Arrays;
-import java.io.File;
-import io.curie.server.ServerCommand;
 import io.curie.cli.api.Json;
 import io.curie.cli.proxy.ProxyProcess;
 import io.curie.server.NodeConfig;
+import io.curie.server.ServerCommand;
 import io.curie.support.Polling;
+import java.io.File;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Configures and starts the processes of a local cluster. */
@@ -19,9 +19,13 @@ record Launcher(DevDirectory directory) {
   static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
   private static final List<String> CLASS_PATH =
-      Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator)).map(entry -> Path.of(entry).toAbsolutePath().toString()).toList();
+      Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+          .map(entry -> Path.of(entry).toAbsolutePath().toString())
+          .toList();
   private static final List<String> NODE_CLASS_PATH =
-      CLASS_PATH.stream().filter(entry -> !entry.matches(".*/curie-(cli|bench)([^/]*\\.jar|/target/[\\w-]+)")).toList();
+      CLASS_PATH.stream()
+          .filter(entry -> !entry.matches(".*/curie-(cli|bench)([^/]*\\.jar|/target/[\\w-]+)"))
+          .toList();
   private static final int AUDIT_MEBIBYTES = 64;
 
   // The script bin/curie has the same options; see journal/heap-and-collector.md.
@@ -67,7 +71,8 @@ record Launcher(DevDirectory directory) {
             cores.getCommandPrefix(
                 state.nodes().indexOf(id), state.nodes().size(), state.shape().shardCount()),
             getNodeJvmOptions(state),
-            NODE_CLASS_PATH, ServerCommand.class,
+            NODE_CLASS_PATH,
+            ServerCommand.class,
             "--config",
             configFile.toString());
       }

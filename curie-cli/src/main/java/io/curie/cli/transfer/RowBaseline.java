@@ -2,12 +2,12 @@ package io.curie.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.curie.protocol.FieldPathCodec;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldPathCodec;
 import io.curie.protocol.RecordContent;
 import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;

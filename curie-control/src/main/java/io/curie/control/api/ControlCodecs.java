@@ -1,10 +1,10 @@
 package io.curie.control.api;
 
-import io.curie.runtime.ClusterConfigNodeCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import io.curie.runtime.ClusterConfig.Node;
+import io.curie.runtime.ClusterConfigNodeCodec;
 import java.util.List;
 
 /** Encodings that several control messages and records share. */
@@ -43,6 +43,4 @@ public final class ControlCodecs {
   public static List<Node> readNodes(ByteReader reader) {
     return reader.readList(ClusterConfigNodeCodec::decode);
   }
-
-
 }

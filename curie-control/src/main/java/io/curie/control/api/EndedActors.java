@@ -1,10 +1,8 @@
 package io.curie.control.api;
 
-import io.curie.protocol.Encoded.Signed;
-import io.curie.protocol.Encoded;
 import io.curie.crdt.VersionVector;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Signed;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -33,8 +31,6 @@ public record EndedActors(List<@Signed Integer> fenced, List<@Signed Integer> re
   public boolean isFencedAhead(VersionVector vector, VersionVector other) {
     return fenced.stream().anyMatch(actor -> vector.get(actor) > other.get(actor));
   }
-
-
 
   private static List<Integer> getUnion(List<Integer> left, List<Integer> right) {
     return Stream.concat(left.stream(), right.stream()).distinct().sorted().toList();

@@ -1,11 +1,9 @@
 package io.curie.control.api;
 
-import io.curie.protocol.Encoded.Signed;
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded;
 import io.curie.crdt.VersionVector;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Signed;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,6 @@
 package io.curie.control.api;
 
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import java.util.List;
 
 /**
@@ -21,8 +19,6 @@ public record FullSyncStatus(int receivingCount, int indexPercent, int droppedCo
   public static FullSyncStatus sum(List<PartitionProgress> reports) {
     return reports.stream().map(PartitionProgress::fullSync).reduce(NONE, FullSyncStatus::add);
   }
-
-
 
   private FullSyncStatus add(FullSyncStatus other) {
     return new FullSyncStatus(

@@ -1,12 +1,12 @@
 package io.curie.control.api;
 
-import io.curie.protocol.Encoded.With;
-import io.curie.protocol.Encoded.Signed;
-import io.curie.protocol.Encoded.Biased;
-import io.curie.protocol.Encoded;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Biased;
+import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded.With;
 import java.util.List;
 
 /**
@@ -72,6 +72,4 @@ public record PartitionProgress(
       return reader.readVarInt() / SCALE;
     }
   }
-
-
 }

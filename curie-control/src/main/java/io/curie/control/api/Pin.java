@@ -1,11 +1,9 @@
 package io.curie.control.api;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
 
 /**
  * Asks each partition to keep its state at the end of {@code epoch} for another site's catch-up. A
@@ -17,6 +15,4 @@ import io.curie.protocol.ByteWriter;
 public record Pin(@Fixed long catchUpId, int receiverSite, long epoch, VersionVector vector) {
   /** The site index that stands for a backup, as a pin's receiver and as a catch-up's source. */
   public static final int BACKUP_SITE = Actor.MAX_SITE_COUNT;
-
-
 }

@@ -1,8 +1,6 @@
 package io.curie.control.api;
 
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 
 /**
  * The state of the background scrub on some shards.
@@ -21,6 +19,4 @@ public record ScrubStatus(int pendingCount, int replicaMismatchCount, int indexM
         replicaMismatchCount + other.replicaMismatchCount,
         indexMismatchCount + other.indexMismatchCount);
   }
-
-
 }

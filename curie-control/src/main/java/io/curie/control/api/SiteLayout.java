@@ -1,11 +1,11 @@
 package io.curie.control.api;
 
-import io.curie.protocol.Encoded.Signed;
-import io.curie.protocol.Encoded;
 import io.curie.crdt.Actor;
 import io.curie.multiraft.GroupHost;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Signed;
 import io.curie.runtime.ClusterConfig.Node;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,8 @@ public record SiteLayout(
    * @param leavingNodeIds former members, which keep their replicas until the move ends
    */
   @Encoded
-  public record Move(@Signed int group, long version, int joiningNodeId, List<@Signed Integer> leavingNodeIds) {}
+  public record Move(
+      @Signed int group, long version, int joiningNodeId, List<@Signed Integer> leavingNodeIds) {}
 
   /** The members of the epoch register. Consecutive versions differ by one member. */
   @Encoded
@@ -57,8 +58,6 @@ public record SiteLayout(
     public int getMajoritySize() {
       return members.size() / 2 + 1;
     }
-
-
   }
 
   /** Returns the nodes of the local site. */
@@ -105,7 +104,9 @@ public record SiteLayout(
     EndedActorsCodec.encode(endedActors, writer);
     ControlCodecs.writeIds(drainedNodeIds, writer);
     ControlCodecs.writeIds(controlMembers, writer);
-    writer.writeList(replicas, ControlCodecs::writeIds).writeList(moves, SiteLayoutMoveCodec::encode);
+    writer
+        .writeList(replicas, ControlCodecs::writeIds)
+        .writeList(moves, SiteLayoutMoveCodec::encode);
     SiteLayoutRegisterConfigCodec.encode(register, writer);
   }
 

@@ -1,8 +1,6 @@
 package io.curie.control.api;
 
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import java.util.List;
 
 /**
@@ -20,8 +18,6 @@ public record TransferSize(long rowCount, long byteCount, long nextRowCount) {
   public static TransferSize sum(List<PartitionProgress> reports) {
     return reports.stream().map(PartitionProgress::transferSize).reduce(NONE, TransferSize::add);
   }
-
-
 
   private TransferSize add(TransferSize other) {
     return new TransferSize(

@@ -1,14 +1,11 @@
 package io.curie.control.coordinator;
 
-import io.curie.protocol.Encoded.Tag;
-import io.curie.protocol.Encoded;
 import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.SiteLayout;
 import io.curie.crdt.VersionVector;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
-import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

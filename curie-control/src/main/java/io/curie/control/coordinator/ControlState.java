@@ -2,9 +2,9 @@ package io.curie.control.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.curie.control.api.EpochCodec;
 import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.EpochCodec;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.ControlCommand.MarkRolledBack;
 import io.curie.control.coordinator.ControlCommand.SetLayout;

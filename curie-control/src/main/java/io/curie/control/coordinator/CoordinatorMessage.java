@@ -1,20 +1,16 @@
 package io.curie.control.coordinator;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded.Signed;
-import io.curie.protocol.Encoded.Tag;
-import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.Value;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between a site's coordinator and its shards. */
@@ -55,7 +51,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
 
   /** An administrative operation. All of them are idempotent. */
   @Tag(9)
-  record AdminRequest(@Fixed long id, String operation, Value arguments) implements CoordinatorMessage {}
+  record AdminRequest(@Fixed long id, String operation, Value arguments)
+      implements CoordinatorMessage {}
 
   /** The outcome of an {@link AdminRequest}: {@code error}, or else {@code result}. */
   @Tag(10)

@@ -1,9 +1,7 @@
 package io.curie.control.coordinator;
 
-import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded.Fixed;
 import java.util.List;
 
 /** Consecutive epochs of {@code actor}, each an encoded {@link EpochSummary}. */
@@ -11,6 +9,4 @@ import java.util.List;
 public record HistorySegment(@Fixed int actor, long firstEpoch, List<byte[]> summaries) {
   /** Bounds one message between sites, and one admission's entry in the control group's log. */
   static final int MAX_EPOCH_COUNT = 1024;
-
-
 }

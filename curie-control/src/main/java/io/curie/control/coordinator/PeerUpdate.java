@@ -1,16 +1,13 @@
 package io.curie.control.coordinator;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded.Tag;
 import io.curie.control.api.CatchUp;
-import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Pin;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.runtime.ClusterConfig.Node;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -85,8 +82,6 @@ public record PeerUpdate(
               .listMismatches(grantedPin.vector(), catchUp.vectorAfter(), catchUp.round().termIds())
               .isEmpty();
     }
-
-
   }
 
   int getSite() {
@@ -104,6 +99,4 @@ public record PeerUpdate(
             ? sequence <= other.sequence
             : getEpoch() < other.getEpoch());
   }
-
-
 }

@@ -1,8 +1,6 @@
 package io.curie.control.coordinator;
 
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 
 /**
  * What a site tells its in-sync sites about the catch-up that it receives.
@@ -22,6 +20,4 @@ public record RoundStatus(int stagedRound, int targetRound, long byteCount) {
   boolean isAdmitted() {
     return targetRound == 0 && stagedRound != 0;
   }
-
-
 }

@@ -1,11 +1,9 @@
 package io.curie.control.coordinator;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded;
 import io.curie.control.api.CatchUp;
 import io.curie.crdt.VersionVector;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -84,8 +82,6 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
     }
     return result;
   }
-
-
 
   private TermHistory append(int actor, Term term) {
     if (getTermId(actor, term.firstEpoch()) == term.id()) {

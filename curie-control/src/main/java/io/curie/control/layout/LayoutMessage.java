@@ -1,11 +1,9 @@
 package io.curie.control.layout;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded.Tag;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.SiteLayout;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Tag;
 
 /** The messages that create a site, distribute its layout and restore its preferred leaders. */
 public sealed interface LayoutMessage extends ControlMessage {

@@ -1,12 +1,10 @@
 package io.curie.control.register;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded.Tag;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.SiteLayout.RegisterConfig;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between a {@link RegisterClient} and the {@link RegisterMember}s. */
@@ -22,12 +20,17 @@ public sealed interface RegisterMessage extends ControlMessage {
    */
   @Tag(0)
   record RegisterRequest(
-      @Fixed int round, @Fixed int actor, int configVersion, long knownNumber, @Nullable Epoch epoch)
+      @Fixed int round,
+      @Fixed int actor,
+      int configVersion,
+      long knownNumber,
+      @Nullable Epoch epoch)
       implements RegisterMessage {}
 
   /** The number of the member's epoch, and its body unless the client knows it. */
   @Tag(1)
-  record RegisterReply(@Fixed int round, long number, @Nullable Epoch epoch) implements RegisterResponse {}
+  record RegisterReply(@Fixed int round, long number, @Nullable Epoch epoch)
+      implements RegisterResponse {}
 
   /** The member has a newer configuration than the request named. */
   @Tag(2)

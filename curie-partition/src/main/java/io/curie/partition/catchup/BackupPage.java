@@ -1,12 +1,10 @@
 package io.curie.partition.catchup;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
 import io.curie.records.KeyedRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 @Encoded
 public record BackupPage(
-    VersionVector sequences, int rowCount, byte[] rows, @Fixed long digest, @Nullable RecordKey lastKey) {
+    VersionVector sequences,
+    int rowCount,
+    byte[] rows,
+    @Fixed long digest,
+    @Nullable RecordKey lastKey) {
 
   /** Bounds the time for which one page, or one restored chunk, blocks a shard. */
   public static final int MAX_ROW_COUNT = 128;
@@ -76,6 +78,4 @@ public record BackupPage(
     }
     return new BackupPage(sequences, rows.size(), Row.encodeAll(rows), digest, lastKey);
   }
-
-
 }

@@ -1,12 +1,12 @@
 package io.curie.partition.catchup;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded.Tag;
-import io.curie.protocol.Encoded;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.MalformedDataException;
 import io.curie.runtime.PartitionMessage;
 import java.util.Objects;
@@ -26,8 +26,6 @@ public sealed interface CatchUpMessage extends PartitionMessage {
   @Encoded
   record Position(long rowCount, @Nullable RecordKey lastKey, boolean isFullSync, boolean isEnd) {
     public static final Position START = new Position(0, null, false, false);
-
-
   }
 
   /**

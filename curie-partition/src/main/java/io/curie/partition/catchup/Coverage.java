@@ -1,11 +1,9 @@
 package io.curie.partition.catchup;
 
-import io.curie.protocol.Encoded;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +67,4 @@ public record Coverage(List<Range> ranges, VersionVector sequences, @Nullable Fu
     }
     return new Coverage(List.copyOf(extended), sequences, sync);
   }
-
-
 }

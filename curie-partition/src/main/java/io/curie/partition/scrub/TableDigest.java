@@ -1,9 +1,7 @@
 package io.curie.partition.scrub;
 
-import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded.Fixed;
 
 /** The sum of the hashes of some of a table's records, and the number of those that are present. */
 @Encoded
@@ -11,6 +9,4 @@ public record TableDigest(String table, @Fixed long digest, long recordCount) {
   public TableDigest add(TableDigest other) {
     return new TableDigest(table, digest + other.digest, recordCount + other.recordCount);
   }
-
-
 }

@@ -1,12 +1,7 @@
 package io.curie.partition.state;
 
-import io.curie.partition.stream.DeltaRunCodec;
-import io.curie.control.api.EpochCodec;
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded.Signed;
-import io.curie.protocol.Encoded.Tag;
-import io.curie.protocol.Encoded;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.EpochCodec;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -15,10 +10,14 @@ import io.curie.partition.catchup.ChangeIndex;
 import io.curie.partition.catchup.Row;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.stream.DeltaRun;
+import io.curie.partition.stream.DeltaRunCodec;
 import io.curie.partition.stream.StreamEntry;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.runtime.work.WorkClass;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -137,8 +136,12 @@ public sealed interface Command {
   /** Returns the class of the encoded command. */
   static WorkClass getWorkClass(byte[] bytes) {
     return switch (bytes[0]) {
-      case Advance.VERSION_1_TAG, CommandCodec.STAGE_DELTAS_TAG, CommandCodec.ADVANCE_TAG -> WorkClass.REMOTE_APPLY;
-      case CommandCodec.STAGE_VERSION1_ROWS_TAG, CommandCodec.STAGE_ROWS_TAG, ApplyRows.URGENT_TAG -> WorkClass.CATCH_UP_RECEIVE;
+      case Advance.VERSION_1_TAG, CommandCodec.STAGE_DELTAS_TAG, CommandCodec.ADVANCE_TAG ->
+          WorkClass.REMOTE_APPLY;
+      case CommandCodec.STAGE_VERSION1_ROWS_TAG,
+          CommandCodec.STAGE_ROWS_TAG,
+          ApplyRows.URGENT_TAG ->
+          WorkClass.CATCH_UP_RECEIVE;
       case CommandCodec.APPLY_ROWS_TAG -> WorkClass.WRITE_BACK;
       case CommandCodec.PRUNE_FLOORS_TAG -> WorkClass.CLEANUP;
       case CommandCodec.SCRUB_TAG -> WorkClass.SCRUB;

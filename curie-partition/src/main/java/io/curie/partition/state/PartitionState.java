@@ -1,8 +1,8 @@
 package io.curie.partition.state;
 
-import io.curie.control.api.EpochCodec;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
+import io.curie.control.api.EpochCodec;
 import io.curie.control.api.FullSyncStatus;
 import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;

@@ -1,11 +1,9 @@
 package io.curie.partition.state;
 
-import io.curie.protocol.Encoded;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
 import org.jspecify.annotations.Nullable;
 
 /**

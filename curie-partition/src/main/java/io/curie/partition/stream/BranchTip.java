@@ -1,9 +1,7 @@
 package io.curie.partition.stream;
 
-import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded.Fixed;
 
 /**
  * The last delta of {@code actor} that a partition has applied or staged.
@@ -13,6 +11,4 @@ import io.curie.protocol.ByteWriter;
 @Encoded
 public record BranchTip(@Fixed int actor, long sequence, @Fixed long branchId) {
   public static final long UNKNOWN_BRANCH = 0;
-
-
 }

@@ -1,9 +1,7 @@
 package io.curie.partition.stream;
 
-import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded.Fixed;
 import java.util.List;
 
 /** Encoded {@link StreamEntry} values of one actor with consecutive sequence numbers. */
@@ -21,6 +19,4 @@ public record DeltaRun(@Fixed int actor, long firstSequence, List<byte[]> entrie
     }
     return byteCount;
   }
-
-
 }

@@ -1,12 +1,9 @@
 package io.curie.partition.stream;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded;
-import io.curie.protocol.Encoded.Tag;
 import io.curie.crdt.VersionVector;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
-import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
 import java.util.List;
@@ -57,7 +54,6 @@ public sealed interface StreamMessage extends PartitionMessage {
           admittedEpochs,
           tips);
     }
-
   }
 
   /**

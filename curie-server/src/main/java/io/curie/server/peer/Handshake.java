@@ -1,10 +1,10 @@
 package io.curie.server.peer;
 
-import io.curie.runtime.AddressCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import io.curie.runtime.Address;
+import io.curie.runtime.AddressCodec;
 import io.curie.runtime.ClusterConfig;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;

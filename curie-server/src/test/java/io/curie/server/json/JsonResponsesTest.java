@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.curie.protocol.FieldPathCodec;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.FieldPathCodec;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;

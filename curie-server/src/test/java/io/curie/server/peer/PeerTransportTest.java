@@ -61,7 +61,8 @@ final class PeerTransportTest {
       resources.add(this);
       var codec =
           new PeerTransport.Codec(
-              (message, writer) -> ((TestMessage) message).encode(writer), reader -> new TestMessage(reader.readBytes(), reader.readBoolean()));
+              (message, writer) -> ((TestMessage) message).encode(writer),
+              reader -> new TestMessage(reader.readBytes(), reader.readBoolean()));
       transport =
           new PeerTransport(
               config.cluster(),

@@ -1,11 +1,11 @@
 package io.curie.shard.admin;
 
-import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.ByteReader;
@@ -69,7 +69,12 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
         partition,
         ReplicaReply.BackedUp.class,
         request,
-        reply -> respond(Map.of("page", AdminArguments.encode(writer -> BackupPageCodec.encode(reply.page(), writer))), callback),
+        reply ->
+            respond(
+                Map.of(
+                    "page",
+                    AdminArguments.encode(writer -> BackupPageCodec.encode(reply.page(), writer))),
+                callback),
         callback);
   }
 

@@ -1,12 +1,12 @@
 package io.curie.shard.admin;
 
-import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
@@ -63,7 +63,11 @@ record SalvageService(SiteClient siteClient, SiteDirectory directory) {
                 callback.accept(
                     reply instanceof ReplicaReply.BackedUp(BackupPage page)
                         ? new Response.Admin(
-                            Value.from(Map.of("page", AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer)))))
+                            Value.from(
+                                Map.of(
+                                    "page",
+                                    AdminArguments.encode(
+                                        writer -> BackupPageCodec.encode(page, writer)))))
                         : new Response.Failure(
                             ErrorCode.NO_QUORUM,
                             "node %d has no stopped replica of partition %d"

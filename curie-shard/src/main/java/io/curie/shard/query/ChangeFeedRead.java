@@ -172,7 +172,10 @@ public final class ChangeFeedRead {
   /** An empty page means that the feed is drained, so changes of other tables are skipped first. */
   private void respondOrPoll(boolean hasMore) {
     if (!changesByKey.isEmpty() || (!hasMore && siteClient.hasPassed(deadlineNanos))) {
-      ByteWriter payload = new ByteWriter().writeInt(actor).writeList(positions, (position, output) -> output.writeVarLong(position));
+      ByteWriter payload =
+          new ByteWriter()
+              .writeInt(actor)
+              .writeList(positions, (position, output) -> output.writeVarLong(position));
       payload.writeNullable(scanCursor, PageCursorCodec::encode).writeLong(digest.orElseThrow());
       byte[] cursor = tokens.sign(getScope(), payload);
       callback.accept(new Response.ChangePage(List.copyOf(changesByKey.values()), cursor));

@@ -1,8 +1,6 @@
 package io.curie.shard.query;
 
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import io.curie.records.IndexHit;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +18,4 @@ record PageCursor(BitSet unvisited, BitSet current, @Nullable IndexHit position)
   static PageCursor createInitial(BitSet partitions) {
     return new PageCursor(partitions, new BitSet(), null);
   }
-
-
 }

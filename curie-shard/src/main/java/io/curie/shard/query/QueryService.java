@@ -1,6 +1,5 @@
 package io.curie.shard.query;
 
-import io.curie.shard.rpc.PageSourceCodec;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermGroups;
@@ -17,6 +16,7 @@ import io.curie.shard.replica.Tokens;
 import io.curie.shard.routing.TermRouter;
 import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.PageSource;
+import io.curie.shard.rpc.PageSourceCodec;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Row;
 import io.curie.shard.rpc.ReplyBudget.Reservation;

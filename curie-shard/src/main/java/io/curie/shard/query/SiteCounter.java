@@ -1,6 +1,5 @@
 package io.curie.shard.query;
 
-import io.curie.shard.rpc.CountQueryCodec;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.curie.control.api.EpochService;
@@ -10,6 +9,7 @@ import io.curie.protocol.Response.Failure;
 import io.curie.records.GroupCounts;
 import io.curie.shard.query.QueryEpochs.Bound;
 import io.curie.shard.rpc.CountQuery;
+import io.curie.shard.rpc.CountQueryCodec;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Counts;
 import io.curie.shard.rpc.ReplicaReply.SiteCounts;

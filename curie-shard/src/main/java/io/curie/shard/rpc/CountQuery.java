@@ -1,8 +1,6 @@
 package io.curie.shard.rpc;
 
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Grouping;
 import io.curie.protocol.Where;
 import io.curie.records.IndexDefinition;

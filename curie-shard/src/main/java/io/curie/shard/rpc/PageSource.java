@@ -1,12 +1,11 @@
 package io.curie.shard.rpc;
 
-import io.curie.protocol.FieldPathCodec;
-import io.curie.protocol.Encoded.Tag;
-import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.FieldPath;
-import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.FieldPathCodec;
 import io.curie.protocol.Where;
 import io.curie.records.HitOrder;
 import io.curie.records.IndexDefinition;
@@ -25,8 +24,6 @@ public sealed interface PageSource {
     return false;
   }
 
-
-
   /** Every record of {@code table}. */
   @Tag(0)
   record AllRecords(String table) implements PageSource {}
@@ -39,14 +36,15 @@ public sealed interface PageSource {
       return field != null;
     }
 
-  
     int getTag() {
       return field == null ? 1 : 3;
     }
 
     void encodeFields(ByteWriter writer) {
       writer.writeString(table);
-if (field != null) { FieldPathCodec.encode(field, writer); }
+      if (field != null) {
+        FieldPathCodec.encode(field, writer);
+      }
     }
 
     static Conflicts decodeFields(ByteReader reader, int tag) {
@@ -61,6 +59,5 @@ if (field != null) { FieldPathCodec.encode(field, writer); }
     public boolean hasFilter() {
       return !where.filter().isEmpty();
     }
-
   }
 }

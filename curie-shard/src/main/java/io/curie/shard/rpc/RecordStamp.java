@@ -1,12 +1,10 @@
 package io.curie.shard.rpc;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
 import java.util.List;
 
 /**
@@ -40,6 +38,4 @@ public record RecordStamp(@Fixed long digest, long position) {
         && position + changedKeys.size() >= current.position
         && !changedKeys.contains(key);
   }
-
-
 }

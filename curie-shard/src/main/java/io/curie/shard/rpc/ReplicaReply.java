@@ -1,18 +1,15 @@
 package io.curie.shard.rpc;
 
-import io.curie.protocol.Encoded.Signed;
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded.Biased;
-import io.curie.protocol.Encoded.Tag;
-import io.curie.protocol.Encoded;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.catchup.BackupPage;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Biased;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Signed;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.ErrorCode;
-import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Change;
 import io.curie.protocol.Response.Failure;
@@ -32,7 +29,6 @@ public interface ReplicaReply {
   /** The heap that the objects of one row or group take. */
   int ROW_OVERHEAD_BYTES = 128;
 
-
   /** Estimates the heap that this reply holds, or returns 0 if its kind is always small. */
   default long getSizeBytes() {
     return 0;
@@ -48,14 +44,12 @@ public interface ReplicaReply {
             + record.context().length;
   }
 
-
   /** An error for the client, which another replica would give too. */
   @Tag(0)
   record Failed(Failure failure) implements ReplicaReply {
     public Failed(ErrorCode code, String message) {
       this(new Failure(code, message));
     }
-
   }
 
   /** The request never left the gateway. */
@@ -96,7 +90,6 @@ public interface ReplicaReply {
     public long getSizeBytes() {
       return estimateRowBytes(record);
     }
-
   }
 
   /** A record, or null if it is absent. */
@@ -113,7 +106,6 @@ public interface ReplicaReply {
     public long getSizeBytes() {
       return records.stream().mapToLong(each -> estimateRowBytes(each.record())).sum();
     }
-
   }
 
   /** The leader has started the hold. */
@@ -129,8 +121,6 @@ public interface ReplicaReply {
     public long getSizeBytes() {
       return estimateRowBytes(record) + hit.term().length + hit.key().getSizeBytes();
     }
-
-
   }
 
   /**
@@ -148,7 +138,6 @@ public interface ReplicaReply {
       }
       return sizeBytes;
     }
-
   }
 
   /**
@@ -169,9 +158,6 @@ public interface ReplicaReply {
     public long getSizeBytes() {
       return groups.stream().mapToLong(group -> ROW_OVERHEAD_BYTES + group.term().length).sum();
     }
-
-
-
   }
 
   /**
@@ -181,7 +167,8 @@ public interface ReplicaReply {
    * @param validNanos for how much longer it may serve new requests
    */
   @Tag(16)
-  record SiteCounts(Counts counts, List<@Fixed Long> asOfMillis, @Signed long validNanos) implements ReplicaReply {
+  record SiteCounts(Counts counts, List<@Fixed Long> asOfMillis, @Signed long validNanos)
+      implements ReplicaReply {
     @Override
     public long getSizeBytes() {
       return counts.getSizeBytes();
@@ -190,7 +177,6 @@ public interface ReplicaReply {
     public SiteCounts withValidNanos(long newValidNanos) {
       return new SiteCounts(counts, asOfMillis, newValidNanos);
     }
-
   }
 
   /**
@@ -208,7 +194,11 @@ public interface ReplicaReply {
    * @param scanPosition where the scan continues, or null at its end
    */
   @Tag(18)
-  record Terms(List<@Fixed Long> entries, @Fixed long logPosition, boolean hasGap, byte @Nullable [] scanPosition)
+  record Terms(
+      List<@Fixed Long> entries,
+      @Fixed long logPosition,
+      boolean hasGap,
+      byte @Nullable [] scanPosition)
       implements ReplicaReply {}
 
   /**
@@ -219,15 +209,16 @@ public interface ReplicaReply {
    */
   @Tag(12)
   record Changes(
-      List<Change> changes, List<Long> positions, boolean hasMore, @Fixed long startDigest, @Fixed long endDigest)
+      List<Change> changes,
+      List<Long> positions,
+      boolean hasMore,
+      @Fixed long startDigest,
+      @Fixed long endDigest)
       implements ReplicaReply {
     @Override
     public long getSizeBytes() {
       return changes.stream().mapToLong(change -> estimateRowBytes(change.record())).sum();
     }
-
-
-
   }
 
   /** The content of a {@link Catalog}, or null if the caller's digest is current. */
@@ -245,7 +236,6 @@ public interface ReplicaReply {
     public long getSizeBytes() {
       return page.rows().length;
     }
-
   }
 
   /** The shard's stopped replicas, and epochs that cover their states. */

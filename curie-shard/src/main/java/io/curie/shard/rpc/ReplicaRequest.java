@@ -1,16 +1,13 @@
 package io.curie.shard.rpc;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded.Tag;
-import io.curie.protocol.Encoded;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.state.WriteCommand;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.FieldPath;
-import io.curie.protocol.MalformedDataException;
 import io.curie.records.IndexHit;
 import io.curie.records.IndexPrefix;
 import java.util.BitSet;
@@ -23,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 @Encoded
 public sealed interface ReplicaRequest {
-
 
   /** A record's key and its partition. */
   record PartitionKey(int partition, RecordKey key) {}
@@ -38,7 +34,8 @@ public sealed interface ReplicaRequest {
 
   /** Asks the leader to defer later writes to {@code keys}; {@link ReplicaReply.WritesHeld}. */
   @Tag(19)
-  record HoldWrites(int partition, List<RecordKey> keys, @Fixed long holdId) implements ReplicaRequest {}
+  record HoldWrites(int partition, List<RecordKey> keys, @Fixed long holdId)
+      implements ReplicaRequest {}
 
   /**
    * Reads several records; {@link ReplicaReply.Records}.
@@ -50,12 +47,12 @@ public sealed interface ReplicaRequest {
   record ReadRecords(List<PartitionKey> keys, @Nullable List<FieldPath> fields, @Fixed long holdId)
       implements ReplicaRequest {
     public static final long NO_HOLD = 0;
-
   }
 
   /** Asks whether records changed since they had {@code stamps}; {@link ReplicaReply.Checked}. */
   @Tag(3)
-  record CheckRecords(List<PartitionKey> keys, List<RecordStamp> stamps) implements ReplicaRequest {}
+  record CheckRecords(List<PartitionKey> keys, List<RecordStamp> stamps)
+      implements ReplicaRequest {}
 
   /**
    * Lists up to {@code limit} hits that follow {@code after}; {@link ReplicaReply.Page}.
@@ -95,7 +92,6 @@ public sealed interface ReplicaRequest {
       implements ReplicaRequest {
     /** A scan of all postings of an index. {@code position} is empty at its start. */
     public record Scan(IndexPrefix prefix, byte[] position) {}
-
   }
 
   /**

@@ -1,11 +1,8 @@
 package io.curie.shard.rpc;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
-import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
-import io.curie.protocol.MalformedDataException;
 import io.curie.runtime.Message;
 
 /**
@@ -25,7 +22,8 @@ public sealed interface RequestMessage extends Message {
 
   /** Starts a call. A client's call ids rise from its {@code clientId}. */
   @Tag(2)
-  record Call(@Fixed long callId, @Fixed long clientId, @Fixed long channelId, ReplicaRequest request)
+  record Call(
+      @Fixed long callId, @Fixed long clientId, @Fixed long channelId, ReplicaRequest request)
       implements RequestMessage {}
 
   /** The heartbeat of a slow call. */
@@ -39,6 +37,5 @@ public sealed interface RequestMessage extends Message {
     public long getHeldBytes() {
       return reply.getSizeBytes();
     }
-
   }
 }

@@ -1,10 +1,8 @@
 package io.curie.shard.rpc;
 
-import io.curie.protocol.Encoded.Tag;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.scrub.TableDigest;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded.Tag;
 import io.curie.records.IndexDefinition;
 import java.util.List;
 
@@ -21,6 +19,4 @@ public record VerificationReport(
 
   /** An index that differs from a full scan; {@code keys} is empty if only its counts do. */
   public record IndexMismatch(IndexDefinition index, List<RecordKey> keys) {}
-
-
 }
