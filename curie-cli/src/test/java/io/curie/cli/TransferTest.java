@@ -261,7 +261,13 @@ final class TransferTest {
         .containsExactly("negative", "positive");
 
     table.update("k", Update.builder().increment("visits", 1).build());
-    execute(command).assertFailure(2, "visits, a set, counter or conflict, changed both");
+    Map<String, RecordContent> incremented = readTable(name);
+    Files.writeString(file, Files.readString(file).replace("Anne", "Annie"));
+    execute(command).assertFailure(2, "the counter visits changed both");
+    assertThat(readTable(name)).isEqualTo(incremented);
+    execute("import %s %s.rejected.%s --skip visits".formatted(name, file, format)).assertSuccess();
+    assertThat(execute("get " + name + " k").parseJson().path("fields").toString())
+        .contains("\"name\":\"Annie\"", "\"visits\":70003");
     execute("delete " + name + " k --overwrite").assertSuccess();
     execute(command).assertFailure(2, "deleted since the export");
     assertThat(readTable(name)).isEmpty();

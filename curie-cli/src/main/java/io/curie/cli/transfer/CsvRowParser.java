@@ -18,6 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class CsvRowParser {
   private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?");
 
+  /** Text in brackets, an HXL tag, a date pattern, a ratio such as mg/dL or Y/N, or a common unit. */
+  private static final Pattern UNIT =
+      Pattern.compile(
+          "(?iu)\\([^\"]+\\)|\\[\\D[^\",]*\\]|#\\p{L}[\\w+ ]*|[dmy]{1,4}([-/. ][dmy]{1,4}){1,2}|hh:mm(:ss)?"
+              + "|(?!n/[ad]$)\\p{L}{1,7}/\\p{L}{1,6}[23²³]?|%|°[cf]|[mk]g|lbs?|[cm]m|ml|mmhg|bpm"
+              + "|(in )?(years|yrs|months|weeks|days|hours|minutes)|text|number|date|count");
+
   private final CsvHeader header;
   private final ColumnRules rules;
   private final MemberMapper extraMapper;
@@ -35,6 +42,9 @@ final class CsvRowParser {
   /** Parses the row {@code rowNumber}, which counts the rows with data from 1. */
   KeyedContent parseRecord(List<String> cells, long rowNumber) {
     checkShape(cells);
+    if (rowNumber == 1 && !isExport && isRowOfUnits(cells)) {
+      throw CurieException.invalidRequest(describeNonRecord("units"));
+    }
     String key = parseKey(cells, rowNumber);
     SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>();
     for (Column column : header.getFieldColumns()) {
@@ -72,10 +82,7 @@ final class CsvRowParser {
     List<Column> labelColumns = keyColumns.isEmpty() ? header.getFieldColumns() : keyColumns;
     int labelIndex = labelColumns.isEmpty() ? 0 : labelColumns.getFirst().index();
     if (!isExport && TOTAL.matcher(CsvText.stripPadding(cells.get(labelIndex))).matches()) {
-      throw createCellError(
-          labelIndex,
-          "this looks like a row of totals; remove it, or if it is a record, add an empty column "
-              + CsvHeader.EXTRA_NAME);
+      throw createCellError(labelIndex, describeNonRecord("totals"));
     }
     List<Value> parts = new ArrayList<>();
     for (Column column : keyColumns) {
@@ -90,6 +97,19 @@ final class CsvRowParser {
       case 1 -> parts.getFirst().asString();
       default -> ColumnRules.joinKeyParts(parts);
     };
+  }
+
+  /** A record can have units too, but then next to their numbers or among other values. */
+  private static boolean isRowOfUnits(List<String> cells) {
+    List<String> texts =
+        cells.stream().map(CsvText::stripPadding).filter(text -> !text.matches("-*")).toList();
+    return texts.stream().noneMatch(text -> Character.isDigit(text.charAt(0)))
+        && 2 * texts.stream().filter(UNIT.asMatchPredicate()).count() > texts.size();
+  }
+
+  private static String describeNonRecord(String content) {
+    return "this looks like a row of %s; remove it, or if it is a record, add an empty column %s"
+        .formatted(content, CsvHeader.EXTRA_NAME);
   }
 
   /** Returns null if the cell has no value. An exported row's cells are exact, padding included. */

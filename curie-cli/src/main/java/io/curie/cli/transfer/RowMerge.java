@@ -161,9 +161,11 @@ final class RowMerge {
     Value value = findOnlyValue(field, path, TypedValue.Type.PLAIN);
     if (value == null) {
       // Adding the difference to a counter would count twice if the import were repeated.
+      boolean isCounter = findOnlyValue(field, path, TypedValue.Type.COUNTER) != null;
       throw CurieException.invalidRequest(
-          "%s, a set, counter or conflict, changed both in the file and in the table; export the record again"
-              .formatted(path));
+          ("the %s %s changed both in the file and in the table, so this row was not written;"
+                  + " edit a new export, or set --skip %2$s to import the other fields")
+              .formatted(isCounter ? "counter" : "set or conflict", path));
     }
     if (!storedFields.getOrDefault(path, List.of()).contains(TypedValue.plain(value))) {
       edits.add(new FieldEdit.Put(path, TypedValue.plain(value), /* isConcurrent= */ true));

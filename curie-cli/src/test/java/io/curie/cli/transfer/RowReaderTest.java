@@ -246,6 +246,28 @@ final class RowReaderTest {
         .containsExactly(expected.formatted(1), expected.formatted(2));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          ,years,kg,dd/mm/yyyy        => true
+          M/F,(years),[°C],YYYY-MM-DD => true
+          name,in days,mg/dL,-        => true
+          ,#age,#weight,#date+onset   => true
+          f,34,years,(none)           => false
+          f,,years,                   => false
+          f,N/A,n/a,N/A               => false
+          """)
+  void rowOfUnitsBelowTheHeaderIsRejected(String row, boolean isRejected) throws IOException {
+    byte[] bytes = ("sex,age,weight,onset\n" + row + "\nm,7,20,").getBytes(UTF_8);
+
+    List<String> rows = readRows(Format.CSV, bytes, "--generate-keys", "m-");
+
+    assertThat(rows.getFirst()).contains(isRejected ? "2: this looks like a row of units" : "m-1");
+    assertThat(rows.getLast()).contains("m-2");
+  }
+
   @Test
   void untitledColumnIsNamedByItsNumber() throws IOException {
     byte[] bytes = ",id:string,sex\n7,k,f".getBytes(UTF_8);
