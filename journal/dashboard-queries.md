@@ -14,13 +14,14 @@ Only the chosen options were built; the others were compared by reasoning.
 | --- | --- |
 | Flagged postings for the values that are not displayed | Fastest to query. But a leaf's summary would need a third kind of count, or plain counts would decode every leaf with a conflict. Every stored index would be rebuilt, and a heal would write more postings. |
 | One marker posting per record with a conflict in an indexed field | Skips the conflicts of other fields, for the same rebuild |
-| Test the table's conflict list on the query's snapshot | Chosen. Writes and plain queries pay nothing, and the list already follows a heal's hidden versions. |
+| Test the table's conflict list on the query's snapshot | Built first. Writes and plain queries pay nothing, and the list already follows a heal's hidden versions. But each page paid about 4 µs for every unresolved conflict of the table. |
+| Postings of all concurrent values, under a key prefix of their own | Chosen. Plain counts never reach those leaves, and a heal tags them like any others. Only a conflict in an indexed field has them. |
 
-The postings supply the records that match as displayed, and the list adds only what they lack: a key, or a further group. So nothing is
-counted twice, and no set of keys is held. The term directory knows only postings, so these queries bypass it.
+The ordinary postings supply the records that match as displayed, and the conflict postings add only what they lack: a key, or a further group. So nothing is
+counted twice, and no set of keys is held. A page reads them from its cursor to its last hit, and the term directory now routes these queries too.
+An upgrade adds them from the conflict list, so the rebuild that we had feared is not needed. The times below are from before that change.
 
-The price is about 4 µs per unresolved conflict for each page. That suits a registry that resolves its conflicts, and the new gauge shows
-one that does not. The gauge is a counter per partition, recounted from the list's keys at the start and reported by the leader.
+The gauge of unresolved conflicts is a counter per partition, recounted from the list's keys at the start and reported by the leader.
 
 **A wrong guess.** `QueryModelTest` first took "any value" from a get, and all six seeds failed with slightly higher counts. A get
 omits a conflict nested in an object that is itself not displayed. That value is a surviving edit, so the server was right to match it,
@@ -34,6 +35,10 @@ need no limit, and would allow a range in a leading field, but needs a second ki
 `filter` is a member of its own, so that a misspelled field in `where` stays an error and does not become a scan. It reuses the check that a
 page with records already made: a shard lists 256 candidates and tests them. The gateway ends the page after 16 such rounds. Such a page
 can be short or empty, which exposed that the command line counted the requested items toward `--limit`, not the received ones.
+
+A count with a filter is refused if its `where` matches over a million postings in one shard. The leaves' summaries tell that before any record is read.
+A cursor would need no limit, but partial sums would defeat the minimum group size of count tokens. The limit is per shard, so it grows with the site.
+Its test found that nothing caught a refusal in a count's first step: one record with over 100,000 pairs of groups threw on the shard's thread.
 
 A count token could test any field of any record through a filter, so it needs `--field` for each. Buckets get no exemption from the
 minimum group size: a grouping by day would list birth dates.

@@ -28,7 +28,7 @@ record FieldMatcher(byte[] path, List<TermRange> ranges) {
     var span = new TermRange(ranges.getFirst().from(), ranges.getLast().toExclusive());
     List<byte[]> values =
         includesConflicts
-            ? FieldTerms.listConcurrent(reader, path, span)
+            ? FieldTerms.listConcurrent(reader, path, span, Integer.MAX_VALUE)
             : FieldTerms.list(reader, path, span, Integer.MAX_VALUE);
     if (ranges.size() > 1) {
       // Only an "in" has several ranges, each of which starts at its one value.

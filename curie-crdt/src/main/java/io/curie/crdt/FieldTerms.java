@@ -61,7 +61,7 @@ final class FieldTerms {
   }
 
   /** Like {@link #list}, but for all concurrent values of the field and of its ancestors. */
-  static List<byte[]> listConcurrent(EntryReader reader, byte[] path, TermRange range) {
+  static List<byte[]> listConcurrent(EntryReader reader, byte[] path, TermRange range, int limit) {
     List<Field> values = new ArrayList<>();
     List<Entry> registers = listAncestorRegisters(reader, path);
     registers.addAll(reader.list(EntryKey.appendKind(path, EntryKey.REGISTER)));
@@ -72,7 +72,7 @@ final class FieldTerms {
         values.add(new Field(entries, path.length));
       }
     }
-    return collectTerms(values, path, range, Integer.MAX_VALUE);
+    return collectTerms(values, path, range, limit);
   }
 
   private static List<Entry> listAncestorRegisters(EntryReader reader, byte[] path) {

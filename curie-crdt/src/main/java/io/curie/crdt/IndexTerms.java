@@ -43,6 +43,25 @@ public final class IndexTerms {
 
   /** Returns the record's distinct terms in ascending order, or only {@link #OVERFLOW_TERM}. */
   public List<byte[]> extract(CrdtRecord record) {
+    return extractTerms(record, /* includesHidden= */ false);
+  }
+
+  /**
+   * Like {@link #extract}, for all concurrent values. Returns no terms if the values that are not
+   * displayed add none.
+   */
+  public List<byte[]> extractConflicting(CrdtRecord record) {
+    if (!record.hasConflicts()) {
+      return List.of();
+    }
+    List<byte[]> terms = extractTerms(record, /* includesHidden= */ true);
+    boolean isOverflow = !terms.isEmpty() && Arrays.equals(terms.getFirst(), OVERFLOW_TERM);
+    return isOverflow || !Arrays.deepEquals(terms.toArray(), extract(record).toArray())
+        ? terms
+        : List.of();
+  }
+
+  private List<byte[]> extractTerms(CrdtRecord record, boolean includesHidden) {
     if (!record.isPresent()) {
       return List.of();
     }
@@ -50,7 +69,7 @@ public final class IndexTerms {
     List<byte[]> terms = List.of(new byte[0]);
     for (int index = 0; index < paths.size(); index++) {
       List<byte[]> values =
-          FieldTerms.list(reader, paths.get(index), TermCodec.ALL, MAX_TERM_COUNT + 1);
+          includesHidden ? FieldTerms.listConcurrent(reader, paths.get(index), TermCodec.ALL, MAX_TERM_COUNT + 1) : FieldTerms.list(reader, paths.get(index), TermCodec.ALL, MAX_TERM_COUNT + 1);
       if (values.isEmpty() && index == 0) {
         return List.of();
       }
@@ -79,7 +98,7 @@ public final class IndexTerms {
    * when {@code after} is the direct result of applying a delta to {@code before}.
    */
   public boolean mayDiffer(CrdtRecord before, CrdtRecord after) {
-    return (after.getChangedFieldMask(before) & fieldMask) != 0;
+    return (after.getChangedFieldMask(before) & fieldMask) != 0 || before.hasConflicts() != after.hasConflicts();
   }
 
   /**

@@ -121,7 +121,8 @@ public final class TermQuery {
     return valuesByField;
   }
 
-  private static byte @Nullable [] selectFirstTerm(
+  /** Returns the lowest term (highest if descending) of a result of {@link #listValues}, if any. */
+  public static byte @Nullable [] selectFirstTerm(
       List<List<byte[]>> valuesByField, boolean isDescending) {
     if (valuesByField.isEmpty()) {
       return null;

@@ -1,4 +1,5 @@
 package io.curie.records;
+import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -28,6 +29,8 @@ public final class IndexCount implements IndexTask {
   private final boolean isGrouped;
   private final int examinedFlags;
   private final RangeQueue remainingRanges;
+  private final RangeQueue remainingConflictRanges;
+  private final @Nullable FilterLimit filterLimit;
   private final GroupCounts groups = new GroupCounts();
 
   /** The flags that say that a record has an earlier value in a grouped field. */
@@ -38,7 +41,7 @@ public final class IndexCount implements IndexTask {
 
   private long total;
 
-  IndexCount(IndexReader reader, TermGroups termGroups) {
+  IndexCount(IndexReader reader, TermGroups termGroups, long maxFilteredCount) {
     this.reader = reader;
     this.termGroups = termGroups;
     query = reader.getQuery();
@@ -52,21 +55,28 @@ public final class IndexCount implements IndexTask {
     }
     examinedFlags = reader.getRepetitionFlags(false) | recordFlags;
     remainingRanges = reader.listRanges(false);
+    remainingConflictRanges = reader.listConflictRanges(false);
+    filterLimit = query.hasFilter() ? new FilterLimit(reader, maxFilteredCount) : null;
   }
 
   /**
    * {@inheritDoc}
    *
-   * @throws CurieException if there are more than 100,000 groups
+   * @throws CurieException if there are more than 100,000 groups, or the count exceeds its {@link FilterLimit}
    */
   @Override
   public boolean step() {
     var budget = new StepBudget();
+    if (filterLimit != null && !filterLimit.step(budget)) {
+      return false;
+    }
     while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
       countRange(remainingRanges.removeFirst(budget), budget);
     }
-    return remainingRanges.isEmpty()
-        && reader.scanConflicts(budget, (_, _, record) -> countConflictingValues(record, budget));
+    while (!remainingConflictRanges.isEmpty() && !budget.isExhausted()) {
+      countConflictRange(remainingConflictRanges.removeFirst(budget), budget);
+    }
+    return remainingRanges.isEmpty() && remainingConflictRanges.isEmpty();
   }
 
   public long getTotal() {
@@ -142,9 +152,27 @@ public final class IndexCount implements IndexTask {
     }
   }
 
-  private void countConflictingValues(CrdtRecord record, StepBudget budget) {
+  private void countConflictRange(TermRange range, StepBudget budget) {
+    PostingCursor cursor = ConflictPostings.openCursor(reader.getView(), range, false, budget);
+    for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
+      if (reader.getPartitions().get(posting.getPartition())) {
+        countConflictingValues(posting, budget);
+      }
+      if (budget.isExhausted()) {
+        remainingConflictRanges.addFirst(
+            new TermRange(StoreKeys.getSuccessor(posting.key()), range.toExclusive()));
+        return;
+      }
+    }
+  }
+
+  private void countConflictingValues(Posting posting, StepBudget budget) {
+    CrdtRecord record = reader.readRecord(posting, budget);
     List<List<byte[]>> values = query.listValues(record, true);
-    if (!values.isEmpty() && query.matchesFilter(record)) {
+    boolean isFirst =
+        posting.hasTerm(IndexTerms.OVERFLOW_TERM)
+            || Arrays.equals(posting.copyTerm(), TermQuery.selectFirstTerm(values, false));
+    if (isFirst && query.matchesFilter(record)) {
       countValues(values, query.listValues(record, false), budget);
     }
   }

@@ -1,4 +1,5 @@
 package io.curie.records;
+import com.google.common.collect.Lists;
 
 import static io.curie.storage.StoreKeys.concatenate;
 
@@ -49,7 +50,16 @@ final class IndexLayout {
       postings.add(
           new Posting(encodeKey(term, storeKey), term.length, getFlags(term, recordTerms)));
     }
+    if (postings.addAll(listConflictPostings(storeKey, record))) {
+      postings.sort(null);
+    }
     return postings;
+  }
+
+  List<Posting> listConflictPostings(byte[] storeKey, CrdtRecord record) {
+    return Lists.transform(
+        terms.extractConflicting(record),
+        term -> ConflictPostings.create(encodeKey(term, storeKey), term.length));
   }
 
   /** Returns the key of the posting of the record with {@code storeKey} under {@code term}. */

@@ -1,10 +1,10 @@
 package io.curie.records;
+import java.util.Arrays;
 
 import static io.curie.storage.StoreKeys.concatenate;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.crdt.CrdtRecord;
-import io.curie.crdt.RecordKey;
 import io.curie.crdt.TermRange;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
@@ -27,6 +27,7 @@ public final class IndexPage implements IndexTask {
   private final boolean reverse;
   private final @Nullable IndexHit after;
   private final RangeQueue remainingRanges;
+  private final RangeQueue remainingConflictRanges;
   private final List<IndexHit> hits = new ArrayList<>();
   private long hitBytes;
   private boolean isSorted = true;
@@ -47,18 +48,20 @@ public final class IndexPage implements IndexTask {
     this.limit = limit;
     reverse = order == HitOrder.DESCENDING;
     remainingRanges = reader.listRanges(reverse);
+    remainingConflictRanges = reader.listConflictRanges(reverse);
   }
 
   @Override
   public boolean step() {
     var budget = new StepBudget();
     while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
-      readRange(remainingRanges.removeFirst(budget), budget);
+      readRange(remainingRanges, /* isConflictRange= */ false, budget);
     }
-    boolean isComplete =
-        remainingRanges.isEmpty() && reader.scanConflicts(budget, this::testConflictingRecord);
+    while (!remainingConflictRanges.isEmpty() && !budget.isExhausted()) {
+      readRange(remainingConflictRanges, /* isConflictRange= */ true, budget);
+    }
     selectBestHits();
-    return isComplete;
+    return remainingRanges.isEmpty() && remainingConflictRanges.isEmpty();
   }
 
   /** Returns the hits of the complete page, in order. Large ones may not reach the limit. */
@@ -81,13 +84,14 @@ public final class IndexPage implements IndexTask {
     reader.close();
   }
 
-  /** Reads until {@code budget} is exhausted, and then requeues the rest of {@code range}. */
-  private void readRange(TermRange range, StepBudget budget) {
+  /** Reads the first of {@code ranges} until {@code budget} is exhausted, and requeues its rest. */
+  private void readRange(RangeQueue ranges, boolean isConflictRange, StepBudget budget) {
+    TermRange range = ranges.removeFirst(budget);
     boolean isOverflow = IndexReader.isOverflow(range);
     if (!isOverflow && !isNeeded(range)) {
       return;
     }
-    PostingCursor cursor = PostingCursor.open(reader.getView(), range, reverse, budget);
+    PostingCursor cursor = isConflictRange ? ConflictPostings.openCursor(reader.getView(), range, reverse, budget) : PostingCursor.open(reader.getView(), range, reverse, budget);
     if (after != null && !isOverflow) {
       cursor.skipTo(
           order == HitOrder.UNORDERED ? getEnd(after, after.partition()) : getStart(after.term()));
@@ -96,12 +100,12 @@ public final class IndexPage implements IndexTask {
       if (!reader.getPartitions().get(posting.getPartition())) {
         skipPartition(cursor, posting);
       } else if (isOverflow) {
-        testOverflowRecord(posting, budget);
-      } else if (!visitPosting(cursor, posting, budget)) {
+        testOverflowRecord(posting, isConflictRange, budget);
+      } else if (isConflictRange ? !visitConflictPosting(cursor, posting, budget) : !visitPosting(cursor, posting, budget)) {
         return;
       }
       if (budget.isExhausted()) {
-        remainingRanges.addFirst(
+        ranges.addFirst(
             reverse
                 ? new TermRange(range.from(), posting.key())
                 : new TermRange(StoreKeys.getSuccessor(posting.key()), range.toExclusive()));
@@ -138,18 +142,32 @@ public final class IndexPage implements IndexTask {
     return order != HitOrder.UNORDERED || hits.size() < limit;
   }
 
-  private void testOverflowRecord(Posting posting, StepBudget budget) {
-    byte[] firstTerm = reader.getQuery().findFirstTerm(reader.readRecord(posting, budget), reverse);
+  /** Like {@link #visitPosting}, but the page may already be full of later hits. */
+  private boolean visitConflictPosting(PostingCursor cursor, Posting posting, StepBudget budget) {
+    IndexHit hit = createHit(posting.copyTerm(), posting);
+    if (after != null && order.compare(hit, after) <= 0) {
+      cursor.skipTo(getEnd(after, hit.partition()));
+    } else if (cutoff != null && order.compare(hit, cutoff) > 0) {
+      skipPartition(cursor, posting);
+      return order != HitOrder.UNORDERED && posting.hasTerm(cutoff.term());
+    } else if (Arrays.equals(hit.term(), findFirstTerm(posting, /* isConflictPosting= */ true, budget))) {
+      addUnsortedHit(hit);
+    }
+    return true;
+  }
+
+  private void testOverflowRecord(Posting posting, boolean isConflictPosting, StepBudget budget) {
+    byte[] firstTerm = findFirstTerm(posting, isConflictPosting, budget);
     if (firstTerm != null) {
       addUnsortedHit(createHit(firstTerm, posting));
     }
   }
 
-  private void testConflictingRecord(int partition, RecordKey key, CrdtRecord record) {
-    byte[] firstTerm = reader.getQuery().findFirstConflictingTerm(record, reverse);
-    if (firstTerm != null) {
-      addUnsortedHit(new IndexHit(firstTerm, partition, key));
-    }
+  private byte @Nullable [] findFirstTerm(Posting posting, boolean isConflictPosting, StepBudget budget) {
+    CrdtRecord record = reader.readRecord(posting, budget);
+    return isConflictPosting
+        ? reader.getQuery().findFirstConflictingTerm(record, reverse)
+        : reader.getQuery().findFirstTerm(record, reverse);
   }
 
   private void addUnsortedHit(IndexHit hit) {

@@ -21,8 +21,9 @@ public record IndexPrefix(IndexDefinition index, int fieldCount) {
     return computeHash(new IndexTerms(index.fields()).createQuery(where).getPrefix(fieldCount));
   }
 
-  long createEntry(Posting posting) {
-    boolean isOverflow = (posting.flags() & Posting.OVERFLOW) != 0;
+  long createEntry(Posting stored) {
+    Posting posting = ConflictPostings.removePrefix(stored);
+    boolean isOverflow = posting.hasTerm(IndexTerms.OVERFLOW_TERM);
     return TermEntry.pack(
         isOverflow ? TermEntry.ANY_TERM_HASH : computeHash(posting.key()), posting.getPartition());
   }

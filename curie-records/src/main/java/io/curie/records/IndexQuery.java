@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A filter on one index, restricted to a set of the shard's partitions. It starts one task. */
 public final class IndexQuery {
+  private static final long MAX_FILTERED_COUNT = 1_000_000;
+
   private final IndexReader reader;
 
   IndexQuery(IndexLayout layout, PostingTree tree, Where where, BitSet partitions) {
@@ -40,8 +42,12 @@ public final class IndexQuery {
    * @throws CurieException if the index lacks a field of {@code groupings}
    */
   public IndexCount startCount(List<Grouping> groupings) {
+    return startCount(groupings, MAX_FILTERED_COUNT);
+  }
+
+  IndexCount startCount(List<Grouping> groupings, long maxFilteredCount) {
     var termGroups = new TermGroups(reader.getLayout().getDefinition().fields(), groupings);
-    return start(new IndexCount(reader, termGroups));
+    return start(new IndexCount(reader, termGroups, maxFilteredCount));
   }
 
   private <T extends IndexTask> T start(T task) {

@@ -1,4 +1,5 @@
 package io.curie.records;
+import java.util.Collections;
 
 import com.google.common.collect.Iterators;
 import io.curie.crdt.CrdtRecord;
@@ -31,7 +32,7 @@ final class IndexReader implements AutoCloseable {
   private final PostingTree tree;
   private final BitSet partitions;
   private final TermQuery query;
-  private final @Nullable ConflictScan conflicts;
+  private final boolean includesConflicts;
 
   /** The number of fields that the filter restricts. */
   private final int whereFieldCount;
@@ -52,10 +53,7 @@ final class IndexReader implements AutoCloseable {
     query = layout.getTerms().createQuery(where);
     whereFieldCount = where.conditions().size();
     fixedFieldCount = where.countFixedFields(layout.getDefinition().fields());
-    conflicts =
-        where.includesConflicts()
-            ? new ConflictScan(layout.getDefinition().table(), this.partitions)
-            : null;
+    includesConflicts = where.includesConflicts();
     view = tree.getView();
   }
 
@@ -82,19 +80,14 @@ final class IndexReader implements AutoCloseable {
 
   /** Returns the ranges of the matching terms in one direction, then any overflow postings. */
   RangeQueue listRanges(boolean reverse) {
-    List<TermRange> matches = query.getRanges();
-    Iterator<TermRange> ranges = (reverse ? matches.reversed() : matches).iterator();
-    return new RangeQueue(
-        view.mayHaveOverflowPostings()
-            ? Iterators.concat(ranges, Iterators.singletonIterator(OVERFLOW_RANGE))
-            : ranges);
+    return createRangeQueue(reverse, view.mayHaveOverflowPostings());
   }
 
-  /**
-   * Visits the next records with conflicts, if the query includes them; returns true at the end.
-   */
-  boolean scanConflicts(StepBudget budget, ConflictScan.Visitor visitor) {
-    return conflicts == null || conflicts.step(view, budget, visitor);
+  /** Like {@link #listRanges}, for {@link ConflictPostings}; empty unless the query needs those. */
+  RangeQueue listConflictRanges(boolean reverse) {
+    return includesConflicts
+        ? createRangeQueue(reverse, /* includesOverflow= */ true)
+        : new RangeQueue(Collections.emptyIterator());
   }
 
   /** Lets later tasks read the state of this moment. */
@@ -147,6 +140,15 @@ final class IndexReader implements AutoCloseable {
   @Override
   public void close() {
     view.close();
+  }
+
+  private RangeQueue createRangeQueue(boolean reverse, boolean includesOverflow) {
+    List<TermRange> matches = query.getRanges();
+    Iterator<TermRange> ranges = (reverse ? matches.reversed() : matches).iterator();
+    return new RangeQueue(
+        includesOverflow
+            ? Iterators.concat(ranges, Iterators.singletonIterator(OVERFLOW_RANGE))
+            : ranges);
   }
 
   /** A task has one direction, so {@code reverse} is the same in all calls. */

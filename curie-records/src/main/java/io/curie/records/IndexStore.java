@@ -29,7 +29,7 @@ public final class IndexStore {
    */
   private static final byte[] STATE_KEY = {'i'};
 
-  /** Version 1, which the state does not name, had no terms for the objects in an array. */
+  /** Version 1, which the state does not name, had no terms for the objects in an array, and no {@link ConflictPostings}. */
   private static final int TERMS_VERSION = 2;
 
   /** Lower ids are reserved for each {@link RecordList}. */
@@ -64,6 +64,9 @@ public final class IndexStore {
       writers.addAll(reader.readList(this::readWriter));
       if (!reader.hasRemaining()) {
         getDefinitions().stream().filter(IndexDefinition::hasNestedField).forEach(this::reset);
+        divideBuffer();
+        Version1Indexes.addConflictPostings(store, writers);
+        saveState();
       }
     }
     divideBuffer();

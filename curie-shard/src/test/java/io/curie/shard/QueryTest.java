@@ -1,4 +1,5 @@
 package io.curie.shard;
+import io.curie.protocol.Grouping;
 
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -136,6 +137,18 @@ final class QueryTest {
     assertThat(
             site.executeFailing(new Request.Count(TABLE, "by_tag", Where.ALL, FieldPath.of("day"))))
         .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void countThatExceedsALimitInItsFirstStepIsRefused() {
+    FakeSite site = createSite(3, 1, 8);
+    site.putIndex("pairs", "first", "second");
+    List<Integer> values = IntStream.range(0, 400).boxed().toList();
+    site.update("wide", Update.builder().set("first", values).set("second", values));
+    List<Grouping> groupings = List.of(Grouping.of("first"), Grouping.of("second"));
+
+    assertThat(site.executeFailing(new Request.Count(TABLE, "pairs", groupings, Where.ALL)))
+        .isEqualTo(ErrorCode.TOO_LARGE);
   }
 
   @Test

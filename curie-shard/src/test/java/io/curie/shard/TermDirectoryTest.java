@@ -58,7 +58,7 @@ final class TermDirectoryTest {
   }
 
   @Test
-  void lookupThatIncludesConflictsBypassesTheDirectory() {
+  void lookupThatIncludesConflictsIsRoutedByAHiddenValue() {
     byte[] context = site.get("case7").record().context();
     site.update("case7", Update.builder().set(FIELD, "first").context(context));
     site.update("case7", Update.builder().set(FIELD, "second").context(context));
@@ -69,7 +69,7 @@ final class TermDirectoryTest {
     var query = new Request.Query(TABLE, INDEX, where, Order.ANY, 9, null, null);
     site.callCount = 0;
     assertThat(site.execute(query, Response.QueryPage.class).keys()).containsExactly("case7");
-    assertThat(site.callCount).as("calls without routing").isGreaterThan(2);
+    assertThat(site.callCount).isLessThanOrEqualTo(2);
   }
 
   @Test

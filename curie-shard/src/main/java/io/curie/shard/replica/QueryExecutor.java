@@ -110,10 +110,13 @@ public final class QueryExecutor {
         request.minEpoch(),
         callback,
         replicas -> {
-          IndexCount count =
-              indexes
-                  .createQuery(query.index(), query.where(), request.partitions())
-                  .startCount(query.groupings());
+          IndexCount count;
+          try {
+            count = indexes.createQuery(query.index(), query.where(), request.partitions()).startCount(query.groupings());
+          } catch (CurieException e) {
+            callback.accept(new ReplicaReply.Failed(Response.Failure.of(e)));
+            return;
+          }
           runSteps(
               count,
               callback,

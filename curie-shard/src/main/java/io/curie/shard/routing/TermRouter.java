@@ -31,12 +31,9 @@ public final class TermRouter {
     this.siteClient = siteClient;
   }
 
-  /**
-   * Returns whether most recent filters with the same fixed fields had few matches. The directory
-   * lacks the conflicting values that are not displayed, so it cannot route their queries.
-   */
+  /** Returns whether most recent filters with the same fixed fields had few matches. */
   public boolean isSelective(IndexDefinition index, Where where) {
-    return !where.includesConflicts() && scores.getOrDefault(IndexPrefix.of(index, where), 0) > 0;
+    return scores.getOrDefault(IndexPrefix.of(index, where), 0) > 0;
   }
 
   /** Records that {@code where} has {@code matchCount} matches. */
