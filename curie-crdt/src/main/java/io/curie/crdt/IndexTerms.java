@@ -69,7 +69,10 @@ public final class IndexTerms {
     List<byte[]> terms = List.of(new byte[0]);
     for (int index = 0; index < paths.size(); index++) {
       List<byte[]> values =
-          includesHidden ? FieldTerms.listConcurrent(reader, paths.get(index), TermCodec.ALL, MAX_TERM_COUNT + 1) : FieldTerms.list(reader, paths.get(index), TermCodec.ALL, MAX_TERM_COUNT + 1);
+          includesHidden
+              ? FieldTerms.listConcurrent(
+                  reader, paths.get(index), TermCodec.ALL, MAX_TERM_COUNT + 1)
+              : FieldTerms.list(reader, paths.get(index), TermCodec.ALL, MAX_TERM_COUNT + 1);
       if (values.isEmpty() && index == 0) {
         return List.of();
       }
@@ -98,7 +101,8 @@ public final class IndexTerms {
    * when {@code after} is the direct result of applying a delta to {@code before}.
    */
   public boolean mayDiffer(CrdtRecord before, CrdtRecord after) {
-    return (after.getChangedFieldMask(before) & fieldMask) != 0 || before.hasConflicts() != after.hasConflicts();
+    return (after.getChangedFieldMask(before) & fieldMask) != 0
+        || before.hasConflicts() != after.hasConflicts();
   }
 
   /**

@@ -6,8 +6,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The postings of {@link io.curie.crdt.IndexTerms#extractConflicting}. Their keys have a prefix that
- * no term has, so only a query that includes conflicts reads them.
+ * The postings of {@link io.curie.crdt.IndexTerms#extractConflicting}. Their keys have a prefix
+ * that no term has, so only a query that includes conflicts reads them.
  */
 final class ConflictPostings {
   private static final byte[] PREFIX = {(byte) 0xE0};

@@ -1,5 +1,4 @@
 package io.curie.records;
-import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An exact count of the records that match a filter, each once in the total and once in each of its
@@ -62,7 +62,8 @@ public final class IndexCount implements IndexTask {
   /**
    * {@inheritDoc}
    *
-   * @throws CurieException if there are more than 100,000 groups, or the count exceeds its {@link FilterLimit}
+   * @throws CurieException if there are more than 100,000 groups, or the count exceeds its {@link
+   *     FilterLimit}
    */
   @Override
   public boolean step() {

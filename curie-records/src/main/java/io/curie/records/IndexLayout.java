@@ -1,8 +1,8 @@
 package io.curie.records;
-import com.google.common.collect.Lists;
 
 import static io.curie.storage.StoreKeys.concatenate;
 
+import com.google.common.collect.Lists;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.RecordKey;

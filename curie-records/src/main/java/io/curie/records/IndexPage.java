@@ -1,5 +1,4 @@
 package io.curie.records;
-import java.util.Arrays;
 
 import static io.curie.storage.StoreKeys.concatenate;
 import static java.util.Objects.requireNonNull;
@@ -8,6 +7,7 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.TermRange;
 import io.curie.storage.StoreKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +91,10 @@ public final class IndexPage implements IndexTask {
     if (!isOverflow && !isNeeded(range)) {
       return;
     }
-    PostingCursor cursor = isConflictRange ? ConflictPostings.openCursor(reader.getView(), range, reverse, budget) : PostingCursor.open(reader.getView(), range, reverse, budget);
+    PostingCursor cursor =
+        isConflictRange
+            ? ConflictPostings.openCursor(reader.getView(), range, reverse, budget)
+            : PostingCursor.open(reader.getView(), range, reverse, budget);
     if (after != null && !isOverflow) {
       cursor.skipTo(
           order == HitOrder.UNORDERED ? getEnd(after, after.partition()) : getStart(after.term()));
@@ -101,7 +104,9 @@ public final class IndexPage implements IndexTask {
         skipPartition(cursor, posting);
       } else if (isOverflow) {
         testOverflowRecord(posting, isConflictRange, budget);
-      } else if (isConflictRange ? !visitConflictPosting(cursor, posting, budget) : !visitPosting(cursor, posting, budget)) {
+      } else if (isConflictRange
+          ? !visitConflictPosting(cursor, posting, budget)
+          : !visitPosting(cursor, posting, budget)) {
         return;
       }
       if (budget.isExhausted()) {
@@ -150,7 +155,8 @@ public final class IndexPage implements IndexTask {
     } else if (cutoff != null && order.compare(hit, cutoff) > 0) {
       skipPartition(cursor, posting);
       return order != HitOrder.UNORDERED && posting.hasTerm(cutoff.term());
-    } else if (Arrays.equals(hit.term(), findFirstTerm(posting, /* isConflictPosting= */ true, budget))) {
+    } else if (Arrays.equals(
+        hit.term(), findFirstTerm(posting, /* isConflictPosting= */ true, budget))) {
       addUnsortedHit(hit);
     }
     return true;
@@ -163,7 +169,8 @@ public final class IndexPage implements IndexTask {
     }
   }
 
-  private byte @Nullable [] findFirstTerm(Posting posting, boolean isConflictPosting, StepBudget budget) {
+  private byte @Nullable [] findFirstTerm(
+      Posting posting, boolean isConflictPosting, StepBudget budget) {
     CrdtRecord record = reader.readRecord(posting, budget);
     return isConflictPosting
         ? reader.getQuery().findFirstConflictingTerm(record, reverse)

@@ -1,5 +1,4 @@
 package io.curie.records;
-import java.util.Collections;
 
 import com.google.common.collect.Iterators;
 import io.curie.crdt.CrdtRecord;
@@ -11,6 +10,7 @@ import io.curie.protocol.Where;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;

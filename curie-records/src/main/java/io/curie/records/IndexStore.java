@@ -29,7 +29,10 @@ public final class IndexStore {
    */
   private static final byte[] STATE_KEY = {'i'};
 
-  /** Version 1, which the state does not name, had no terms for the objects in an array, and no {@link ConflictPostings}. */
+  /**
+   * Version 1, which the state does not name, had no terms for the objects in an array, and no
+   * {@link ConflictPostings}.
+   */
   private static final int TERMS_VERSION = 2;
 
   /** Lower ids are reserved for each {@link RecordList}. */

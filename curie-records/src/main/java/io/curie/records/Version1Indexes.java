@@ -23,10 +23,15 @@ final class Version1Indexes {
         byte[] rowKey = cursor.getKey();
         byte[] storeKey = Arrays.copyOfRange(rowKey, CONFLICT_LIST_PREFIX.length, rowKey.length);
         CrdtRecord record =
-            RecordStore.read(snapshot, StoreKeys.readPartition(storeKey, 0), RecordKeys.decode(storeKey, 0));
+            RecordStore.read(
+                snapshot, StoreKeys.readPartition(storeKey, 0), RecordKeys.decode(storeKey, 0));
         for (IndexWriter writer : writers) {
-          if (writer.getLayout().isInTable(storeKey) && StoreKeys.isBelow(storeKey, writer.getBuildPosition())) {
-            writer.getLayout().listConflictPostings(storeKey, record).forEach(writer.getTree()::applyChange);
+          if (writer.getLayout().isInTable(storeKey)
+              && StoreKeys.isBelow(storeKey, writer.getBuildPosition())) {
+            writer
+                .getLayout()
+                .listConflictPostings(storeKey, record)
+                .forEach(writer.getTree()::applyChange);
           }
         }
       }

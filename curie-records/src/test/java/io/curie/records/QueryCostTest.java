@@ -10,9 +10,9 @@ import io.curie.crdt.RecordKey;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
+import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
-import io.curie.storage.MemoryStorage;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,7 +79,8 @@ final class QueryCostTest {
       records = new RecordStore(store, 1 << 20);
       IndexQuery query = createQuery(Where.equal("status", "closed").includeConflicts());
       assertThat(RecordWriter.runCount(query, List.of()).getTotal()).isEqualTo(1);
-      assertThat(RecordWriter.runCheck(records, INDEX, writer.getAllPartitions()).isConsistent()).isTrue();
+      assertThat(RecordWriter.runCheck(records, INDEX, writer.getAllPartitions()).isConsistent())
+          .isTrue();
     }
   }
 

@@ -97,7 +97,7 @@ final class RequestDispatcher {
 
   private void executeAdmin(Request.Admin request, Consumer<Response> callback) {
     if (request.operation().equals("verify")) {
-      SiteVerification.start(siteClient, callback);
+      SiteVerification.start(siteClient, new AdminArguments(request.arguments()), callback);
     } else if (request.operation().equals("table.drop")) {
       drops.dropTable(new AdminArguments(request.arguments()), callback);
     } else if (request.operation().startsWith("credential.")) {

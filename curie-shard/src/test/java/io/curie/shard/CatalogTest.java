@@ -31,8 +31,11 @@ final class CatalogTest {
     return new Request.Admin(operation, Value.from(arguments));
   }
 
-  private Map<String, Value> verifySite() {
-    return site.execute(createAdmin("verify", Map.of()), Response.Admin.class).result().asMap();
+  private Map<String, Value> verifySite(String... tables) {
+    return site.execute(
+            createAdmin("verify", Map.of("tables", List.of(tables))), Response.Admin.class)
+        .result()
+        .asMap();
   }
 
   @Test
@@ -193,5 +196,9 @@ final class CatalogTest {
         .singleElement()
         .satisfies(
             mismatch -> assertThat(mismatch.asMap()).containsEntry("node", Value.of(otherNode)));
+    assertThat(verifySite("absent", TABLE).get("diverged_partitions"))
+        .isEqualTo(report.get("diverged_partitions"));
+    assertThat(verifySite(TABLE).get("index_mismatches")).isEqualTo(report.get("index_mismatches"));
+    assertThat(verifySite("absent")).containsEntry("consistent", Value.TRUE);
   }
 }

@@ -1,11 +1,11 @@
 package io.curie.shard;
-import io.curie.protocol.Grouping;
 
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.Grouping;
 import io.curie.protocol.Order;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;

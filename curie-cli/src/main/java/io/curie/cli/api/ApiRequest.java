@@ -33,9 +33,14 @@ public record ApiRequest(
     return create("POST", "/v1/admin/" + operation, Json.toTree(arguments));
   }
 
-  public static ApiRequest verifyReplicas() {
+  /** Checks {@code tables}, or all tables if that is empty. */
+  public static ApiRequest verifyReplicas(List<String> tables) {
     return new ApiRequest(
-        "POST", "/v1/admin/verify", Json.createObject(), Map.of(), Duration.ofHours(12));
+        "POST",
+        "/v1/admin/verify",
+        Json.toTree(Map.of("tables", tables)),
+        Map.of(),
+        Duration.ofHours(12));
   }
 
   public static ApiRequest listTables() {

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class CsvRowParser {
   private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?");
 
-  /** Text in brackets, an HXL tag, a date pattern, a ratio such as mg/dL or Y/N, or a common unit. */
+  /**
+   * Text in brackets, an HXL tag, a date pattern, a ratio such as mg/dL or Y/N, or a common unit.
+   */
   private static final Pattern UNIT =
       Pattern.compile(
           "(?iu)\\([^\"]+\\)|\\[\\D[^\",]*\\]|#\\p{L}[\\w+ ]*|[dmy]{1,4}([-/. ][dmy]{1,4}){1,2}|hh:mm(:ss)?"

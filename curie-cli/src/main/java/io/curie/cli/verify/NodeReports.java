@@ -24,14 +24,15 @@ record NodeReports(Map<Site, JsonNode> resultsBySite) {
   private static final int PARTITIONS_IN_FLIGHT = 8;
 
   /** Returns null if the token may not start the check, or if a site of 0.1.0 sends no hashes. */
-  static @Nullable NodeReports collect(List<Site> sites) throws IOException {
+  static @Nullable NodeReports collect(List<Site> sites, List<String> tables) throws IOException {
     Map<Site, JsonNode> results = new ConcurrentHashMap<>();
     try {
       Parallel.runForEachIndex(
           sites,
           index ->
               results.put(
-                  sites.get(index), sites.get(index).client().send(ApiRequest.verifyReplicas())));
+                  sites.get(index),
+                  sites.get(index).client().send(ApiRequest.verifyReplicas(tables))));
     } catch (ApiException e) {
       if (!e.getCode().equals("forbidden")) {
         throw e;

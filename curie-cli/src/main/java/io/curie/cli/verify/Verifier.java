@@ -92,7 +92,7 @@ public final class Verifier {
     }
     tables.forEach(table -> findDefinition(catalogs, table));
     boolean asksNodes = method == Method.NODE_DIGESTS || selectedTables.isEmpty();
-    NodeReports nodeReports = asksNodes ? NodeReports.collect(sites) : null;
+    NodeReports nodeReports = asksNodes ? NodeReports.collect(sites, selectedTables) : null;
     Set<Difference> differences =
         new ConcurrentSkipListSet<>(Comparator.comparing(Difference::toString));
     List<String> warnings = new ArrayList<>();

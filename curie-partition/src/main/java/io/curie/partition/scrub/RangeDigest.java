@@ -23,10 +23,20 @@ public record RangeDigest(
   /** Hashes about {@code maxBytes} of the records that follow {@code after}; null is the start. */
   public static RangeDigest compute(
       StoreReader reader, int partition, @Nullable RecordKey after, int maxBytes) {
+    return compute(reader, partition, null, after, maxBytes);
+  }
+
+  /** Hashes only the records of {@code selectedTable}, unless that is null. */
+  public static RangeDigest compute(
+      StoreReader reader,
+      int partition,
+      @Nullable String selectedTable,
+      @Nullable RecordKey after,
+      int maxBytes) {
     Map<String, TableDigest> tables = new TreeMap<>();
     int tombstoneCount = 0;
     long sizeBytes = 0;
-    try (var cursor = new RecordCursor(reader, partition, null, after)) {
+    try (var cursor = new RecordCursor(reader, partition, selectedTable, after)) {
       while (cursor.next()) {
         RecordKey key = cursor.getKey();
         CrdtRecord record = cursor.getRecord();

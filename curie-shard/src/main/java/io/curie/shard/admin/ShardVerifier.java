@@ -55,7 +55,7 @@ public final class ShardVerifier {
         callback,
         replicas -> {
           if (tasks.isEmpty()) {
-            start(request.partitions(), replicas, callback);
+            start(request, replicas, callback);
           } else {
             callback.accept(new ReplicaReply.Failed(ErrorCode.OVERLOADED, "a verify is running"));
           }
@@ -63,14 +63,26 @@ public final class ShardVerifier {
   }
 
   private void start(
-      BitSet partitions, ReadBatcher.Replicas replicas, Consumer<ReplicaReply> callback) {
+      ReplicaRequest.VerifyShard request,
+      ReadBatcher.Replicas replicas,
+      Consumer<ReplicaReply> callback) {
+    BitSet partitions = request.partitions();
     var report = new VerificationReport(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     StoreSnapshot snapshot = store.openSnapshot();
     for (int partition : partitions.stream().toArray()) {
       Partition replica = replicas.get(partition);
-      tasks.add(new DigestTask(snapshot, partition, replica.getChangePosition(), report.digests()));
+      tasks.add(
+          new DigestTask(
+              snapshot,
+              partition,
+              request.tables(),
+              replica.getChangePosition(),
+              report.digests()));
     }
     for (IndexDefinition index : indexes.getDefinitions()) {
+      if (!request.tables().isEmpty() && !request.tables().contains(index.table())) {
+        continue;
+      }
       if (indexes.isReady(index)) {
         IndexCheck check = indexes.startCheck(index, partitions);
         tasks.add(() -> continueCheck(index, check, report.mismatches()));
@@ -109,6 +121,10 @@ public final class ShardVerifier {
   private static final class DigestTask implements BooleanSupplier {
     final StoreSnapshot snapshot;
     final int partition;
+
+    /** The selected tables that remain to be hashed; empty if all are selected. */
+    final Queue<String> selectedTables;
+
     final long changePosition;
     final List<ReplicaDigest> results;
     final Map<String, TableDigest> tables = new TreeMap<>();
@@ -116,20 +132,29 @@ public final class ShardVerifier {
     long tombstoneCount;
 
     DigestTask(
-        StoreSnapshot snapshot, int partition, long changePosition, List<ReplicaDigest> results) {
+        StoreSnapshot snapshot,
+        int partition,
+        List<String> selectedTables,
+        long changePosition,
+        List<ReplicaDigest> results) {
       this.snapshot = snapshot;
       this.partition = partition;
+      this.selectedTables = new ArrayDeque<>(selectedTables);
       this.changePosition = changePosition;
       this.results = results;
     }
 
     @Override
     public boolean getAsBoolean() {
-      RangeDigest range = RangeDigest.compute(snapshot, partition, lastKey, STEP_BYTES);
+      RangeDigest range =
+          RangeDigest.compute(snapshot, partition, selectedTables.peek(), lastKey, STEP_BYTES);
       range.tables().forEach(digest -> tables.merge(digest.table(), digest, TableDigest::add));
       tombstoneCount += range.tombstoneCount();
       lastKey = range.lastKey();
-      if (lastKey != null) {
+      if (lastKey == null) {
+        selectedTables.poll();
+      }
+      if (lastKey != null || !selectedTables.isEmpty()) {
         return false;
       }
       results.add(

@@ -1,7 +1,9 @@
 package io.curie.shard.admin;
 
+import io.curie.control.api.AdminArguments;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.scrub.TableDigest;
+import io.curie.protocol.Limits;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
@@ -30,9 +32,16 @@ public final class SiteVerification {
 
   private SiteVerification() {}
 
-  public static void start(SiteClient siteClient, Consumer<Response> callback) {
+  public static void start(
+      SiteClient siteClient, AdminArguments arguments, Consumer<Response> callback) {
+    arguments.checkNames("tables");
+    List<String> tables =
+        arguments.contains("tables")
+            ? arguments.getStrings("tables").stream().distinct().toList()
+            : List.of();
+    tables.forEach(table -> Limits.checkName("element of tables", table));
     siteClient.broadcast(
-        shard -> new ReplicaRequest.VerifyShard(siteClient.selector().getPartitions(shard)),
+        shard -> new ReplicaRequest.VerifyShard(siteClient.selector().getPartitions(shard), tables),
         TIMEOUT,
         replies -> callback.accept(new Response.Admin(summarize(siteClient, replies))));
   }

@@ -112,7 +112,10 @@ public final class QueryExecutor {
         replicas -> {
           IndexCount count;
           try {
-            count = indexes.createQuery(query.index(), query.where(), request.partitions()).startCount(query.groupings());
+            count =
+                indexes
+                    .createQuery(query.index(), query.where(), request.partitions())
+                    .startCount(query.groupings());
           } catch (CurieException e) {
             callback.accept(new ReplicaReply.Failed(Response.Failure.of(e)));
             return;

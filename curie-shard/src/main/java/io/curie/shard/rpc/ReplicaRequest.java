@@ -103,9 +103,12 @@ public sealed interface ReplicaRequest {
   record ReadChanges(BitSet partitions, String table, List<Long> positions, int limit)
       implements ReplicaRequest {}
 
-  /** Checks the shard's replicas of {@code partitions}; {@link VerificationReport}. */
+  /**
+   * Checks the shard's replicas of {@code partitions}, for {@code tables} or, if that is empty, for
+   * all; {@link VerificationReport}.
+   */
   @Tag(9)
-  record VerifyShard(BitSet partitions) implements ReplicaRequest {}
+  record VerifyShard(BitSet partitions, List<String> tables) implements ReplicaRequest {}
 
   /** Reads the system table; {@link ReplicaReply.Definitions}. */
   @Tag(7)
