@@ -14,6 +14,7 @@ import io.curie.control.coordinator.ControlReplica;
 import io.curie.control.coordinator.Coordinator;
 import io.curie.control.coordinator.CoordinatorClient;
 import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
+import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.control.coordinator.GrantTimer;
 import io.curie.control.coordinator.PeerUpdate;
@@ -91,7 +92,8 @@ public final class ControlPlane implements EpochService {
 
   /** Starts the control plane, in the same task as {@link GroupHost#start} and after it. */
   public void start(GroupHost host) {
-    var reconciler = new ReplicaReconciler(environment, store, host);
+    var reconciler =
+        new ReplicaReconciler(environment, store, host, adminClient::readLayoutVersion);
     groups = new GroupServices(host, reconciler, new LeaderBalancer(environment, host));
     reconciler.start();
     if (!reconciler.hasReconciled()) {
@@ -185,6 +187,7 @@ public final class ControlPlane implements EpochService {
       case Announcement announcement -> receiveAnnouncement(source, announcement);
       case LayoutMessage layoutMessage -> receiveLayoutMessage(source, layoutMessage);
       case AdminReply reply -> adminClient.receive(reply);
+      case AdminRetry retry -> adminClient.receive(retry);
       default -> receiveForCoordinator(source, message);
     }
   }
@@ -193,9 +196,6 @@ public final class ControlPlane implements EpochService {
     SiteLayout layout = directory.getLayout();
     Epoch epoch = announcement.epoch();
     Epoch latest = getLatestEpoch();
-    if (epoch.actor() != layout.actor()) {
-      return;
-    }
     // A read of the register can overtake the announcement by an epoch.
     if (latest == null || epoch.number() + 1 >= latest.number()) {
       coordinatorClient.setCoordinatorNode(source.node());

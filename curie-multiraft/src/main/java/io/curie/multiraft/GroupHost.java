@@ -157,14 +157,6 @@ public final class GroupHost {
     }
   }
 
-  /**
-   * Names the founding of the site that the groups belong to. Batches with another id are ignored:
-   * a node that outlived its site's rebuild would otherwise report that every new disk lost data.
-   */
-  public void setSiteId(int siteId) {
-    peers.setSiteId(siteId);
-  }
-
   /** Returns the local replica of a group, or null if there is none. */
   public @Nullable Group<?> getGroup(int groupId) {
     return replicasById.get(groupId);
@@ -343,9 +335,6 @@ public final class GroupHost {
   }
 
   private void receiveBatch(int node, Batch batch) {
-    if (batch.siteId() != peers.getSiteId()) {
-      return;
-    }
     if (!log.state.lineage.covers(batch.observedMark())) {
       LOGGER.error(
           "The disk of {} was wiped or rolled back: node={} observed {}",

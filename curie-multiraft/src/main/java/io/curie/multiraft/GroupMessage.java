@@ -19,7 +19,6 @@ public sealed interface GroupMessage extends Message {
   /**
    * All Raft messages of one event loop iteration for one peer.
    *
-   * @param siteId see {@link GroupHost#setSiteId}
    * @param senderMark the sender's durable mark; position 0 until it has checked the receiver's
    *     {@code observedMark}
    * @param receiverGeneration the receiver's generation as the sender knows it. If it is current,
@@ -28,7 +27,6 @@ public sealed interface GroupMessage extends Message {
    */
   @Tag(0)
   record Batch(
-      @Fixed int siteId,
       LogMark senderMark,
       @Fixed long receiverGeneration,
       LogMark observedMark,

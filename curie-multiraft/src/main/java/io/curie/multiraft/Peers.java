@@ -41,20 +41,11 @@ final class Peers {
   private final Lineage lineage;
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private final List<Peer> duePeers = new ArrayList<>();
-  private int siteId;
 
   Peers(Environment environment, ShardLog log) {
     this.environment = environment;
     this.log = log;
     lineage = log.state.lineage;
-  }
-
-  int getSiteId() {
-    return siteId;
-  }
-
-  void setSiteId(int newSiteId) {
-    siteId = newSiteId;
   }
 
   void enqueue(int node, int groupId, RaftMessage message) {
@@ -143,8 +134,7 @@ final class Peers {
                 : 0;
       }
       var batch =
-          new Batch(
-              siteId, mark, peer.generation, peer.observedMark, envelopes.subList(start, end));
+          new Batch(mark, peer.generation, peer.observedMark, envelopes.subList(start, end));
       environment.network().send(peer.address, batch);
       start = end;
     } while (start < envelopes.size());

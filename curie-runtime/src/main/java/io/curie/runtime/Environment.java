@@ -10,4 +10,8 @@ public record Environment(
     Clock clock,
     Scheduler scheduler,
     RandomGenerator random,
-    Network network) {}
+    Network network) {
+  public Environment withNetwork(Network newNetwork) {
+    return new Environment(address, cluster, tuning, clock, scheduler, random, newNetwork);
+  }
+}

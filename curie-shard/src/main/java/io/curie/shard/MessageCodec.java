@@ -25,6 +25,7 @@ public final class MessageCodec {
   private static final int CATCH_UP = 3;
   private static final int REQUEST = 4;
   private static final int SCRUB = 5;
+  private static final int LOCAL = 6;
 
   private MessageCodec() {}
 
@@ -37,6 +38,8 @@ public final class MessageCodec {
           CatchUpMessageCodec.encode(catchUp, writer.writeByte(CATCH_UP));
       case RequestMessage request -> RequestMessageCodec.encode(request, writer.writeByte(REQUEST));
       case ScrubDigest digest -> ScrubDigestCodec.encode(digest, writer.writeByte(SCRUB));
+      case LocalMessage(int actor, Message content) ->
+          encode(content, writer.writeByte(LOCAL).writeInt(actor));
       default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
     }
   }
@@ -44,6 +47,12 @@ public final class MessageCodec {
   /** Reads one message, which keeps no reference to the reader's array. */
   public static Message decode(ByteReader reader) {
     int tag = reader.readByte();
+    return tag == LOCAL
+        ? new LocalMessage(reader.readInt(), decodeContent(reader.readByte(), reader))
+        : decodeContent(tag, reader);
+  }
+
+  private static Message decodeContent(int tag, ByteReader reader) {
     return switch (tag) {
       case GROUP -> GroupMessageCodec.decode(reader);
       case CONTROL -> ControlMessageCodec.decode(reader);

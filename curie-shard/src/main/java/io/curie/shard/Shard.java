@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shard {
   private final Address address;
   private final WorkScheduler work;
+  private final IncarnationNetwork network;
   private final MessageFilter filter;
   private final ControlPlane control;
   private final RecordStore records;
@@ -55,9 +56,11 @@ public final class Shard {
   private final Purger purger;
 
   /** Creates a shard on its log and store; {@code recordCacheBytes} bounds its cached records. */
-  public Shard(Environment environment, WriteAheadLog log, Store store, long recordCacheBytes) {
+  public Shard(Environment host, WriteAheadLog log, Store store, long recordCacheBytes) {
     records = new RecordStore(store, recordCacheBytes);
-    address = environment.address();
+    address = host.address();
+    network = new IncarnationNetwork(host.network(), address.site(), this::getActor);
+    Environment environment = host.withNetwork(network);
     filter = new MessageFilter(environment.cluster(), address);
     control = new ControlPlane(environment, store);
     EpochService epochs = control.getEpochService();
@@ -111,8 +114,9 @@ public final class Shard {
   }
 
   /** Handles a message from the authenticated shard {@code sender}. */
-  public void receive(Address sender, Message message) {
-    if (!filter.isAcceptable(sender, message)) {
+  public void receive(Address sender, Message received) {
+    Message message = network.unwrapMessage(sender, received);
+    if (message == null || !filter.isAcceptable(sender, message)) {
       return;
     }
     switch (message) {
@@ -181,6 +185,11 @@ public final class Shard {
             .filter(group -> group.isLeader() && group.getId() != GroupHost.CONTROL_GROUP)
             .mapToLong(group -> records.countConflicts(group.getId()))
             .sum());
+  }
+
+  private int getActor() {
+    SiteDirectory directory = control.getDirectory();
+    return directory.hasLayout() ? directory.getLayout().actor() : LocalMessage.NO_ACTOR;
   }
 
   private boolean isStoreBehind() {

@@ -25,16 +25,19 @@ final class MembershipChanges {
 
   SimulatedNode addNode(int site, Runnable onAdded) {
     SimulatedNode node = cluster.createNode(site);
-    ClusterConfig.Node description = ClusterSettings.describeNode(site, node.getId());
     node.start();
-    Map<String, Object> arguments =
-        Map.of(
-            "id", node.getId(),
-            "zone", description.zone(),
-            "peer_endpoint", description.peerEndpoint(),
-            "client_endpoint", description.clientEndpoint());
-    repeatOperation(site, "node.add", arguments, onAdded);
+    repeatOperation(site, "node.add", describeAddition(site, node.getId()), onAdded);
     return node;
+  }
+
+  /** Returns the arguments of {@code node.add}. */
+  static Map<String, Object> describeAddition(int site, int nodeId) {
+    ClusterConfig.Node description = ClusterSettings.describeNode(site, nodeId);
+    return Map.of(
+        "id", nodeId,
+        "zone", description.zone(),
+        "peer_endpoint", description.peerEndpoint(),
+        "client_endpoint", description.clientEndpoint());
   }
 
   /** Drains {@code node}, removes it from its site and decommissions it. */

@@ -3,6 +3,7 @@ package io.curie.simulator;
 import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
+import io.curie.shard.LocalMessage;
 import io.curie.shard.MessageCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +44,7 @@ final class SimulatedNetwork {
   private final Receiver receiver;
   private final ByteWriter writer = new ByteWriter();
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+  private final Map<Address, Integer> actors = new HashMap<>();
   private final List<LinkFault> faults = new ArrayList<>();
 
   /** Per site and origin, the origin's last instant from which a chain of messages has arrived. */
@@ -98,9 +100,21 @@ final class SimulatedNetwork {
     Arrays.setAll(heard, origin -> Math.max(heard[origin], carried[origin]));
   }
 
-  void send(Address source, Address destination, Message message) {
+  /** Returns an observed or scripted {@code message} as {@code source} would send it now. */
+  Message addIncarnation(Address source, Address destination, Message message) {
+    return source.site() != destination.site() || message instanceof LocalMessage
+        ? message
+        : new LocalMessage(actors.getOrDefault(source, LocalMessage.NO_ACTOR), message);
+  }
+
+  void send(Address source, Address destination, Message sent) {
+    Message message = sent;
+    if (sent instanceof LocalMessage local) {
+      actors.put(source, local.actor());
+      message = local.content();
+    }
     writer.truncate(0);
-    MessageCodec.encode(message, writer);
+    MessageCodec.encode(addIncarnation(source, destination, sent), writer);
     byte[] bytes = writer.toByteArray();
     traceHash = 31 * (31 * traceHash + events.getNowNanos()) + Arrays.hashCode(bytes);
     if (source.equals(destination)) {

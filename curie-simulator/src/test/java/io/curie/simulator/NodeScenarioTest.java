@@ -113,10 +113,8 @@ final class NodeScenarioTest {
     SimulatedNode filled = membership.addNode(0, () -> {});
     awaitMembership();
     sites.awaitQuiescence();
-    int siteId =
-        Integer.parseInt(new SiteOperator(sites, 0).getStatus("incarnation").asString(), 16);
     nodes.get(1).crash();
-    var batch = new GroupMessage.Batch(siteId, new LogMark(0, 0), 0, new LogMark(1, 1), List.of());
+    var batch = new GroupMessage.Batch(new LogMark(0, 0), 0, new LogMark(1, 1), List.of());
 
     cluster.getNetwork().send(new Address(0, 0, 0), new Address(0, filled.getId(), 0), batch);
     sites.runSeconds(2);

@@ -79,14 +79,16 @@ final class UnknownPeerTest {
             (source, destination, message) -> {
               assertThat(List.of(destination.site(), destination.shard()))
                   .doesNotContain(UNKNOWN_ID);
-              byte[] bytes = encodeMessage(message);
+              Message sent =
+                  sites.cluster.getNetwork().addIncarnation(source, destination, message);
+              byte[] bytes = encodeMessage(sent);
               if (countsByKind.merge(message.getClass() + "/" + bytes.length, 1, Integer::sum)
                   > 3) {
                 return;
               }
               SimulatedNode receiver =
                   sites.cluster.getNodes(destination.site()).get(destination.node() % 3);
-              for (Object variant : listVariants("", message)) {
+              for (Object variant : listVariants("", sent)) {
                 receiver.receive(source, 0, encodeMessage((Message) variant));
               }
               for (Object variant : listVariants("", source)) {

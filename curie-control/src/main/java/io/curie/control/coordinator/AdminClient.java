@@ -1,9 +1,11 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
+import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.register.RegisterClient;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
@@ -12,22 +14,35 @@ import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Sends one shard's administrative operations to the coordinator, and retries them briefly. */
 public final class AdminClient {
   static final String STATUS_OPERATION = "status";
 
+  static final String LAYOUT_VERSION_OPERATION = "layout.get_version";
+  static final String LAYOUT_VERSION = "layout_version";
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(400);
   private static final int STATUS_ATTEMPT_COUNT = 2;
   private static final int CHANGE_ATTEMPT_COUNT = 10;
   private static final int MAX_PENDING_COUNT = 256;
 
+  private static final class PendingCall {
+    final Consumer<Response> callback;
+    AdminRequest request;
+
+    PendingCall(AdminRequest request, Consumer<Response> callback) {
+      this.request = request;
+      this.callback = callback;
+    }
+  }
+
   private final Environment environment;
   private final SiteDirectory directory;
   private final RegisterClient registerClient;
   private final CoordinatorClient coordinator;
-  private final Map<Long, Consumer<Response>> callbacks = new HashMap<>();
+  private final Map<Long, PendingCall> calls = new HashMap<>();
 
   public AdminClient(
       Environment environment,
@@ -41,7 +56,7 @@ public final class AdminClient {
   }
 
   public void submit(String operation, Value arguments, Consumer<Response> callback) {
-    if (callbacks.size() >= MAX_PENDING_COUNT) {
+    if (calls.size() >= MAX_PENDING_COUNT) {
       callback.accept(
           new Response.Failure(
               ErrorCode.OVERLOADED, "too many administrative requests are pending"));
@@ -52,10 +67,42 @@ public final class AdminClient {
           new Response.Failure(ErrorCode.NO_QUORUM, "the node has not joined its site yet"));
       return;
     }
-    var request = new AdminRequest(environment.random().nextLong(), operation, arguments);
-    callbacks.put(request.id(), callback);
+    var call =
+        new PendingCall(
+            new AdminRequest(environment.random().nextLong(), 0, operation, arguments), callback);
+    calls.put(call.request.id(), call);
     sendRequest(
-        request, operation.equals(STATUS_OPERATION) ? STATUS_ATTEMPT_COUNT : CHANGE_ATTEMPT_COUNT);
+        call, operation.equals(STATUS_OPERATION) ? STATUS_ATTEMPT_COUNT : CHANGE_ATTEMPT_COUNT);
+  }
+
+  /** Reads the committed layout's version linearizably. {@code callback} gets none on a timeout. */
+  public void readLayoutVersion(Consumer<OptionalLong> callback) {
+    submit(
+        LAYOUT_VERSION_OPERATION,
+        Value.NULL,
+        response ->
+            callback.accept(
+                response instanceof Response.Admin(Value result)
+                    ? OptionalLong.of(
+                        new AdminArguments(result).getLong(LAYOUT_VERSION, 0, Long.MAX_VALUE))
+                    : OptionalLong.empty()));
+  }
+
+  /**
+   * The new id voids the replies to earlier attempts, which would precede this attempt's effect.
+   */
+  public void receive(AdminRetry retry) {
+    PendingCall call = calls.remove(retry.id());
+    if (call != null) {
+      call.request =
+          new AdminRequest(
+              environment.random().nextLong(),
+              retry.nonce(),
+              call.request.operation(),
+              call.request.arguments());
+      calls.put(call.request.id(), call);
+      coordinator.send(call.request);
+    }
   }
 
   public void receive(AdminReply reply) {
@@ -66,15 +113,16 @@ public final class AdminClient {
             : Response.Failure.of(reply.error()));
   }
 
-  private void sendRequest(AdminRequest request, int remainingAttempts) {
-    if (!callbacks.containsKey(request.id())) {
+  private void sendRequest(PendingCall call, int remainingAttempts) {
+    AdminRequest request = call.request;
+    if (!calls.containsKey(request.id())) {
       return;
     }
     if (remainingAttempts > 0) {
       coordinator.send(request);
       environment
           .scheduler()
-          .schedule(RETRY_INTERVAL, () -> sendRequest(request, remainingAttempts - 1));
+          .schedule(RETRY_INTERVAL, () -> sendRequest(call, remainingAttempts - 1));
     } else if (request.operation().equals(STATUS_OPERATION)) {
       SiteLayout layout = directory.hasLayout() ? directory.getLayout() : null;
       var report = new StatusReport(environment, layout, registerClient.getLatestEpoch(), null);
@@ -87,9 +135,9 @@ public final class AdminClient {
   }
 
   private void finishRequest(long id, Response response) {
-    Consumer<Response> callback = callbacks.remove(id);
-    if (callback != null) {
-      callback.accept(response);
+    PendingCall call = calls.remove(id);
+    if (call != null) {
+      call.callback.accept(response);
     }
   }
 }

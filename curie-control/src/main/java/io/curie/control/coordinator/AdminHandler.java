@@ -4,18 +4,25 @@ import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
+import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.layout.LayoutEditor;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Answers the requests of {@link AdminClient}s on the coordinator. */
+/**
+ * Answers the requests of {@link AdminClient}s on the coordinator. A change must name the current
+ * nonce, and replaces it, so that no delayed or duplicated request undoes a later change.
+ */
 final class AdminHandler {
   private static final String STOP_CHECK_OPERATION = "node.ok_to_stop";
+  private static final String DESCRIBE_OPERATION = "site.describe";
 
   private final Environment environment;
   private final LeadershipTerm term;
@@ -25,6 +32,8 @@ final class AdminHandler {
   private final BackupOperations backups;
   private final Retirements retirements;
   private final Supplier<StatusReport> statusSupplier;
+  private final Set<Long> runningChangeIds = new HashSet<>();
+  private long nonce;
 
   AdminHandler(
       Environment environment,
@@ -43,18 +52,35 @@ final class AdminHandler {
     this.backups = backups;
     this.retirements = retirements;
     this.statusSupplier = statusSupplier;
+    nonce = environment.random().nextLong();
   }
 
   /** Replies to {@code source}, unless the term ends first. */
   void receive(Address source, AdminRequest request) {
-    if (request.operation().equals(STOP_CHECK_OPERATION)) {
+    Runnable answer = () -> answerRequest(source, request);
+    switch (request.operation()) {
+      case AdminClient.STATUS_OPERATION, DESCRIBE_OPERATION -> answer.run();
       // Only reports that follow the request show a node that was stopped just before it.
-      environment
-          .scheduler()
-          .schedule(NodeTracker.HEALTH_TIMEOUT, () -> answerRequest(source, request));
-    } else {
-      answerRequest(source, request);
+      case STOP_CHECK_OPERATION ->
+          environment.scheduler().schedule(NodeTracker.HEALTH_TIMEOUT, answer);
+      case AdminClient.LAYOUT_VERSION_OPERATION -> layoutManager.confirmLeadership(answer);
+      default -> receiveChange(source, request);
     }
+  }
+
+  private void receiveChange(Address source, AdminRequest request) {
+    if (request.nonce() == nonce) {
+      nonce++;
+      runningChangeIds.add(request.id());
+      answerRequest(source, request);
+    } else if (!runningChangeIds.contains(request.id())) {
+      environment.network().send(source, new AdminRetry(request.id(), nonce));
+    }
+  }
+
+  private void sendReply(Address destination, AdminReply reply) {
+    runningChangeIds.remove(reply.id());
+    environment.network().send(destination, reply);
   }
 
   private void answerRequest(Address source, AdminRequest request) {
@@ -63,10 +89,9 @@ final class AdminHandler {
     }
     try {
       executeRequest(
-          request,
-          result -> environment.network().send(source, new AdminReply(request.id(), result, null)));
+          request, result -> sendReply(source, new AdminReply(request.id(), result, null)));
     } catch (CurieException error) {
-      environment.network().send(source, new AdminReply(request.id(), Value.NULL, error));
+      sendReply(source, new AdminReply(request.id(), Value.NULL, error));
     }
   }
 
@@ -80,7 +105,8 @@ final class AdminHandler {
     SiteLayout layout = layoutManager.getProposedLayout();
     switch (operation) {
       case AdminClient.STATUS_OPERATION -> onResult.accept(statusSupplier.get().toValue());
-      case "site.describe" ->
+      case AdminClient.LAYOUT_VERSION_OPERATION -> onResult.accept(describeLayoutVersion());
+      case DESCRIBE_OPERATION ->
           onResult.accept(retirements.describeSite(new AdminArguments(arguments)));
       case "site.fence" -> onResult.accept(retirements.fence(new AdminArguments(arguments)));
       case "site.open" -> commitEdit(LayoutEditor::openSite, onResult);
@@ -94,10 +120,10 @@ final class AdminHandler {
 
   private void commitEdit(Consumer<LayoutEditor> edit, Consumer<Value> onResult) {
     layoutManager.commitEdit(
-        edit,
-        term.createListener(
-            () ->
-                onResult.accept(
-                    Value.from(Map.of("layout_version", state.getLayout().version())))));
+        edit, term.createListener(() -> onResult.accept(describeLayoutVersion())));
+  }
+
+  private Value describeLayoutVersion() {
+    return Value.from(Map.of(AdminClient.LAYOUT_VERSION, state.getLayout().version()));
   }
 }

@@ -49,10 +49,18 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       ScrubStatus scrub)
       implements CoordinatorMessage {}
 
-  /** An administrative operation. All of them are idempotent. */
+  /**
+   * An administrative operation. All of them are idempotent.
+   *
+   * @param nonce that of the last {@link AdminRetry}, or 0
+   */
   @Tag(9)
-  record AdminRequest(@Fixed long id, String operation, Value arguments)
+  record AdminRequest(@Fixed long id, @Fixed long nonce, String operation, Value arguments)
       implements CoordinatorMessage {}
+
+  /** Asks the sender of the {@link AdminRequest} {@code id} to repeat it with {@code nonce}. */
+  @Tag(12)
+  record AdminRetry(@Fixed long id, @Fixed long nonce) implements CoordinatorMessage {}
 
   /** The outcome of an {@link AdminRequest}: {@code error}, or else {@code result}. */
   @Tag(10)

@@ -7,6 +7,7 @@ import io.curie.control.coordinator.CoordinatorMessage.ShardReport;
 import io.curie.control.layout.LayoutEditor;
 import io.curie.control.layout.Rebalancer;
 import io.curie.control.register.RegisterClient;
+import io.curie.multiraft.BarrierListener;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.ProposalListener;
@@ -56,6 +57,22 @@ final class LayoutManager {
   /** Proposes the result of {@code edit} even if it changes nothing, to confirm the outcome. */
   void commitEdit(Consumer<LayoutEditor> edit, ProposalListener<Boolean> listener) {
     proposeLayout(applyEdit(edit), listener);
+  }
+
+  /** Runs {@code onConfirmed} if no later coordinator had committed a layout before this call. */
+  void confirmLeadership(Runnable onConfirmed) {
+    group.awaitReadBarrier(
+        new BarrierListener() {
+          @Override
+          public void onReady(long readTag) {
+            onConfirmed.run();
+          }
+
+          @Override
+          public void onFailed() {
+            // The client repeats its request.
+          }
+        });
   }
 
   /** Ends the moves that {@code report} shows complete. */

@@ -2,7 +2,6 @@ package io.curie.control.layout;
 
 import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.SiteLayout;
-import io.curie.control.api.SiteLayout.Move;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
 import io.curie.protocol.ByteReader;
@@ -12,7 +11,12 @@ import io.curie.runtime.Environment;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +24,21 @@ import org.jspecify.annotations.Nullable;
  * Makes one shard's replicas, and the membership of the groups that it leads, match the layout. A
  * layout is persisted before it takes effect, so a restart never acts on an older one than that
  * which created a replica.
+ *
+ * <p>An old layout would undo a later move, so membership changes and the destruction of a replica
+ * wait until the coordinator has confirmed the layout. See journal/layout-confirmation.md.
  */
 public final class ReplicaReconciler {
   private static final byte[] LAYOUT_KEY = {'c', 'l'};
+
+  /** A state of a replica that a later layout than this shard's may have caused. */
+  private sealed interface Observation {}
+
+  /** Earlier leaders acted only on layouts that were committed before this term. */
+  private record Leadership(Group<?> group, long term) implements Observation {}
+
+  /** A replica that is added to its group again sees a new membership before it can be a voter. */
+  private record SurplusReplica(Group<?> group, long membershipIndex) implements Observation {}
 
   private final Environment environment;
   private final Store store;
@@ -30,16 +46,23 @@ public final class ReplicaReconciler {
   private final int localNode;
   private final List<Integer> groupIds = new ArrayList<>();
 
+  private final LayoutConfirmations<Observation> confirmations;
   private @Nullable SiteLayout storedLayout;
   private @Nullable SiteLayout durableLayout;
 
   /** Whether this shard founded the site and may not have created its first replicas yet. */
   private boolean isFounding;
 
-  public ReplicaReconciler(Environment environment, Store store, GroupHost host) {
+  /** {@code versionReader} reads the committed layout's version, or fails with no value. */
+  public ReplicaReconciler(
+      Environment environment,
+      Store store,
+      GroupHost host,
+      Consumer<Consumer<OptionalLong>> versionReader) {
     this.environment = environment;
     this.store = store;
     this.host = host;
+    confirmations = new LayoutConfirmations<>(versionReader, this::advanceMoves);
     localNode = environment.address().node();
     int shard = environment.address().shard();
     IntStream.range(0, environment.cluster().partitionCount())
@@ -88,22 +111,43 @@ public final class ReplicaReconciler {
         () -> {
           reconcileReplicas(layout);
           onApplied.run();
+          advanceMoves();
         });
   }
 
-  /** Takes the next step of each move whose group this shard leads; returns the completed ones. */
+  /**
+   * Takes the next step toward the layout in each group that this shard leads or has left. Returns
+   * the groups led here whose listed move is complete.
+   */
   public List<Integer> advanceMoves() {
     SiteLayout layout = storedLayout;
-    if (layout == null) {
+    SiteLayout durable = durableLayout;
+    if (layout == null || durable == null) {
       return List.of();
     }
     List<Integer> completedGroups = new ArrayList<>();
-    for (Move move : layout.moves()) {
-      Group<?> group = host.getGroup(move.group());
-      if (group != null && group.isLeader() && advanceMove(group, layout)) {
-        completedGroups.add(move.group());
+    Set<Observation> observations = new HashSet<>();
+    Predicate<Observation> isConfirmed =
+        observation -> {
+          observations.add(observation);
+          return confirmations.isConfirmed(observation, layout.version());
+        };
+    for (Group<?> group : host.getGroups()) {
+      int groupId = group.getId();
+      if (!layout.hasReplica(groupId, localNode) && !group.isLeader()) {
+        if (!durable.hasReplica(groupId, localNode)
+            && isConfirmed.test(new SurplusReplica(group, group.getLatestMembership().index()))) {
+          host.destroyReplica(groupId);
+        }
+      } else if (group.isLeader() && !matchesLayout(group, layout)) {
+        if (isConfirmed.test(new Leadership(group, group.getTerm()))) {
+          changeMembership(group, layout);
+        }
+      } else if (group.isLeader() && layout.findMove(groupId) != null) {
+        completedGroups.add(groupId);
       }
     }
+    confirmations.setObservations(observations);
     return completedGroups;
   }
 
@@ -132,17 +176,26 @@ public final class ReplicaReconciler {
         .allMatch(group -> left.hasReplica(group, localNode) == right.hasReplica(group, localNode));
   }
 
+  private static boolean matchesLayout(Group<?> group, SiteLayout layout) {
+    List<Integer> targets = layout.getReplicas(group.getId());
+    Membership membership = group.getMembership();
+    return membership.equals(group.getLatestMembership())
+        && membership.learners().isEmpty()
+        && membership.voters().size() == targets.size()
+        && membership.voters().containsAll(targets);
+  }
+
   /** Adds before it removes, so that a move never lowers the number of copies. */
-  private boolean advanceMove(Group<?> group, SiteLayout layout) {
+  private void changeMembership(Group<?> group, SiteLayout layout) {
     List<Integer> targets = layout.getReplicas(group.getId());
     Membership membership = group.getMembership();
     if (!membership.equals(group.getLatestMembership())) {
-      return false;
+      return;
     }
     for (int nodeId : membership.learners()) {
       if (!targets.contains(nodeId)) {
         group.removeMember(nodeId);
-        return false;
+        return;
       }
     }
     if (!membership.voters().containsAll(targets)) {
@@ -153,7 +206,7 @@ public final class ReplicaReconciler {
           group.promoteLearner(nodeId);
         }
       }
-      return false;
+      return;
     }
     for (int nodeId : membership.voters()) {
       // A register member learns each configuration from the control group's log.
@@ -165,15 +218,13 @@ public final class ReplicaReconciler {
         } else {
           group.removeMember(nodeId);
         }
-        return false;
+        return;
       }
     }
-    return targets.containsAll(membership.voters());
   }
 
   private void reconcileReplicas(SiteLayout layout) {
     durableLayout = layout;
-    host.setSiteId(layout.actor());
     if (!isFounding) {
       host.skipFounding();
     }
@@ -181,10 +232,9 @@ public final class ReplicaReconciler {
         isFounding ? Placement.createLayout(environment.cluster(), layout.actor()) : null;
     for (int groupId : groupIds) {
       if (!layout.hasReplica(groupId, localNode)) {
-        if (host.getGroup(groupId) != null) {
-          host.destroyReplica(groupId);
-        }
-      } else if (founding != null && founding.hasReplica(groupId, localNode)) {
+        continue;
+      }
+      if (founding != null && founding.hasReplica(groupId, localNode)) {
         host.createInitialReplica(groupId, founding.getReplicas(groupId));
       } else {
         host.createEmptyReplica(groupId);

@@ -1,0 +1,268 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.control.api.SiteLayout;
+import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
+import io.curie.control.layout.LayoutMessage;
+import io.curie.control.layout.LayoutMessage.LayoutReply;
+import io.curie.control.layout.ReplicaReconciler;
+import io.curie.multiraft.GroupHost;
+import io.curie.multiraft.GroupMessage;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.raft.Entry;
+import io.curie.raft.RaftMessage;
+import io.curie.runtime.Address;
+import io.curie.runtime.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Messages and layouts that arrive after later events have made them obsolete. */
+final class StaleInputTest {
+  private ScriptedCluster sites;
+  private SimulatedNetwork network;
+  private SiteOperator operator;
+  private MembershipChanges membership;
+
+  @ParameterizedTest(name = "restartsSite={0}")
+  @ValueSource(booleans = {false, true})
+  void duplicatesOfAnAdditionDoNotUndoALaterRemoval(boolean restartsSite) {
+    startSites(1, 3, 1);
+    List<Runnable> duplicates =
+        recordMessages(
+            message ->
+                message instanceof AdminRequest request && request.operation().equals("node.add"));
+    SimulatedNode added = membership.addNode(0, () -> {});
+    awaitMoves();
+    membership.removeNode(added);
+    awaitMoves();
+    if (restartsSite) {
+      sites.cluster.getNodes(0).forEach(SimulatedNode::crash);
+      assertThat(sites.cluster.startNodes()).isTrue();
+      sites.runSeconds(2);
+    }
+
+    assertThat(duplicates).isNotEmpty();
+    List.copyOf(duplicates).forEach(Runnable::run);
+    sites.runSeconds(1);
+
+    assertThat(operator.listNodeValues("id")).hasSize(3);
+  }
+
+  @Test
+  void concurrentChangesAllSucceedOnSlowDisks() {
+    startSites(1, 7, 1);
+    sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(900_000_000));
+    List<Response> responses = new ArrayList<>();
+
+    for (int index = 0; index < 28; index++) {
+      operator
+          .getNode(index % 7)
+          .submit(
+              new Request.Admin("node.drain", Value.from(Map.of("id", index % 4))), responses::add);
+    }
+    sites.runSeconds(4);
+
+    assertThat(responses).hasSize(28).hasOnlyElementsOfType(Response.Admin.class);
+  }
+
+  /** Shard 1 has no replica of the control group, so it learns layouts only from messages. */
+  @Test
+  void leaderWithAnOldLayoutDoesNotRepeatAFinishedMove() {
+    startSites(1, 4, 2);
+    List<Integer> replicas = readLayout(0, 0).getReplicas(1);
+    int staleId = replicas.get(1);
+    var stale = new Address(0, staleId, 1);
+    List<Runnable> layouts =
+        recordMessages(
+            message -> message instanceof LayoutReply reply && reply.layout().findMove(1) != null,
+            stale);
+    Runnable deliverLayouts = dropLayouts(stale);
+    operator.execute("node.drain", Map.of("id", replicas.getLast()));
+    awaitMoves();
+    List<Integer> joinedIds = new ArrayList<>(readLayout(staleId, 0).getReplicas(1));
+    joinedIds.removeAll(replicas);
+    cancelDrain(replicas.getLast());
+    operator.execute("node.drain", Map.of("id", joinedIds.getFirst()));
+    awaitMoves();
+    deliverLayouts.run();
+    layouts.getFirst().run();
+    dropLayouts(stale);
+    List<Runnable> changes =
+        recordMessages(
+            message ->
+                hasRaftMessage(
+                    message,
+                    raft ->
+                        raft instanceof RaftMessage.Append append
+                            && append.entries().stream()
+                                .anyMatch(entry -> entry.type() == Entry.Type.MEMBERSHIP)));
+
+    operator.waitUntil(
+        site -> {
+          int leaderId = sites.listLeaders(0).get(1);
+          if (leaderId != staleId) {
+            site.getNode(leaderId).setPaused(true);
+            sites.runSeconds(2);
+            site.getNode(leaderId).setPaused(false);
+          }
+          return leaderId == staleId;
+        });
+    sites.runSeconds(5);
+
+    assertThat(readLayout(staleId, 1).getReplicas(1)).containsAll(joinedIds);
+    assertThat(sites.listLeaders(0).get(1)).isEqualTo(staleId);
+    assertThat(changes).isEmpty();
+    sites.heal();
+    sites.awaitQuiescence();
+  }
+
+  @Test
+  void replicaThatHasJoinedAgainSurvivesTheLayoutThatRemovedIt() {
+    startSites(1, 4, 2);
+    List<Integer> replicas = readLayout(0, 0).getReplicas(1);
+    int staleId = replicas.getLast();
+    var stale = new Address(0, staleId, 1);
+    List<Runnable> removals =
+        recordMessages(
+            message ->
+                message instanceof LayoutReply reply && !reply.layout().hasReplica(1, staleId),
+            stale);
+    Runnable deliverLayouts = dropLayouts(stale);
+    operator.execute("node.drain", Map.of("id", staleId));
+    awaitMoves();
+    cancelDrain(staleId);
+    operator.execute("node.drain", Map.of("id", replicas.get(1)));
+    awaitMoves();
+    List<Runnable> recoveries =
+        recordMessages(
+            message ->
+                hasRaftMessage(
+                    message,
+                    raft -> raft instanceof RaftMessage.AppendReply reply && reply.isRecovering()));
+
+    deliverLayouts.run();
+    removals.getFirst().run();
+    dropLayouts(stale);
+    sites.runSeconds(1);
+    assertThat(readLayout(staleId, 1).hasReplica(1, staleId)).isFalse();
+    sites.heal();
+    sites.awaitQuiescence();
+
+    assertThat(recoveries).isEmpty();
+  }
+
+  @Test
+  void shardIgnoresEveryMessageOfItsSitesPreviousIncarnation() {
+    startSites(2, 3, 1);
+    List<Runnable> delayed =
+        recordMessages(
+            message -> message instanceof GroupMessage || message instanceof AdminRequest);
+    membership.addNode(0, () -> {});
+    awaitMoves();
+    List<Runnable> previous = List.copyOf(delayed);
+    sites.cluster.wipeSite(0);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.awaitQuiescence();
+
+    previous.forEach(Runnable::run);
+    List<Runnable> replies = recordMessages(GroupMessage.SnapshotReply.class::isInstance);
+    sites.runSeconds(1);
+
+    assertThat(replies).isEmpty();
+    assertThat(operator.listNodeValues("id")).hasSize(3);
+  }
+
+  /** The node's own layout is open, but the replicas that it calls have had no first sync. */
+  @Test
+  void nodeOfThePreviousIncarnationDoesNotReadFromARebuiltSite() {
+    startSites(2, 3, 1);
+    sites.update(0, "case-0", Update.builder().set("status", "open"));
+    SimulatedNode survivor = sites.cluster.createNode(0);
+    survivor.start();
+    sites.runSeconds(3);
+    sites.isolate(0);
+    List<SimulatedNode> configured = sites.cluster.getNodes(0).subList(0, 3);
+    configured.forEach(SimulatedNode::wipe);
+    configured.forEach(SimulatedNode::start);
+    sites.runSeconds(2);
+
+    assertThat(sites.cluster.call(survivor, new Request.Get(ScriptedCluster.TABLE, "case-0", null)))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.NO_QUORUM));
+  }
+
+  private void startSites(int siteCount, int nodeCount, int shardCount) {
+    sites =
+        new ScriptedCluster(
+            1,
+            ClusterSettings.of(siteCount, nodeCount, 2, shardCount, ScriptedCluster.SMALL_BOUNDS));
+    network = sites.cluster.getNetwork();
+    operator = new SiteOperator(sites, 0);
+    membership = new MembershipChanges(sites.cluster);
+  }
+
+  private void awaitMoves() {
+    sites.runSeconds(8);
+    operator.waitUntil(
+        site ->
+            !membership.isPending(0) && site.getStatus("partitions", "moving_count").asLong() == 0);
+  }
+
+  private void cancelDrain(int nodeId) {
+    operator.execute("node.add", MembershipChanges.describeAddition(0, nodeId));
+  }
+
+  private SiteLayout readLayout(int nodeId, int shard) {
+    return ReplicaReconciler.readLayout(operator.getNode(nodeId).getStores().get(shard));
+  }
+
+  /** Returns the action that ends the loss. */
+  private Runnable dropLayouts(Address receiver) {
+    return network.addFault(
+        new SimulatedNetwork.LinkFault(
+            (_, to) -> to.equals(receiver), LayoutMessage.class, 1, 0, 0, 0));
+  }
+
+  private List<Runnable> recordMessages(Predicate<Message> filter) {
+    return recordMessages(filter, null);
+  }
+
+  /**
+   * Returns a growing list with an action that resends each later message within site 0 that passes
+   * {@code filter}, and goes to {@code receiver} unless that is null.
+   */
+  private List<Runnable> recordMessages(Predicate<Message> filter, Address receiver) {
+    List<Runnable> resends = new ArrayList<>();
+    network.addObserver(
+        (from, to, message) -> {
+          if (from.site() == 0
+              && to.site() == 0
+              && (receiver == null || receiver.equals(to))
+              && filter.test(message)) {
+            Message sent = network.addIncarnation(from, to, message);
+            resends.add(() -> network.send(from, to, sent));
+          }
+        });
+    return resends;
+  }
+
+  private static boolean hasRaftMessage(Message message, Predicate<RaftMessage> filter) {
+    return message instanceof GroupMessage.Batch batch
+        && batch.envelopes().stream()
+            .anyMatch(
+                envelope ->
+                    envelope.groupId() != GroupHost.CONTROL_GROUP
+                        && filter.test(envelope.message()));
+  }
+}
