@@ -35,6 +35,8 @@ public interface Group<R> {
 
   long getLastIndex();
 
+  long getCommitIndex();
+
   /** Returns the index of the last applied entry; during {@code apply}, of the current one. */
   long getAppliedIndex();
 
@@ -42,7 +44,7 @@ public interface Group<R> {
    * Returns whether a client's entry of {@code entryBytes} fits the bounds on unapplied entries, of
    * this replica and of its shard.
    */
-  boolean hasLogCapacity(int entryBytes);
+  boolean hasLogCapacity(long entryBytes);
 
   /** Returns false until the first snapshot of an empty replica, and during each installation. */
   boolean hasState();

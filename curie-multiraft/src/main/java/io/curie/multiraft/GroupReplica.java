@@ -298,12 +298,17 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   @Override
+  public long getCommitIndex() {
+ return raft.getCommitIndex();
+}
+
+@Override
   public long getAppliedIndex() {
     return stored.appliedIndex;
   }
 
   @Override
-  public boolean hasLogCapacity(int entryBytes) {
+  public boolean hasLogCapacity(long entryBytes) {
     long unappliedBytes = getUnappliedBytes();
     // The first test spares most writes the sum over all groups.
     return unappliedBytes + entryBytes <= unappliedLimit.guaranteedBytes()

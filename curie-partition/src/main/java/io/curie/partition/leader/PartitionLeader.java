@@ -51,6 +51,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
   private final StepProposer stepProposer;
   private final Runnable update;
   private final WriteHolds writeHolds;
+  private final WriteBackpressure backpressure;
   private Epoch latestEpoch;
   private long proposedEpoch;
   private @Nullable CatchUpReceiver catchUp;
@@ -74,6 +75,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     proposedEpoch = state.getEpochNumber();
     update = services.environment().scheduler().createTrigger(this::update);
     writeHolds = new WriteHolds(services.environment().scheduler());
+    backpressure = new WriteBackpressure(services.environment().clock(), group);
     grant = new EpochGrant(services.epochs(), latestEpoch, update);
     sealer = new Sealer(group, update);
     requestMeter = new RequestMeter(services.environment().clock());
@@ -105,6 +107,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
   public void close() {
     isClosed = true;
     catchUpSource.closeSenders();
+    backpressure.releaseAll();
     writeHolds.releaseAll();
   }
 
@@ -184,6 +187,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
 
   /** Called after each command is applied. */
   public void recordApplied(Command command) {
+    backpressure.releaseWrites();
     boolean isWorkReported = reportedProgress != null && reportedProgress.hasWork();
     if (!(command instanceof Command.Write) || !isWorkReported || sealer.isWaitingForLog()) {
       update.run();
@@ -193,6 +197,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
   /** Repeats what may have been lost, and prunes. */
   public void sendHeartbeats() {
     grant.readFirstEpoch();
+    backpressure.releaseWrites();
     streams.sendHeartbeats();
     if (catchUp != null) {
       catchUp.sendHeartbeat();
@@ -239,21 +244,29 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     } else {
       byte[] entry =
           new Command.Write(command, services.environment().clock().getWallMillis()).toBytes();
-      if (group.hasLogCapacity(entry.length)) {
-        proposeAdvance();
-        if (!branchStarter.tryStartBranch()) {
-          branchStarter.deferWrite(() -> proposeWrite(epoch, command, callback));
-          return;
-        }
-        propose(
-            entry,
-            result -> callback.accept(result.orElseThrow()),
-            () -> callback.accept(new ApplyResult.Unknown()));
+      if (group.hasLogCapacity(backpressure.getDeferredBytes() + entry.length)) {
+        backpressure.submitWrite(entry.length, () -> appendWrite(entry, callback));
       } else {
         callback.accept(
             ApplyResult.reject(
                 ErrorCode.OVERLOADED, "the shard's log has too many pending writes"));
       }
+    }
+  }
+
+  private void appendWrite(byte[] entry, Consumer<ApplyResult> callback) {
+    if (isClosed) {
+      callback.accept(new ApplyResult.NotLeader());
+      return;
+    }
+    proposeAdvance();
+    if (branchStarter.tryStartBranch()) {
+      propose(
+          entry,
+          result -> callback.accept(result.orElseThrow()),
+          () -> callback.accept(new ApplyResult.Unknown()));
+    } else {
+      branchStarter.deferWrite(() -> appendWrite(entry, callback));
     }
   }
 

@@ -1,0 +1,46 @@
+package io.curie.simulator;
+
+import static io.curie.simulator.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class SlowStoreTest {
+  private static final int WRITE_COUNT = 2000;
+
+  /** For 4 s, the log commits writes faster than checkpoints can store them. */
+  @Test
+  void writeBacklogDelaysNeitherReadsNorEpochs() {
+    var sites = new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, ScriptedCluster.SMALL_BOUNDS));
+    var operator = new SiteOperator(sites, 0);
+    EventQueue events = sites.cluster.getEvents();
+    sites.update(0, "read", Update.builder().set("status", "open"));
+    sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(60_000_000));
+    Update update = Update.builder().set("note", "x".repeat(Integer.getInteger("n", 1500))).build();
+    List<Response> responses = new ArrayList<>();
+    for (int index = 0; index < WRITE_COUNT; index++) {
+      var request = new Request.UpdateRecord(TABLE, "case-" + index, update, null);
+      events.schedule(Duration.ofMillis(2L * index), () -> sites.cluster.submit(0, request, responses::add));
+    }
+    sites.runSeconds(3.5);
+    long epoch = operator.getStatus("epoch").asLong();
+    long startNanos = events.getNowNanos();
+System.out.println("DBG "+responses.size());
+    assertThat(sites.get(0, "read")).isNotNull();
+System.out.println("DBG "+(events.getNowNanos() - startNanos)/1e6);
+
+    assertThat(Duration.ofNanos(events.getNowNanos() - startNanos)).isLessThan(Duration.ofMillis(500));
+    sites.runSeconds(1.5);
+System.out.println("DBG "+responses.size()+" "+(operator.getStatus("epoch").asLong()-epoch));
+    assertThat(operator.getStatus("epoch").asLong()).isGreaterThan(epoch + 1);
+    assertThat(responses).hasSizeLessThan(WRITE_COUNT);
+    sites.cluster.awaitResponses();
+    assertThat(responses).hasSize(WRITE_COUNT).hasOnlyElementsOfType(Response.Written.class);
+  }
+}
