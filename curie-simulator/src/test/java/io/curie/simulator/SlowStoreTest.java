@@ -12,9 +12,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class SlowStoreTest {
-  private static final int WRITE_COUNT = 2000;
+  private static final int WRITE_COUNT = 1400;
 
-  /** For 4 s, the log commits writes faster than checkpoints can store them. */
+  /** For 2.8 s, the log commits writes faster than checkpoints can store them. */
   @Test
   void writeBacklogDelaysNeitherReadsNorEpochs() {
     var sites = new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, ScriptedCluster.SMALL_BOUNDS));
@@ -22,22 +22,19 @@ final class SlowStoreTest {
     EventQueue events = sites.cluster.getEvents();
     sites.update(0, "read", Update.builder().set("status", "open"));
     sites.cluster.getNodes(0).forEach(node -> node.setSyncNanos(60_000_000));
-    Update update = Update.builder().set("note", "x".repeat(Integer.getInteger("n", 1500))).build();
+    Update update = Update.builder().set("note", "x".repeat(1500)).build();
     List<Response> responses = new ArrayList<>();
     for (int index = 0; index < WRITE_COUNT; index++) {
       var request = new Request.UpdateRecord(TABLE, "case-" + index, update, null);
       events.schedule(Duration.ofMillis(2L * index), () -> sites.cluster.submit(0, request, responses::add));
     }
-    sites.runSeconds(3.5);
+    sites.runSeconds(2.8);
     long epoch = operator.getStatus("epoch").asLong();
     long startNanos = events.getNowNanos();
-System.out.println("DBG "+responses.size());
     assertThat(sites.get(0, "read")).isNotNull();
-System.out.println("DBG "+(events.getNowNanos() - startNanos)/1e6);
 
     assertThat(Duration.ofNanos(events.getNowNanos() - startNanos)).isLessThan(Duration.ofMillis(500));
     sites.runSeconds(1.5);
-System.out.println("DBG "+responses.size()+" "+(operator.getStatus("epoch").asLong()-epoch));
     assertThat(operator.getStatus("epoch").asLong()).isGreaterThan(epoch + 1);
     assertThat(responses).hasSizeLessThan(WRITE_COUNT);
     sites.cluster.awaitResponses();

@@ -24,6 +24,9 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import io.curie.protocol.ErrorCode;
+import io.curie.control.layout.LayoutMessage;
+import io.curie.partition.stream.StreamMessage;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages and layouts that arrive after later events have made them obsolete. */
@@ -200,6 +203,38 @@ final class StaleInputTest {
         .isInstanceOfSatisfying(
             Response.Failure.class,
             failure -> assertThat(failure.code()).isEqualTo(ErrorCode.NO_QUORUM));
+  }
+
+  /** Only the coordinator of site 0 has seen the seals that the cause's former leader reported. */
+  @Test
+  void sealsOfAFormerLeaderDoNotAdmitAnEffectWithoutItsCause() {
+    startSites(2, 3, 1);
+    sites.awaitQuiescence();
+    List<Integer> leaderIds = sites.listLeaders(0);
+    SimulatedNode causeLeader = operator.getNode(leaderIds.get(1));
+    dropBatches(operator.getNode(leaderIds.get(0)));
+    var image = sites.cluster.copySite(1);
+    sites.runSeconds(10);
+    sites.cluster.restoreSite(1, image);
+    causeLeader.crash();
+    causeLeader.start();
+    sites.runSeconds(5);
+    assertThat(sites.listLeaders(0)).isEqualTo(leaderIds);
+    sites.heal();
+    dropBatches(causeLeader);
+    assertThat(sites.cluster.startNodes()).isTrue();
+
+    sites.update(1, sites.findKey(1), Update.builder().set("note", "cause"));
+    sites.update(1, sites.findKey(0), Update.builder().set("note", "effect"));
+    sites.runSeconds(15);
+
+    assertThat(sites.scan(0)).isEmpty();
+    sites.heal();
+    assertThat(sites.awaitQuiescence()).hasSize(2);
+  }
+
+  private void dropBatches(SimulatedNode receiver) {
+    network.addFault(new SimulatedNetwork.LinkFault((_, to) -> receiver.hasAddress(to), StreamMessage.Batch.class, 1, 0, 0, 0));
   }
 
   private void startSites(int siteCount, int nodeCount, int shardCount) {

@@ -12,6 +12,7 @@ import java.util.List;
 /**
  * What a partition's leader tells the coordinator.
  *
+ * @param term the leader's Raft term
  * @param epoch the newest epoch that the leader had processed when it made this report; {@code
  *     catchUpSourceSite} counts only if this is at least the last catch-up's admitted epoch
  * @param releasedEpoch no leader of the partition can use the grant of this or an earlier epoch
@@ -38,6 +39,7 @@ import java.util.List;
 @Encoded
 public record PartitionProgress(
     int partition,
+    long term,
     long epoch,
     long releasedEpoch,
     VersionVector admissibleEpochs,

@@ -21,7 +21,12 @@ final class ProgressTable {
   private final long[] reportNanos;
   private final long[] releasedEpochs;
 
-  /** The maximum over all reports, since staged data is durable and never discarded. */
+  private final long[] terms;
+
+  /**
+   * The maximum over the reports of the latest leader. Seals are volatile, and a rolled-back origin
+   * is checked only against those that the present leader holds.
+   */
   private final VersionVector[] admissibleEpochs;
 
   private final Set<Integer> matchedActors = new HashSet<>();
@@ -30,6 +35,7 @@ final class ProgressTable {
     this.clock = clock;
     reports = new PartitionProgress[partitionCount];
     reportNanos = new long[partitionCount];
+    terms = new long[partitionCount];
     releasedEpochs = new long[partitionCount];
     admissibleEpochs = new VersionVector[partitionCount];
     Arrays.fill(admissibleEpochs, VersionVector.EMPTY);
@@ -37,6 +43,13 @@ final class ProgressTable {
 
   void recordProgress(PartitionProgress progress) {
     int partition = progress.partition();
+    if (progress.term() < terms[partition]) {
+      return;
+    }
+    if (progress.term() > terms[partition]) {
+      terms[partition] = progress.term();
+      admissibleEpochs[partition] = VersionVector.EMPTY;
+    }
     reports[partition] = progress;
     releasedEpochs[partition] = Math.max(releasedEpochs[partition], progress.releasedEpoch());
     reportNanos[partition] = clock.getMonotonicNanos();

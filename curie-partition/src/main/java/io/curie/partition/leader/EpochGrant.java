@@ -56,6 +56,11 @@ final class EpochGrant {
     return firstEpochNumber != 0 && latest.number() > getReleasedEpoch();
   }
 
+  /** Returns whether {@code epochNumber} needed a release that no predecessor can have reported. */
+  boolean followsOwnRelease(long epochNumber) {
+    return firstEpochNumber != 0 && epochNumber > firstEpochNumber + 1;
+  }
+
   long getReleasedEpoch() {
     return Math.max(firstEpochNumber, epochs.getReleasedEpoch());
   }

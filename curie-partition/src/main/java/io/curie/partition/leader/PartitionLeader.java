@@ -306,6 +306,9 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     if (sealed != null) {
       streams.seal(sealed);
     }
+    if (hasSupersededPredecessors()) {
+      streams.markSealsComplete();
+    }
     updateCatchUp();
     streams.flush();
     PartitionProgress progress = getProgress();
@@ -313,6 +316,11 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
       reportedProgress = progress;
       services.epochs().reportProgress(progress);
     }
+  }
+
+  /** Returns whether this leader has sealed every epoch that its predecessors' reports affected. */
+  private boolean hasSupersededPredecessors() {
+    return grant.followsOwnRelease(sealer.getConfirmedEpoch());
   }
 
   private void updateCatchUp() {
@@ -358,9 +366,10 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
             ? VersionVector.EMPTY
             : streams.getAdmissibleEpochs(services.work().getShare());
     boolean hasWork =
-        state.getLastWriteEpoch() >= latestEpoch.number() || streams.isAwaitingAdmission();
+        state.getLastWriteEpoch() >= latestEpoch.number() || streams.isAwaitingAdmission() || !hasSupersededPredecessors();
     return new PartitionProgress(
         group.getId(),
+        group.getTerm(),
         latestEpoch.number(),
         Math.min(grant.getReleasedEpoch(), sealer.getConfirmedEpoch()),
         admissibleEpochs,

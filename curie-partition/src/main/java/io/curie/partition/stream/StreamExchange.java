@@ -34,6 +34,7 @@ public final class StreamExchange {
   private final List<StreamSender> senders = new ArrayList<>();
   private final TreeMap<Integer, StreamReceiver> receivers = new TreeMap<>();
   private long localSealedEpoch;
+  private boolean hasAllSeals;
 
   /**
    * Creates the exchange. {@code stager} proposes {@link DeltaLog#stage} to the partition's log.
@@ -108,6 +109,11 @@ public final class StreamExchange {
     localSealedEpoch = epoch.number() - 1;
     addReceivers(epoch.vector());
     receivers.forEach((actor, receiver) -> receiver.recordAdmission(epoch.vector().get(actor)));
+  }
+
+  /** See {@link Status#hasAllSeals}. */
+  public void markSealsComplete() {
+    hasAllSeals = true;
   }
 
   /** Sends the new seals with their deltas, and the acknowledgments that are due. */
@@ -240,6 +246,7 @@ public final class StreamExchange {
             isRestartAcknowledged(),
             deltas.getAppliedSequences(),
             receivedSequences,
+hasAllSeals,
             getSealedEpochs(),
             collect(receiver -> receiver.getGeneration(link)),
             verifier.getAdmittedEpochs(),

@@ -18,6 +18,7 @@ public sealed interface StreamMessage extends PartitionMessage {
    *
    * @param isInboundLinkUp whether the sender has recently heard from the destination's site
    * @param isRestartAcknowledged see {@link StreamExchange#isRestartAcknowledged}
+   * @param hasAllSeals whether the sender's site can admit no epoch on an earlier leader's seals
    * @param sealedEpochs per actor, the last epoch whose deltas the sender holds completely
    * @param subscriptions for each actor whose deltas the destination shall send, a generation. A
    *     new generation restarts the stream after {@code receivedSequences}.
@@ -32,6 +33,7 @@ public sealed interface StreamMessage extends PartitionMessage {
       boolean isRestartAcknowledged,
       VersionVector appliedSequences,
       VersionVector receivedSequences,
+      boolean hasAllSeals,
       VersionVector sealedEpochs,
       VersionVector subscriptions,
       VersionVector admittedEpochs,
@@ -49,6 +51,7 @@ public sealed interface StreamMessage extends PartitionMessage {
           isRestartAcknowledged,
           appliedSequences,
           receivedSequences,
+          hasAllSeals,
           sealedEpochs,
           subscriptions,
           admittedEpochs,
