@@ -40,6 +40,8 @@ import io.curie.runtime.Environment;
 import io.curie.storage.Store;
 import java.time.Duration;
 import java.util.function.Consumer;
+import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The control plane of one shard. Confined to the shard's thread. */
@@ -273,7 +275,7 @@ public final class ControlPlane implements EpochService {
     if (getLatestEpoch() == null) {
       readCurrentEpoch(_ -> {});
     }
-    pollLayoutUntilListed();
+    pollLayout();
     coordinatorClient.reportGroups(
         services.reconciler().advanceMoves(),
         services.reconciler().listLaggingNodes(),
@@ -283,10 +285,19 @@ public final class ControlPlane implements EpochService {
     }
   }
 
-  /** The coordinator sends its layouts only to the nodes that have been added. */
-  private void pollLayoutUntilListed() {
+  /**
+   * The coordinator sends only to the nodes in its layout. This node may not be in it yet, or may
+   * have been removed without its knowledge.
+   */
+  private void pollLayout() {
     SiteLayout layout = directory.getLayout();
-    if (layout.findNode(environment.address().node()) == null) {
+    boolean isListed = layout.findNode(environment.address().node()) != null;
+    if (!isListed && !getGroups().host().getGroups().isEmpty()) {
+      // Only the coordinator can confirm that the remaining replicas are obsolete.
+      List<Integer> members = layout.controlMembers();
+      coordinatorClient.setCoordinatorNode(members.get(environment.random().nextInt(members.size())));
+    }
+    if (!isListed || !hasCoordinator()) {
       int nodeId = layout.nodes().get(environment.random().nextInt(layout.nodes().size())).id();
       environment.network().send(environment.address().withNode(nodeId), new LayoutRequest(0, -1));
     }

@@ -27,6 +27,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import io.curie.protocol.ErrorCode;
 import io.curie.control.layout.LayoutMessage;
 import io.curie.partition.stream.StreamMessage;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreTable;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages and layouts that arrive after later events have made them obsolete. */
@@ -165,6 +167,26 @@ final class StaleInputTest {
   }
 
   @Test
+  void nodeThatWasRemovedWhileItWasDownLearnsThatAndDropsItsRecords() {
+    startSites(1, 4, 1);
+    sites.update(0, sites.findKey(1), Update.builder().set("status", "open"));
+    sites.runSeconds(40);
+    SimulatedNode removed = operator.getNode(readLayout(0, 0).getReplicas(1).getLast());
+    assertThat(hasRecords(removed)).isTrue();
+    removed.crash();
+    sites.runSeconds(3);
+    operator.execute("node.drain", Map.of("id", removed.getId()));
+    awaitMoves();
+    operator.execute("node.remove", Map.of("id", removed.getId()));
+
+    removed.start();
+    sites.runSeconds(10);
+
+    assertThat(readLayout(removed.getId(), 0).findNode(removed.getId())).isNull();
+    assertThat(hasRecords(removed)).isFalse();
+  }
+
+  @Test
   void shardIgnoresEveryMessageOfItsSitesPreviousIncarnation() {
     startSites(2, 3, 1);
     List<Runnable> delayed =
@@ -290,6 +312,12 @@ final class StaleInputTest {
           }
         });
     return resends;
+  }
+
+  private static boolean hasRecords(SimulatedNode node) {
+    try (StoreCursor cursor = node.getStores().getFirst().openCursor(StoreTable.RECORDS, new byte[0], null, false)) {
+      return cursor.next();
+    }
   }
 
   private static boolean hasRaftMessage(Message message, Predicate<RaftMessage> filter) {
