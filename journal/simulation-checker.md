@@ -53,7 +53,8 @@ A seed replays only at its own commit.
 | About `c68b5c7` | About 23,000, a part of them stopped early | 13: an unknown outcome at a graceful stop (4), a refusal by a node with an old layout (3), stale seals (2), a discarded end mark (2), a rebuilt peer (1), and a version of a lost write (1) |
 | About `1ae5c30`, and `41776feb` | 22,500 and 9,000 | 4, all [short rollbacks](ending-incarnations.md#detection); two were traced |
 | About `d1e31552` | 27,164, of which 5,200 had a rollback in every round | 1: a retry carried the version of a lost write |
-| `5c6451c4` | 124,554 | 6, [none of them fixed](open-problems.md#failing-seeds): one wrong answer, one exception, two of availability and two of liveness |
+| `5c6451c4` | 124,554 | 6: a graceful stop that forgot its observed marks (1, a wrong answer), [obsolete messages](obsolete-messages.md) (2), [old layouts](layout-confirmation.md) (2), and a [backlog in the log](apply-backpressure.md) (1). All are fixed. |
+| `19aaace8` | 24,000 | 3: old layouts (2), and a wrong answer from a [former leader's seal](obsolete-messages.md#seals-of-a-former-leader). All are fixed. |
 
 Another 12,000 seeds shortly before that commit, and 1,500 at `698e740`, had no failure.
 

@@ -39,9 +39,8 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.storage.Store;
 import java.time.Duration;
-import java.util.function.Consumer;
-import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The control plane of one shard. Confined to the shard's thread. */
@@ -295,7 +294,8 @@ public final class ControlPlane implements EpochService {
     if (!isListed && !getGroups().host().getGroups().isEmpty()) {
       // Only the coordinator can confirm that the remaining replicas are obsolete.
       List<Integer> members = layout.controlMembers();
-      coordinatorClient.setCoordinatorNode(members.get(environment.random().nextInt(members.size())));
+      coordinatorClient.setCoordinatorNode(
+          members.get(environment.random().nextInt(members.size())));
     }
     if (!isListed || !hasCoordinator()) {
       int nodeId = layout.nodes().get(environment.random().nextInt(layout.nodes().size())).id();

@@ -299,10 +299,10 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   @Override
   public long getCommitIndex() {
- return raft.getCommitIndex();
-}
+    return raft.getCommitIndex();
+  }
 
-@Override
+  @Override
   public long getAppliedIndex() {
     return stored.appliedIndex;
   }

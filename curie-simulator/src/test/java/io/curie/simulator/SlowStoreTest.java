@@ -17,7 +17,8 @@ final class SlowStoreTest {
   /** For 2.8 s, the log commits writes faster than checkpoints can store them. */
   @Test
   void writeBacklogDelaysNeitherReadsNorEpochs() {
-    var sites = new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, ScriptedCluster.SMALL_BOUNDS));
+    var sites =
+        new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, ScriptedCluster.SMALL_BOUNDS));
     var operator = new SiteOperator(sites, 0);
     EventQueue events = sites.cluster.getEvents();
     sites.update(0, "read", Update.builder().set("status", "open"));
@@ -26,14 +27,16 @@ final class SlowStoreTest {
     List<Response> responses = new ArrayList<>();
     for (int index = 0; index < WRITE_COUNT; index++) {
       var request = new Request.UpdateRecord(TABLE, "case-" + index, update, null);
-      events.schedule(Duration.ofMillis(2L * index), () -> sites.cluster.submit(0, request, responses::add));
+      events.schedule(
+          Duration.ofMillis(2L * index), () -> sites.cluster.submit(0, request, responses::add));
     }
     sites.runSeconds(2.8);
     long epoch = operator.getStatus("epoch").asLong();
     long startNanos = events.getNowNanos();
     assertThat(sites.get(0, "read")).isNotNull();
 
-    assertThat(Duration.ofNanos(events.getNowNanos() - startNanos)).isLessThan(Duration.ofMillis(500));
+    assertThat(Duration.ofNanos(events.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(500));
     sites.runSeconds(1.5);
     assertThat(operator.getStatus("epoch").asLong()).isGreaterThan(epoch + 1);
     assertThat(responses).hasSizeLessThan(WRITE_COUNT);

@@ -9,6 +9,7 @@ import io.curie.control.layout.LayoutMessage.LayoutReply;
 import io.curie.control.layout.ReplicaReconciler;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.GroupMessage;
+import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -18,17 +19,14 @@ import io.curie.raft.Entry;
 import io.curie.raft.RaftMessage;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
+import io.curie.storage.StoreCursor;
+import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.curie.protocol.ErrorCode;
-import io.curie.control.layout.LayoutMessage;
-import io.curie.partition.stream.StreamMessage;
-import io.curie.storage.StoreCursor;
-import io.curie.storage.StoreTable;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Messages and layouts that arrive after later events have made them obsolete. */
@@ -256,7 +254,9 @@ final class StaleInputTest {
   }
 
   private void dropBatches(SimulatedNode receiver) {
-    network.addFault(new SimulatedNetwork.LinkFault((_, to) -> receiver.hasAddress(to), StreamMessage.Batch.class, 1, 0, 0, 0));
+    network.addFault(
+        new SimulatedNetwork.LinkFault(
+            (_, to) -> receiver.hasAddress(to), StreamMessage.Batch.class, 1, 0, 0, 0));
   }
 
   private void startSites(int siteCount, int nodeCount, int shardCount) {
@@ -315,7 +315,8 @@ final class StaleInputTest {
   }
 
   private static boolean hasRecords(SimulatedNode node) {
-    try (StoreCursor cursor = node.getStores().getFirst().openCursor(StoreTable.RECORDS, new byte[0], null, false)) {
+    try (StoreCursor cursor =
+        node.getStores().getFirst().openCursor(StoreTable.RECORDS, new byte[0], null, false)) {
       return cursor.next();
     }
   }

@@ -103,7 +103,9 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
         isValid = false;
       }
     }
-    if (isValid && status.hasAllSeals() && status.sealedEpochs().get(localActor) < writeEpoch.getAsLong()) {
+    if (isValid
+        && status.hasAllSeals()
+        && status.sealedEpochs().get(localActor) < writeEpoch.getAsLong()) {
       matchedActors.add(status.actor());
     }
     return isValid;

@@ -366,7 +366,9 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
             ? VersionVector.EMPTY
             : streams.getAdmissibleEpochs(services.work().getShare());
     boolean hasWork =
-        state.getLastWriteEpoch() >= latestEpoch.number() || streams.isAwaitingAdmission() || !hasSupersededPredecessors();
+        state.getLastWriteEpoch() >= latestEpoch.number()
+            || streams.isAwaitingAdmission()
+            || !hasSupersededPredecessors();
     return new PartitionProgress(
         group.getId(),
         group.getTerm(),

@@ -7,8 +7,8 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Keeps writes out of the log while the leader applies it too slowly. Reads and seals wait for every
- * committed entry, so a backlog in the log would fail them, whereas one before it delays only
+ * Keeps writes out of the log while the leader applies it too slowly. Reads and seals wait for
+ * every committed entry, so a backlog in the log would fail them, whereas one before it delays only
  * writes. See journal/apply-backpressure.md.
  */
 final class WriteBackpressure {

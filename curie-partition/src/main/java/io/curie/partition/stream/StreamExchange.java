@@ -246,7 +246,7 @@ public final class StreamExchange {
             isRestartAcknowledged(),
             deltas.getAppliedSequences(),
             receivedSequences,
-hasAllSeals,
+            hasAllSeals,
             getSealedEpochs(),
             collect(receiver -> receiver.getGeneration(link)),
             verifier.getAdmittedEpochs(),
