@@ -17,8 +17,6 @@ These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No f
 
 ## Resolutions and rollbacks
 
-- If two sites [resolve one conflict](safe-writes.md#discarding-values) in opposite ways, one choice wins with no new conflict. Between a map
-  and a counter, the map then also loses its counters and inner conflicts.
 - An entity tag [names no branch](contexts.md#contexts-across-a-rollback). After a whole site's rollback, `If-Match` without a context
   passes if both branches gave the record exactly the same dots.
 - A version names no branch either. If no lost write had left a rolled-back site, its reused epochs satisfy the versions of those writes.

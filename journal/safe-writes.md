@@ -51,8 +51,7 @@ Rendering a record and signing its context, in three alternating runs on a busy 
 
 ## Discarding values
 
-A delta removed entries by key prefix and version vector, which cannot remove a site's later value and keep its earlier one. It now
-also lists the entries to retain. The ids follow the end of a record's body, where a 0.1.0 client ignores them.
+The ids follow the end of a record's body, where a 0.1.0 client ignores them.
 
 A discard that only removes is wrong: if one site keeps `x` and another keeps `y`, the merge has neither.
 
@@ -60,15 +59,28 @@ A discard that only removes is wrong: if one site keeps `x` and another keeps `y
 | --- | --- |
 | Always write the kept value again | Undoes a concurrent removal, and doubles a counter |
 | Store a hidden copy that appears only after opposite choices | A new kind of entry, with patient data that outlives a delete and needs pruning |
-| Rank the values; renew the kept one only if the first is discarded (chosen) | Of two opposite choices, the one for the hidden value wins, with no new conflict |
+| Rank the values; renew the kept one only if the first is discarded (until commit 19aaace8) | Of two opposite choices, the one for the hidden value won, with no new conflict. A map kept against a counter lost its own counters. |
 | The same, but always renew a register or whole object (commit dddcee7) | Opposite choices conflicted again, but a value that a concurrent write had replaced came back. 27 of 60 simulator seeds reported that, so it was reverted. |
+| Remove nothing; add an entry that suppresses the discarded ones (chosen) | A discarded value stays stored until its field is replaced or removed |
 
-A renewal changes a value's dot, so a stale page that discards it would have succeeded with no effect. An id therefore ends with a checksum
-of the value, and a discard gets 412 if every remaining value is named or equals a named one.
+No scheme that removes the originals can work. A join must tell "removed by an opposite discard" from "removed by an `unset`", and absence looks the same for both.
 
-A counter ranks first, because two renewals would double it. So opposite choices between two *types* still raise no new conflict, and a map
-that is kept against a counter loses its own counters and inner conflicts. A user saw and discarded each lost entry. Refusing that discard was
-rejected: it would block the usual case, in which nobody chooses otherwise, and `set` of the map loses the same entries.
+A resolution entry holds the record's frontier and the dots that it discards. An entry is suppressed while every resolution of its field that observed it discards it.
+Suppressed entries are kept in the record's header, so rendering, indexes and forms did not change, and other records pay one flag test.
+
+- We considered restoring values only after *mutually* opposite choices. Three sites that each saw two of three values could then discard all three.
+  The price of the simpler rule: if two sites discard different values of three, all three are listed again.
+- A resolution supersedes all that its site has, whatever its context. Otherwise the first of two discards from one page would keep what the second names.
+  It does so by its vector, not by clearing them: a delta has one vector for all its prefixes, and raising it would remove unobserved values of other fields.
+- A resolution is dropped when nothing that it observed remains. Dropping it only once the record is empty depends on the delivery order.
+- A counter's floor cannot be taken back, since a run keeps only the highest. So a resolution carries its floors, and one takes effect only if all observers discard the run.
+  A concurrent increment still survives alone.
+- Suppressed values are not pruned once all sites have the resolution: a retired site may rejoin with the opposite choice.
+  If a delete saw only the kept value, the absent record keeps the discarded one until another delete or an erasure.
+
+In 9,000 random histories, two resolutions left exactly the kept values, and deltas and joins converged. The simulator's discards now keep hidden values too.
+
+An id ends with a checksum of the value, and a discard gets 412 if every remaining value is named or equals a named one.
 
 `keep` in one site and a delete in another left only an existence entry, which looked like a record that was created empty. The entry
 of a `keep` now records that it confirmed fields, so the record is listed as deleted concurrently again.

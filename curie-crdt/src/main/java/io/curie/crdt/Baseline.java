@@ -68,7 +68,7 @@ final class Baseline {
   }
 
   /**
-   * Returns whether the read showed the field, whose first observed type is {@code kind}. A context
+   * Returns whether the read showed the field as a {@code kind}, or as a conflict. A context
    * also covers the fields that its read did not select, and the members of hidden objects.
    */
   boolean isDisplayed(byte[] path, int kind) {
@@ -76,8 +76,7 @@ final class Baseline {
     return observed == null
         || observed.containsType(path, kind)
         || observed.containsConflict(path)
-        || listEntries(EntryKey.appendKind(path, EntryKey.REGISTER)).stream()
-            .anyMatch(observed::containsRegister);
+        || (kind == EntryKey.REGISTER && listEntries(EntryKey.appendKind(path, kind)).stream().anyMatch(observed::containsRegister));
   }
 
   boolean mayHaveConflict(byte[] path) {

@@ -4,29 +4,24 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.SortedSet;
 import java.util.Set;
 import java.util.TreeSet;
 
-/**
- * Discards some of a field's concurrent values.
- *
- * <p>Two sites that each discard the value that the other keeps would together remove both. So all
- * sites rank the values alike, and whoever discards the first gives a kept one a new dot, which no
- * concurrent removal has observed. Keeping the first value writes no entry.
- */
+/** Evaluates a discard of some of a field's concurrent values into a {@link Resolution}. */
 final class ConflictResolver {
-  /** Display order, but a counter is first: if two sites renewed it, it would double. */
-  private static final Comparator<List<Field>> BY_RANK =
-      Comparator.comparing(group -> group.getFirst().getKind() != EntryKey.COUNTER);
-
+  private final CrdtRecord record;
   private final DeltaBuilder delta;
-  private final NavigableSet<Entry> removed = new TreeSet<>();
+  private final byte[] path;
+  private final Set<Resolution.Source> discarded = new LinkedHashSet<>();
+  private final SortedSet<Entry> floors = new TreeSet<>();
 
-  private ConflictResolver(DeltaBuilder delta) {
+  private ConflictResolver(DeltaBuilder delta, byte[] path) {
     this.delta = delta;
+    this.path = path;
+    record = delta.getRecord();
   }
 
   static void discardValues(
@@ -42,13 +37,13 @@ final class ConflictResolver {
     var ids = new ValueIds(discard.ids());
     List<Entry> entries = hiddenObjects.listVisibleEntries(path);
     if (!entries.isEmpty()) {
-      new ConflictResolver(delta).discardValues(new Field(entries, path.length), ids);
+      new ConflictResolver(delta, path).discardValues(new Field(entries, path.length), ids);
     }
   }
 
   private void discardValues(Field field, ValueIds ids) {
-    List<List<Field>> groups = field.groupValues().stream().sorted(BY_RANK).toList();
-    List<Field> discarded = new ArrayList<>();
+    List<List<Field>> groups = field.groupValues();
+    List<Field> named = new ArrayList<>();
     List<Field> kept = new ArrayList<>();
     for (List<Field> group : groups) {
       // A read lists only the first of equal values, whose id therefore stands for all.
@@ -58,35 +53,25 @@ final class ConflictResolver {
             ErrorCode.PRECONDITION_FAILED,
             "discard has an id from an earlier read than its context; read the record again");
       }
-      group.forEach(value -> (isNamed && isObserved(value) ? discarded : kept).add(value));
+      group.forEach(value -> (isNamed && isObserved(value) ? named : kept).add(value));
     }
     if (groups.stream().allMatch(group -> group.stream().anyMatch(ids::containsEqualValue))) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
           "discard names every value that its field still has; read the record again");
     }
-    if (discarded.isEmpty()) {
+    if (named.isEmpty()) {
       return;
     }
 
-    discarded.forEach(this::removeValue);
+    named.forEach(value -> value.entries().forEach(this::markDiscarded));
     if (kept.stream().noneMatch(Field::isMap)) {
-      removed.addAll(
-          Entries.filter(
-              field.entries(), entry -> entry.getKindAt(field.pathLength()) == EntryKey.CHILD));
+      ConcurrentObjects.of(field).shared().entries().forEach(this::markDiscarded);
     }
-    if (discarded.getFirst().getId().equals(groups.getFirst().getFirst().getId())) {
-      kept.stream()
-          .filter(this::isObserved)
-          .findFirst()
-          .map(
-              value ->
-                  value.getKind() == EntryKey.MARKER
-                      ? ConcurrentObjects.of(field).addShared(value)
-                      : value)
-          .ifPresent(this::renewValue);
-    }
-    clearRemovedEntries();
+    addVisibleFloors(field.entries());
+    addSuppressedEntries(field.entries());
+    var resolution = new Resolution(record.getFrontier(), discarded, List.copyOf(floors));
+    delta.add(EntryKey.appendKind(path, EntryKey.RESOLUTION), resolution.toBytes());
   }
 
   private boolean isObserved(Field value) {
@@ -96,49 +81,42 @@ final class ConflictResolver {
             || value.entries().stream().anyMatch(delta::isObserved);
   }
 
-  /** An object owns only what its write wrote; its other members belong to all objects. */
-  private void removeValue(Field value) {
-    Set<Dot> dots = Set.of(value.getStamp().dot());
-    boolean isObject = value.getKind() == EntryKey.MARKER;
-    removed.addAll(
-        Entries.filter(value.entries(), entry -> !isObject || Field.isHidden(entry, dots)));
-  }
-
-  private void renewValue(Field value) {
-    if (value.getKind() == EntryKey.ELEMENT) {
-      Entries.listDistinctKeys(Entries.filter(value.entries(), delta::isObserved))
-          .forEach(this::renewEntry);
-    } else if (value.getKind() == EntryKey.CHILD) {
-      value.listChildren().stream().filter(Field::isSingleValued).forEach(this::renewValue);
-    } else {
-      renewWrite(value, value.getStamp().dot());
+  private void markDiscarded(Entry entry) {
+    if (entry.getKind() == EntryKey.COUNTER || delta.isObserved(entry)) {
+      discarded.add(Resolution.Source.of(entry));
     }
   }
 
-  /** Skips nested conflicts, in which a new timestamp would change the displayed value. */
-  private void renewWrite(Field value, Dot dot) {
-    Entry first = value.entries().getFirst();
-    if (ValueIds.isWrittenWhole(value) && first.getDot().equals(dot) && delta.isObserved(first)) {
-      renewEntry(first);
-    }
-    for (Field child : value.listChildren()) {
-      if (child.isSingleValued()) {
-        renewWrite(child, dot);
+  /** A run whose observed increments were all removed since the read is kept. */
+  private void addVisibleFloors(List<Entry> entries) {
+    for (int index = 0; index < entries.size(); index++) {
+      Entry total = entries.get(index);
+      if (total.isTotal()) {
+        var run = Resolution.Source.of(total);
+        Entry floor = discarded.contains(run) ? delta.createObservedFloor(entries, index) : null;
+        if (floor == null) {
+          discarded.remove(run);
+        }
+        floors.add(floor == null ? Counters.createFloor(total) : floor);
       }
     }
   }
 
-  private void renewEntry(Entry entry) {
-    removed.add(entry);
-    delta.addCopy(entry);
-  }
-
-  private void clearRemovedEntries() {
-    for (Entry entry : Entries.listDistinctKeys(List.copyOf(removed))) {
-      if (!entry.isFloor()) {
-        // A total's prefix includes its run's floor.
-        int length = entry.keyLength() - (entry.isTotal() ? 1 : 0);
-        delta.clear(entry.copyPrefix(length), removed::contains);
+  /** The new resolution supersedes the field's earlier ones, so it repeats their effect. */
+  private void addSuppressedEntries(List<Entry> visible) {
+    List<Entry> suppressed = delta.getSuppressedEntries().list(path);
+    for (Entry earlier : suppressed) {
+      if (earlier.isResolution() && earlier.pathLength() == path.length) {
+        for (Entry entry : Resolution.of(earlier).selectDiscarded(suppressed)) {
+          discarded.add(Resolution.Source.of(entry));
+          if (entry.isTotal()) {
+            floors.add(Counters.createFloor(entry));
+          }
+        }
+        visible.stream()
+            .filter(earlier::hasSameId)
+            .filter(derivedFloor -> !discarded.contains(Resolution.Source.of(derivedFloor)))
+            .forEach(delta::addCopy);
       }
     }
   }

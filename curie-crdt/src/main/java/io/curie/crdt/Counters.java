@@ -26,13 +26,13 @@ final class Counters {
     return writer.writeByte(EntryKey.TOTAL).toByteArray();
   }
 
-  static byte[] createFloorKey(Entry total) {
-    return EntryKey.appendKind(total.copyPrefix(total.keyLength() - 1), EntryKey.FLOOR);
-  }
-
-  static byte[] createFloorValue(Entry observedTotal) {
-    var writer = new ByteWriter().writeVarLong(observedTotal.getDot().sequence());
-    return writer.writeRaw(getAmount(observedTotal).toByteArray()).toByteArray();
+  /** Returns the floor that removes all increments of {@code total}, with its stamp. */
+  static Entry createFloor(Entry total) {
+    var value = new ByteWriter().writeVarLong(total.getDot().sequence());
+    return Entry.of(
+        EntryKey.appendKind(total.copyPrefix(total.keyLength() - 1), EntryKey.FLOOR),
+        value.writeRaw(getAmount(total).toByteArray()).toByteArray(),
+        total.stamp());
   }
 
   /** Returns a total or a floor as one of {@code run}, with its amount lowered by {@code base}. */

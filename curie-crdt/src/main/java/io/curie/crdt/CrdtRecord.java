@@ -3,6 +3,7 @@ package io.curie.crdt;
 import static io.curie.crdt.RecordFlags.HAS_CONFLICTS;
 import static io.curie.crdt.RecordFlags.HAS_ORPHAN_FLOORS;
 import static io.curie.crdt.RecordFlags.HAS_OVERLAPS;
+import static io.curie.crdt.RecordFlags.HAS_RESOLUTIONS;
 import static io.curie.crdt.RecordFlags.IS_ERASED;
 import static io.curie.crdt.RecordFlags.IS_PRESENT;
 import static io.curie.crdt.RecordFlags.IS_SEGMENTED;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * entries in a {@link SegmentList}. The empty record has no bytes.
  *
  * <pre>
- * record = version flags vector(frontier) (segment | segment list)
+ * record = version flags vector(frontier) [bytes(suppressed entries)] (segment | segment list)
  * </pre>
  */
 public final class CrdtRecord {
@@ -68,7 +69,7 @@ public final class CrdtRecord {
     if ((reader.readByte() & IS_SEGMENTED) == 0) {
       return new CrdtRecord(bytes, null, null, 0);
     }
-    VersionVector.decode(reader);
+    readHeader(reader, bytes[FLAGS_OFFSET]);
     byte[] header = Arrays.copyOf(bytes, reader.position());
     return new CrdtRecord(header, SegmentList.decode(reader), null, 0);
   }
@@ -128,7 +129,7 @@ public final class CrdtRecord {
   /** Returns a hash of the content that is equal in converged sites; 0 if absent and not erased. */
   public long getDigest() {
     return isPresent() || isErased()
-        ? Entries.computeDigest(removeOrphanFloors(openReader().listAll()))
+        ? Entries.computeDigest(removeOrphanFloors(listStoredEntries()))
         : 0;
   }
 
@@ -220,7 +221,10 @@ public final class CrdtRecord {
     if (delta.isEmpty() || (isErased() && !delta.isErasure())) {
       return this;
     }
-    if (isEmpty() || delta.isErasure()) {
+    if (!isPresent()
+        || delta.isErasure()
+        || Entries.containsResolution(delta.getEntries())
+        || getSuppressedEntries().mayChangeWith(delta)) {
       return rewrite(delta);
     }
     return segmentList == null ? applyToSegment(delta) : applyToList(segmentList, delta);
@@ -230,7 +234,7 @@ public final class CrdtRecord {
   public RecordDiff diff(VersionVector receiverSequences) {
     // An erasure is always sent in full, so that it reaches even a restored backup.
     VersionVector seen = isErased() ? VersionVector.EMPTY : receiverSequences;
-    return RecordDiff.create(openReader().listAll(), getFrontier(), seen);
+    return RecordDiff.create(listStoredEntries(), getFrontier(), seen);
   }
 
   /**
@@ -241,7 +245,7 @@ public final class CrdtRecord {
    */
   public CrdtRecord join(
       VersionVector localSequences, RecordDiff diff, VersionVector remoteSequences) {
-    List<Entry> before = openReader().listAll();
+    List<Entry> before = listStoredEntries();
     List<Entry> after = diff.join(before, localSequences, remoteSequences);
     return isUnchanged(before, after)
         ? this
@@ -258,7 +262,7 @@ public final class CrdtRecord {
     if (!hasOrphanFloors()) {
       return this;
     }
-    List<Entry> before = openReader().listAll();
+    List<Entry> before = listStoredEntries();
     List<Entry> after =
         Entries.removeOrphanFloors(
             before, floor -> isSeenByOwner.test(Counters.getRunOwner(floor), floor.getDot()));
@@ -271,6 +275,20 @@ public final class CrdtRecord {
     return "CrdtRecord[sizeBytes=" + getSizeBytes() + ", frontier=" + getFrontier() + "]";
   }
 
+  /** Returns the entries that replicate: the visible and the suppressed ones. */
+  List<Entry> listStoredEntries() {
+    return getSuppressedEntries().addTo(openReader().listAll());
+  }
+
+  SuppressedEntries getSuppressedEntries() {
+    if (!hasFlag(HAS_RESOLUTIONS)) {
+      return SuppressedEntries.NONE;
+    }
+    ByteReader header = openHeader();
+    return SuppressedEntries.decode(header, VersionVector.decode(header));
+  }
+
+  /** Returns a reader of the visible entries. */
   EntryReader openReader() {
     EntryReader opened = reader;
     if (opened == null) {
@@ -318,18 +336,34 @@ public final class CrdtRecord {
     if (segmentList != null) {
       return segmentList.oldestSequences();
     }
-    return isEmpty() ? VersionVector.EMPTY : openReader().getSegment(0).getOldestSequences();
+    return openReader().getSegmentCount() == 0 ? VersionVector.EMPTY : openReader().getSegment(0).getOldestSequences();
   }
 
   private EntryReader createReader() {
     if (isEmpty()) {
       return EntryReader.EMPTY;
     }
-    var header = new ByteReader(bytes, FRONTIER_OFFSET, bytes.length - FRONTIER_OFFSET);
-    VersionVector frontier = VersionVector.decode(header);
-    return segmentList == null
+    ByteReader header = openHeader();
+    VersionVector frontier = readHeader(header, bytes[FLAGS_OFFSET]);
+    if (segmentList != null) {
+      return new EntryReader(segmentList.segments(), frontier);
+    }
+    return header.hasRemaining()
         ? new EntryReader(new Segment(bytes, header.position(), frontier))
-        : new EntryReader(segmentList.segments(), frontier);
+        : new EntryReader(SegmentArray.EMPTY, frontier);
+  }
+
+  private ByteReader openHeader() {
+    return new ByteReader(bytes, FRONTIER_OFFSET, bytes.length - FRONTIER_OFFSET);
+  }
+
+  /** Reads the header after its {@code flags}, and returns the frontier. */
+  private static VersionVector readHeader(ByteReader header, int flags) {
+    VersionVector frontier = VersionVector.decode(header);
+    if ((flags & HAS_RESOLUTIONS) != 0) {
+      SuppressedEntries.skip(header);
+    }
+    return frontier;
   }
 
   /** Applies {@code delta} to an ordinary record, and decodes only the entries that it touches. */
@@ -341,10 +375,10 @@ public final class CrdtRecord {
     }
     VersionVector frontier = source.getActors().including(delta.getDot());
     if (!splice.fitsInSegment()) {
-      return create(frontier, splice.listResult(), delta.getFieldMask());
+      return create(frontier, splice.listResult(), getSuppressedEntries(), delta.getFieldMask());
     }
 
-    ByteWriter header = encodeHeader(bytes[FLAGS_OFFSET], frontier);
+    ByteWriter header = encodeHeader(bytes[FLAGS_OFFSET], frontier, getSuppressedEntries());
     var result =
         new CrdtRecord(splice.encode(header, frontier), null, identity, delta.getFieldMask());
     // The flags stay if the keys do, and no touched value may compete with another.
@@ -369,53 +403,67 @@ public final class CrdtRecord {
     }
     EntryReader newReader = openReader().replaceSegments(newList.segments(), frontier);
     return newList.isSmall()
-        ? create(frontier, newReader.listAll(), delta.getFieldMask())
-        : create(newList, newReader, delta.getFieldMask());
+        ? create(frontier, newReader.listAll(), getSuppressedEntries(), delta.getFieldMask())
+        : create(newList, newReader, getSuppressedEntries(), delta.getFieldMask());
   }
 
   /** Applies {@code delta} by decoding and encoding all entries. */
   private CrdtRecord rewrite(Delta delta) {
-    List<Entry> before = openReader().listAll();
+    List<Entry> before = listStoredEntries();
     List<Entry> after = delta.applyTo(before, delta.getEntries());
     return isUnchanged(before, after)
         ? this
         : create(getFrontier().including(delta.getDot()), after, delta.getFieldMask());
   }
 
-  private CrdtRecord create(VersionVector frontier, List<Entry> entries, long fieldMask) {
-    if (entries.isEmpty()) {
+  private CrdtRecord create(VersionVector frontier, List<Entry> stored, long fieldMask) {
+    if (!Entries.containsResolution(stored)) {
+      return create(frontier, stored, SuppressedEntries.NONE, fieldMask);
+    }
+    var merge = new ResolutionMerge(stored);
+    return create(frontier, merge.getVisibleEntries(), merge.getSuppressedEntries(), fieldMask);
+  }
+
+  private CrdtRecord create(
+      VersionVector frontier, List<Entry> visible, SuppressedEntries suppressed, long fieldMask) {
+    if (visible.isEmpty() && suppressed.isEmpty()) {
       return EMPTY;
     }
-    if (!Segments.fitsInSegment(entries)) {
-      SegmentList list = SegmentList.of(entries, frontier);
-      return create(list, new EntryReader(list.segments(), frontier), fieldMask);
+    if (!Segments.fitsInSegment(visible)) {
+      SegmentList list = SegmentList.of(visible, frontier);
+      return create(list, new EntryReader(list.segments(), frontier), suppressed, fieldMask);
     }
 
-    byte[] encoded = SegmentWriter.encode(encodeHeader(0, frontier), entries, frontier);
+    ByteWriter header = encodeHeader(0, frontier, suppressed);
+    byte[] encoded =
+        visible.isEmpty() ? header.toByteArray() : SegmentWriter.encode(header, visible, frontier);
     var result = new CrdtRecord(encoded, null, identity, fieldMask);
     result.initializeFlags();
     return result;
   }
 
-  private CrdtRecord create(SegmentList list, EntryReader listReader, long fieldMask) {
-    byte[] header = encodeHeader(0, listReader.getActors()).toByteArray();
+  private CrdtRecord create(SegmentList list, EntryReader listReader, SuppressedEntries suppressed, long fieldMask) {
+    byte[] header = encodeHeader(0, listReader.getActors(), suppressed).toByteArray();
     var result = new CrdtRecord(header, list, identity, fieldMask);
     result.reader = listReader;
     result.initializeFlags();
     return result;
   }
 
-  private static ByteWriter encodeHeader(int flags, VersionVector frontier) {
-    var writer = new ByteWriter().writeByte(Formats.VERSION).writeByte(flags);
-    frontier.encode(writer);
+  private static ByteWriter encodeHeader(
+      int flags, VersionVector frontier, SuppressedEntries suppressed) {
+    var writer = new ByteWriter().writeByte(Formats.VERSION);
+    frontier.encode(writer.writeByte(suppressed.isEmpty() ? flags : flags | HAS_RESOLUTIONS));
+    if (!suppressed.isEmpty()) {
+      suppressed.encode(writer, frontier);
+    }
     return writer;
   }
 
   /** Completes a new record, before it is published. */
   private void initializeFlags() {
-    bytes[FLAGS_OFFSET] =
-        (byte)
-            ((isSegmented() ? IS_SEGMENTED : 0) | RecordFlags.compute(openReader(), getSummary()));
+    int layoutFlags = (bytes[FLAGS_OFFSET] & HAS_RESOLUTIONS) | (isSegmented() ? IS_SEGMENTED : 0);
+    bytes[FLAGS_OFFSET] = (byte) (layoutFlags | RecordFlags.compute(openReader(), getSummary()));
   }
 
   private static boolean isUnchanged(List<Entry> before, List<Entry> after) {

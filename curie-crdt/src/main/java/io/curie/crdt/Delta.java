@@ -9,36 +9,16 @@ import java.util.Set;
 
 /**
  * The immutable effect of one mutation: new entries, and the removal of each entry other than a
- * floor or a retained entry that has a cleared prefix and a dot in the cleared vector. Both
+ * floor that has a cleared prefix and a dot in the cleared vector. Both
  * describe only what was removed at the origin, so a delta must be applied exactly once and in
  * causal order.
  *
  * <pre>
- * delta = version dot varint(timestamp) vector list(bytes(prefix)) list(entry) [list(retained)]
+ * delta = version dot varint(timestamp) vector list(bytes(prefix)) list(entry)
  * entry = varint(key length) varint(value length) key value
- * retained = dot varint(ordinal)
  * </pre>
  */
 public final class Delta {
-  /** The version of a delta that has retained entries. */
-  private static final int RETAINING_VERSION = 2;
-
-  /** Identifies an entry in all sites. */
-  record EntryId(Dot dot, int ordinal) {
-    static EntryId of(Entry entry) {
-      return new EntryId(entry.getDot(), entry.ordinal());
-    }
-
-    void encode(ByteWriter writer) {
-      dot.encode(writer);
-      writer.writeVarInt(ordinal);
-    }
-
-    static EntryId decode(ByteReader reader) {
-      return new EntryId(Dot.decode(reader), reader.readVarInt());
-    }
-  }
-
   private final Stamp stamp;
   private final VersionVector clearedDots;
 
@@ -47,20 +27,15 @@ public final class Delta {
 
   private final List<Entry> entries;
 
-  /** A vector cannot remove an actor's later value of a field without its earlier ones. */
-  private final Set<EntryId> retainedIds;
-
   Delta(
       Stamp stamp,
       VersionVector clearedDots,
       List<byte[]> clearedPrefixes,
-      List<Entry> entries,
-      List<EntryId> retainedIds) {
+      List<Entry> entries) {
     this.stamp = stamp;
     this.clearedDots = clearedDots;
     this.clearedPrefixes = clearedPrefixes;
     this.entries = entries;
-    this.retainedIds = retainedIds.isEmpty() ? Set.of() : new LinkedHashSet<>(retainedIds);
   }
 
   public Dot getDot() {
@@ -92,16 +67,13 @@ public final class Delta {
   }
 
   public void encode(ByteWriter writer) {
-    getDot().encode(writer.writeByte(retainedIds.isEmpty() ? Formats.VERSION : RETAINING_VERSION));
+    getDot().encode(writer.writeByte(Formats.VERSION));
     clearedDots.encode(writer.writeVarLong(getTimestampMillis()));
     writer.writeList(clearedPrefixes, (prefix, output) -> output.writeBytes(prefix));
     writer.writeVarInt(entries.size());
     for (Entry entry : entries) {
       writer.writeVarInt(entry.keyLength()).writeVarInt(entry.valueLength());
       writer.writeRaw(entry.bytes(), entry.offset(), entry.getLength());
-    }
-    if (!retainedIds.isEmpty()) {
-      writer.writeList(List.copyOf(retainedIds), EntryId::encode);
     }
   }
 
@@ -112,7 +84,7 @@ public final class Delta {
 
   /** Decodes the rest of {@code reader}, whose array the delta retains. */
   public static Delta decode(ByteReader reader) {
-    int version = Formats.readVersion("delta", RETAINING_VERSION, reader);
+    Formats.checkVersion("delta", reader);
     var stamp = new Stamp(Dot.decode(reader), reader.readVarLong());
     VersionVector clearedDots = VersionVector.decode(reader);
     List<byte[]> clearedPrefixes = reader.readList(ByteReader::readBytes);
@@ -124,11 +96,9 @@ public final class Delta {
       int offset = reader.skip(keyLength + valueLength);
       entries.add(Entry.wrap(reader.array(), offset, keyLength, valueLength, stamp, ordinal));
     }
-    List<EntryId> retainedIds =
-        version == RETAINING_VERSION ? reader.readList(EntryId::decode) : List.of();
     Formats.checkSorted("delta", entries);
     Formats.checkEnd("delta", reader);
-    return new Delta(stamp, clearedDots, clearedPrefixes, entries, retainedIds);
+    return new Delta(stamp, clearedDots, clearedPrefixes, entries);
   }
 
   /** Returns how many keys and prefixes the delta names. */
@@ -185,8 +155,7 @@ public final class Delta {
       }
       if (!entry.startsWith(clearedPrefixes.get(prefixIndex))
           || !entry.getDot().isCoveredBy(clearedDots)
-          || entry.isFloor()
-          || (!retainedIds.isEmpty() && retainedIds.contains(EntryId.of(entry)))) {
+          || entry.isFloor()) {
         kept.add(entry);
       }
     }

@@ -11,7 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the entries that one mutation adds to a record and removes from it. */
@@ -27,7 +28,8 @@ final class DeltaBuilder {
 
   private final List<byte[]> clearedPrefixes = new ArrayList<>();
   private final List<Entry> added = new ArrayList<>();
-  private final List<Delta.EntryId> retainedIds = new ArrayList<>();
+  private final SuppressedEntries suppressed;
+  private final @Nullable SuppressedRemovals suppressedRemovals;
 
   /** What was removed without {@link #mayReplace}, and must therefore be added again. */
   private final List<Entry> protectedEntries = new ArrayList<>();
@@ -50,6 +52,16 @@ final class DeltaBuilder {
     this.context = context;
     this.mayReplace = mayReplace;
     this.stamp = stamp;
+    suppressed = record.getSuppressedEntries();
+    suppressedRemovals = suppressed.isEmpty() ? null : new SuppressedRemovals(suppressed, reader);
+  }
+
+  CrdtRecord getRecord() {
+    return record;
+  }
+
+  SuppressedEntries getSuppressedEntries() {
+    return suppressed;
   }
 
   /** The size of one delta stays limited. */
@@ -58,15 +70,15 @@ final class DeltaBuilder {
   }
 
   Delta build() {
+    long suppressedSize = suppressedRemovals == null ? 0 : removeSuppressed(suppressedRemovals);
     // The encoded size is an upper bound of the data size, and cheaper to get.
     long growth = addedSize - removedSize;
     if (growth > 0
         && !mayExceedSizeLimit
         && record.getSizeBytes() + growth > Limits.MAX_RECORD_BYTES
-        && getResultDataSize() > Limits.MAX_RECORD_BYTES) {
+        && getResultDataSize() + suppressedSize > Limits.MAX_RECORD_BYTES) {
       throw createSizeError();
     }
-    clearedPrefixes.sort(Arrays::compareUnsigned);
     added.sort(null);
     for (Entry entry : protectedEntries) {
       int index = Collections.binarySearch(added, entry, Entry::compareKey);
@@ -77,8 +89,28 @@ final class DeltaBuilder {
     for (int ordinal = 1; ordinal < added.size(); ordinal++) {
       added.set(ordinal, added.get(ordinal).withOrdinal(ordinal));
     }
-    retainedIds.removeIf(id -> !id.dot().isCoveredBy(clearedDots));
-    return new Delta(stamp, clearedDots, clearedPrefixes, added, retainedIds);
+    return new Delta(stamp, clearedDots, EntryKey.sortPrefixes(clearedPrefixes), added);
+  }
+
+  /** Returns the data size of the suppressed entries that stay. */
+  private long removeSuppressed(SuppressedRemovals removals) {
+    long size = removals.getDataSize();
+    Set<Entry> addedKeys = new TreeSet<>(Entry::compareKey);
+    addedKeys.addAll(added);
+    for (Entry entry : removals.listEntries(this::isObserved)) {
+      if (entry.getKind() == EntryKey.COUNTER) {
+        Entry floor = entry.isTotal() ? Counters.createFloor(entry) : entry;
+        if (addedKeys.add(floor)) {
+          addCopy(floor);
+        }
+      }
+      if (!entry.isFloor()) {
+        size -= entry.getDataSize();
+        clearedPrefixes.add(entry.copyPrefix(entry.keyLength()));
+        clearedDots = clearedDots.including(entry.getDot());
+      }
+    }
+    return size;
   }
 
   /** Returns the record's {@link Summary#dataSize} after the changes so far. */
@@ -134,25 +166,16 @@ final class DeltaBuilder {
 
   /** Removes the observed entries that start with {@code prefix}. */
   void clear(byte[] prefix) {
-    clear(prefix, _ -> true);
-  }
-
-  /**
-   * Removes the observed and selected entries that start with {@code prefix}. No prefix of one
-   * delta may start with another.
-   */
-  void clear(byte[] prefix, Predicate<Entry> isSelected) {
+    if (suppressedRemovals != null) {
+      suppressedRemovals.addPrefix(prefix);
+    }
     List<Entry> entries = reader.list(prefix);
     boolean isUsed = false;
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
-      if (!isSelected.test(entry)) {
-        retainedIds.add(Delta.EntryId.of(entry));
-        continue;
-      }
-      if (entry.isTotal()) {
-        boolean hasFloor = index + 1 < entries.size() && entries.get(index + 1).isFloor();
-        addFloor(entry, hasFloor ? Counters.getLastSequence(entries.get(index + 1)) : 0);
+      Entry floor = entry.isTotal() ? createObservedFloor(entries, index) : null;
+      if (floor != null) {
+        addCopy(floor);
       }
       if (!entry.isFloor() && isObserved(entry)) {
         isUsed = true;
@@ -165,12 +188,25 @@ final class DeltaBuilder {
     }
   }
 
-  /** Removes the observed increments of a run, unless its floor already includes them. */
-  private void addFloor(Entry total, long floorSequence) {
-    Entry observed = context == null ? total : context.findTotal(total);
-    if (observed != null && observed.getDot().sequence() > floorSequence) {
-      add(Counters.createFloorKey(observed), Counters.createFloorValue(observed));
+  /** Removes the observed resolutions of a field that is replaced, with what they suppress. */
+  void clearResolutions(byte[] path) {
+    if (suppressedRemovals != null) {
+      suppressedRemovals.addPrefix(EntryKey.appendKind(path, EntryKey.RESOLUTION));
     }
+  }
+
+  /**
+   * Returns the floor that removes the observed increments of the total at {@code index}, or null
+   * if the run's present floor includes them.
+   */
+  @Nullable Entry createObservedFloor(List<Entry> entries, int index) {
+    Entry total = entries.get(index);
+    Entry observed = context == null || isObserved(total) ? total : context.findTotal(total);
+    boolean hasFloor = index + 1 < entries.size() && entries.get(index + 1).isFloor();
+    long floorSequence = hasFloor ? Counters.getLastSequence(entries.get(index + 1)) : 0;
+    return observed != null && observed.getDot().sequence() > floorSequence
+        ? Counters.createFloor(observed)
+        : null;
   }
 
   void incrementCounter(byte[] path, BigInteger amount) {
@@ -221,7 +257,7 @@ final class DeltaBuilder {
   }
 
   void add(byte[] key, byte[] value) {
-    add(createEntry(key, value));
+    add(Entry.of(key, value, stamp));
   }
 
   void add(Entry entry) {
@@ -248,17 +284,12 @@ final class DeltaBuilder {
     for (Value element : elements) {
       // The key identifies a number by value, so its exact text is stored too.
       entries.add(
-          createEntry(
+          Entry.of(
               EntryKey.concatenate(prefix, TermCodec.encode(element)),
-              element instanceof Value.NumberValue ? element.toBytes() : NO_VALUE));
+              element instanceof Value.NumberValue ? element.toBytes() : NO_VALUE, stamp));
     }
     entries.sort(Entry::compareKey);
     return entries;
-  }
-
-  private Entry createEntry(byte[] key, byte[] value) {
-    byte[] bytes = value.length == 0 ? key : EntryKey.concatenate(key, value);
-    return Entry.wrap(bytes, 0, key.length, value.length, stamp, 0);
   }
 
   private static CurieException createSizeError() {

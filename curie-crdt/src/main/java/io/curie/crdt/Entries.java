@@ -1,7 +1,9 @@
 package io.curie.crdt;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -18,6 +20,15 @@ final class Entries {
       }
     }
     return kept;
+  }
+
+  /** Returns the entries whose keys start with {@code prefix}. */
+  static List<Entry> selectPrefix(List<Entry> entries, byte[] prefix) {
+    int start =
+        ~Collections.binarySearch(Lists.transform(entries, entry -> entry.compareKey(prefix) < 0 ? -1 : 1), 0);
+    return entries.subList(start, entries.size()).stream()
+        .takeWhile(entry -> entry.startsWith(prefix))
+        .toList();
   }
 
   /** Returns the {@code entries} whose keys {@code others} lacks. */
@@ -125,6 +136,15 @@ final class Entries {
       digest = Summary.mixBits(digest + entry.stamp().timestampMillis());
     }
     return digest;
+  }
+
+  static boolean containsResolution(List<Entry> entries) {
+    for (Entry entry : entries) {
+      if (entry.isResolution()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The erasure key is the highest of all keys. */

@@ -26,6 +26,11 @@ record Entry(
     return new Entry(bytes, offset, pathLength, keyLength, valueLength, stamp, ordinal);
   }
 
+  static Entry of(byte[] key, byte[] value, Stamp stamp) {
+    byte[] bytes = value.length == 0 ? key : EntryKey.concatenate(key, value);
+    return wrap(bytes, 0, key.length, value.length, stamp, 0);
+  }
+
   Entry withOrdinal(int newOrdinal) {
     return new Entry(bytes, offset, pathLength, keyLength, valueLength, stamp, newOrdinal);
   }
@@ -53,12 +58,16 @@ record Entry(
 
   /** Returns the bytes that count toward the limit on a record's size. */
   int getDataSize() {
-    return pathLength == 0 || isFloor() ? 0 : getLength();
+    return pathLength == 0 || isFloor() || isResolution() ? 0 : getLength();
   }
 
   /** Returns whether this is an existence entry that {@code keep} wrote to a record with fields. */
   boolean confirmsFields() {
     return pathLength == 0 && valueLength > 0;
+  }
+
+  boolean isResolution() {
+    return getKind() == EntryKey.RESOLUTION;
   }
 
   boolean isTotal() {

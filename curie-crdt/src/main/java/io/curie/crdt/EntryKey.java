@@ -14,7 +14,7 @@ import java.util.List;
  * The binary keys by which a record's entries are sorted.
  *
  * <pre>
- * key  = path (MARKER | ELEMENT term | COUNTER run (TOTAL | FLOOR) | REGISTER) | ERASURE
+ * key  = path (MARKER | ELEMENT term | COUNTER run (TOTAL | FLOOR) | REGISTER | RESOLUTION) | ERASURE
  * path = (CHILD varint(length) name)*
  * </pre>
  *
@@ -29,6 +29,7 @@ final class EntryKey {
   static final int COUNTER = 3;
   static final int REGISTER = 4;
   static final int ERASURE = 5;
+  static final int RESOLUTION = 6;
 
   static final int TOTAL = 0;
   static final int FLOOR = 1;
@@ -76,6 +77,22 @@ final class EntryKey {
     byte[] result = Arrays.copyOf(prefix, prefix.length + suffix.length);
     System.arraycopy(suffix, 0, result, prefix.length, suffix.length);
     return result;
+  }
+
+  /** Returns {@code prefixes} in order, without those that start with another. */
+  static List<byte[]> sortPrefixes(List<byte[]> prefixes) {
+    prefixes.sort(Arrays::compareUnsigned);
+    List<byte[]> minimal = new ArrayList<>(prefixes.size());
+    for (byte[] prefix : prefixes) {
+      if (minimal.isEmpty() || !startsWith(prefix, minimal.getLast())) {
+        minimal.add(prefix);
+      }
+    }
+    return minimal;
+  }
+
+  private static boolean startsWith(byte[] key, byte[] prefix) {
+    return Arrays.equals(key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length);
   }
 
   /** Returns the lowest byte string above all that start with {@code prefix}. */
@@ -148,7 +165,7 @@ final class EntryKey {
     return switch (kind) {
       case MARKER -> suffixLength == 0;
       case ELEMENT, COUNTER -> !isRoot && suffixLength > 0;
-      case REGISTER -> !isRoot && suffixLength == 0;
+      case REGISTER, RESOLUTION -> !isRoot && suffixLength == 0;
       case ERASURE -> isRoot && suffixLength == 0;
       default -> false;
     };

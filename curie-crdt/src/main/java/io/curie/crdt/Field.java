@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,7 +27,11 @@ record Field(List<Entry> entries, int pathLength) {
 
   /** Returns the displayed kind; a map without a marker has the kind CHILD. */
   int getKind() {
-    return entries.getFirst().getKindAt(pathLength);
+    int kind = entries.getFirst().getKindAt(pathLength);
+    if (kind == EntryKey.RESOLUTION) {
+      throw new MalformedDataException("record has a resolution among its visible entries");
+    }
+    return kind;
   }
 
   boolean isMap() {

@@ -3,7 +3,11 @@ package io.curie.crdt;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * The point after which two copies of a partition hold different deltas under the same dots of one
@@ -29,10 +33,10 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
    */
   public static RecordDiff rename(
       List<Fork> forks, CrdtRecord record, CrdtRecord other, Map<Long, PrunedFloor> prunedFloors) {
-    List<Entry> entries = record.openReader().listAll();
+    List<Entry> entries = record.listStoredEntries();
     VersionVector frontier = record.getFrontier();
     for (Fork fork : forks) {
-      entries = fork.rename(entries, other.openReader().listAll(), prunedFloors);
+      entries = fork.rename(entries, other.listStoredEntries(), prunedFloors);
       frontier = fork.rename(frontier);
     }
     return RecordDiff.create(entries, frontier, VersionVector.EMPTY);
@@ -54,12 +58,32 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
         renamed.add(
             Counters.moveToRun(
                 entry, rename(Counters.getRun(entry)), BigInteger.ZERO, rename(entry.stamp())));
+      } else if (entry.isResolution()) {
+        var resolution = Resolution.of(entry);
+        List<Entry> movedFloors = rename(resolution.floors(), otherEntries, prunedFloors);
+        byte[] value = rename(resolution, Entries.filter(movedFloors, Entry::isFloor)).toBytes();
+        renamed.add(Entry.of(entry.copyPrefix(entry.keyLength()), value, rename(entry.stamp())).withOrdinal(entry.ordinal()));
       } else {
         renamed.add(entry.withStamp(rename(entry.stamp())));
       }
     }
     renamed.sort(null);
     return renamed;
+  }
+
+  /** A run that spans the fork becomes two, and the resolution applies to both. */
+  private Resolution rename(Resolution resolution, List<Entry> movedFloors) {
+    Set<Resolution.Source> discarded = new LinkedHashSet<>();
+    for (Resolution.Source source : resolution.discarded()) {
+      discarded.add(new Resolution.Source(rename(source.dot()), source.kind()));
+      if (source.kind() == EntryKey.COUNTER && source.dot().actor() == actor) {
+        discarded.add(
+            new Resolution.Source(new Dot(newActor, source.dot().sequence()), source.kind()));
+      }
+    }
+    SortedSet<Entry> floors = new TreeSet<>(movedFloors);
+    floors.addAll(Entries.filter(resolution.floors(), this::spansFork));
+    return new Resolution(rename(resolution.observed()), discarded, List.copyOf(floors));
   }
 
   /**

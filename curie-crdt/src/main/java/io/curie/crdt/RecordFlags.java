@@ -14,12 +14,15 @@ final class RecordFlags {
   /** Some field has several values, which may be equal. */
   static final int HAS_OVERLAPS = 1 << 5;
 
+  /** The header ends with {@link SuppressedEntries}. */
+  static final int HAS_RESOLUTIONS = 1 << 6;
+
   private RecordFlags() {}
 
-  /** Returns all flags but {@link #IS_SEGMENTED} for a record that is not empty. */
+  /** Returns the flags that depend on the visible {@code entries}. */
   static int compute(EntryReader entries, Summary summary) {
     if (summary.visibleCount() == 0) {
-      return HAS_ORPHAN_FLOORS;
+      return summary.orphanCount() > 0 ? HAS_ORPHAN_FLOORS : 0;
     }
     if (summary.visibleCount() == 1 && Entries.isErased(entries.getSegment(0))) {
       return IS_ERASED;

@@ -18,10 +18,11 @@ public record ReplacedSuffix(int actor, long lastCommonSequence) {
    * with those of {@code other} that they may have replaced.
    */
   public RecordDiff revert(RecordDiff state, CrdtRecord other) {
+    List<Entry> otherEntries = other.listStoredEntries();
     SortedSet<Entry> entries = new TreeSet<>();
     for (Entry entry : state.getNewEntries()) {
       if (contains(entry.getDot())) {
-        entries.addAll(other.openReader().list(getReplacedPrefix(entry)));
+        entries.addAll(Entries.selectPrefix(otherEntries, getReplacedPrefix(entry)));
       } else {
         entries.add(entry);
       }

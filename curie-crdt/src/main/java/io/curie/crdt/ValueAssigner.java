@@ -7,6 +7,7 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
 import java.math.BigInteger;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -40,7 +41,7 @@ final class ValueAssigner {
       delta.addTypedValue(path, value);
     } else if (!followsRead || !isUnchanged(path, value.value())) {
       List<Integer> kinds = baseline.listKinds(path);
-      if (kinds.isEmpty() || baseline.isDisplayed(path, kinds.getFirst())) {
+      if (kinds.isEmpty() || kinds.stream().anyMatch(kind -> baseline.isDisplayed(path, kind))) {
         replaceValue(path, value, /* hasConcurrentObject= */ false);
       } else {
         addToUnreadField(path, value, kinds);
@@ -54,7 +55,7 @@ final class ValueAssigner {
     if (isUnchangedRegister(path, value) || isShortenedNumber(path, value)) {
       return;
     }
-    List<Integer> kinds = baseline.listKinds(path).stream().limit(1).toList();
+    List<Integer> kinds = baseline.listKinds(path).stream().sorted(Comparator.comparing(kind -> !baseline.isDisplayed(path, kind))).limit(1).toList();
     if (kinds.isEmpty()) {
       if (isBlank(value)) {
         return;
@@ -133,6 +134,7 @@ final class ValueAssigner {
     byte[] markerKey = EntryKey.appendKind(path, EntryKey.MARKER);
     boolean hasConcurrentObject =
         hasConcurrentAncestor || !reader.list(markerKey).stream().allMatch(delta::isObserved);
+    delta.clearResolutions(path);
     delta.replace(markerKey);
     delta.add(markerKey, DeltaBuilder.NO_VALUE);
     listOtherMembers(path, members).forEach(delta::replace);
@@ -167,6 +169,7 @@ final class ValueAssigner {
   }
 
   private void assignRegister(byte[] path, Value value) {
+    delta.clearResolutions(path);
     delta.replace(EntryKey.appendKind(path, EntryKey.REGISTER));
     delta.add(delta.createRegister(path, value));
   }

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 /**
  * The ids by which a client names conflicting values. That of a register or an object names its
  * write, which stays the same when a rejoin renames its dot, and then its content, which stays the
- * same when a resolution writes the value again.
+ * same when the value is written again.
  */
 final class ValueIds {
   private static final Pattern SYNTAX =

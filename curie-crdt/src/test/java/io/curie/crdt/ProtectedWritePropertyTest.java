@@ -16,7 +16,9 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BiConsumer;
@@ -156,7 +158,7 @@ final class ProtectedWritePropertyTest {
   }
 
   @Test
-  void oppositeResolutionsInTwoSitesLeaveAValue() {
+  void concurrentResolutionsLeaveExactlyTheKeptValues() {
     forEachRecord(
         (history, replica) ->
             replica
@@ -164,23 +166,20 @@ final class ProtectedWritePropertyTest {
                 .conflicts()
                 .forEach(
                     (path, candidates) -> {
-                      // A map of only counters cannot be renewed either; see
-                      // journal/safe-writes.md.
-                      if (candidates.stream()
-                          .map(Candidate::id)
-                          .toList()
-                          .containsAll(List.of("map", "counter"))) {
-                        return;
-                      }
                       Replica first = replica.copy();
                       var second = new Replica((Actor.getSite(first.actor) + 1) % 5);
                       second.join(first);
-                      for (Replica site : List.of(first, second)) {
+Set<Candidate> choices = new HashSet<>();
+for (Replica site : List.of(first, second)) {
                         Candidate kept = candidates.get(history.random.nextInt(candidates.size()));
-                        site.save(discardOthers(path, candidates, kept), replica.getContext());
+choices.add(kept);
+site.save(discardOthers(path, candidates, kept), replica.getContext());
                       }
                       first.join(second);
-                      assertThat(first.read().fields().get(path)).isNotNull();
+                      RecordBody merged = first.read();
+List<Value> expected = choices.stream().map(Candidate::value).toList();
+assertThat(merged.fields().get(path)).isIn(expected);
+assertThat(merged.conflicts().getOrDefault(path, List.of())).map(Candidate::value).containsExactlyInAnyOrderElementsOf(expected.size() == 1 ? List.of() : expected);
                     }));
   }
 
@@ -193,7 +192,9 @@ final class ProtectedWritePropertyTest {
             Replica read = replica.copy();
             history.deliverDeltas(replica, history.random.nextInt(8));
             Mutation mutation = createProtectedMutation(history, read);
+            CrdtRecord before = CrdtRecord.fromBytes(replica.record.toBytes());
             tryWrite(() -> history.writeDelta(replica, mutation, read.getContext()));
+            assertRestoresNothing(before, replica.record);
             if (replica.record.isPresent()) {
               RecordBody body = replica.read();
               assertThat(replica.record.hasConflicts())
@@ -208,8 +209,22 @@ final class ProtectedWritePropertyTest {
             assertThat(replica.record.hasConflicts()).isEqualTo(joined.record.hasConflicts());
             assertThat(replica.record.getSummary())
                 .isEqualTo(Summary.of(replica.record.openReader().listAll()));
+            assertThat(Entries.computeDigest(replica.record.openReader().list(EntryKey.ROOT_PATH)))
+                .isEqualTo(Entries.computeDigest(joined.record.openReader().list(EntryKey.ROOT_PATH)));
           }
+          joined.write(Mutation.DELETE, null);
+          assertThat(joined.record.listStoredEntries()).allMatch(Entry::isFloor);
         });
+  }
+
+  private static void assertRestoresNothing(CrdtRecord before, CrdtRecord after) {
+    for (Entry entry : before.getSuppressedEntries().entries()) {
+      byte[] key = entry.copyPrefix(entry.keyLength());
+      boolean isVisibleElement = entry.getKind() == EntryKey.ELEMENT && before.openReader().findFirst(key) != null;
+if (!entry.isFloor() && !isVisibleElement) {
+        assertThat(after.openReader().list(key)).noneMatch(entry::hasSameId);
+      }
+    }
   }
 
   private static Mutation createProtectedMutation(RandomHistory history, Replica read) {

@@ -258,6 +258,16 @@ final class ProtectedWriteScenarioTest {
   }
 
   @Test
+  void formEditsARegisterThatIsAMapInAHiddenObject() {
+    siteA.update(builder().set("lab", Map.of("result", Map.of("code", 1))));
+    siteB.update(builder().set("lab", Map.of("result", "pending")));
+    converge();
+    siteA.save(builder().form(Map.of("lab", Map.of("result", "positive"))), siteA.getContext());
+    assertThat(RecordScenarioTest.listConflictValues(siteA, "lab"))
+        .containsExactly(Value.from(Map.of("result", "positive")), Value.from(Map.of("result", Map.of("code", 1))));
+  }
+
+  @Test
   void staleDiscardRestoresNothingAndSparesNewerValues() {
     siteA.update(builder().add("f", "x", "y"));
     siteB.update(builder().set("f", "first"));
@@ -265,7 +275,7 @@ final class ProtectedWriteScenarioTest {
     ReadContext context = siteA.getContext();
     Update.Builder discard = createDiscard("f", 1);
     siteA.save(builder().remove("f", "x"), null);
-    assertThat(siteA.save(discard, context).getEntries()).isEmpty();
+    assertThat(siteA.save(discard, context).getEntries()).allMatch(Entry::isResolution);
     siteA.receive(siteB.update(builder().set("f", "second")));
     siteA.save(discard, context);
     assertThat(RecordScenarioTest.listConflictValues(siteA, "f"))

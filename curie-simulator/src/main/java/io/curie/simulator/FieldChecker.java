@@ -66,7 +66,7 @@ final class FieldChecker {
     Set<Value> allowed = new HashSet<>();
     for (Write write : trace) {
       Value value = findWrittenValue(write, path);
-      if (value != null && !isRemoved(write, path, value, Write::mustObserve)) {
+      if (value != null && !mustBeRemoved(write, path, value)) {
         allowed.add(value);
         if (!actual.contains(value) && !mayBeRemoved(write, path, value)) {
           throw createViolation("lost edit", path + " lacks the value of " + write);
@@ -85,7 +85,7 @@ final class FieldChecker {
       Value amount = findWrittenValue(write, path);
       if (amount != null) {
         min += mayBeRemoved(write, path, amount) ? 0 : amount.asLong();
-        max += isRemoved(write, path, amount, Write::mustObserve) ? 0 : amount.asLong();
+        max += mustBeRemoved(write, path, amount) ? 0 : amount.asLong();
       }
     }
     Value actual = body.fields().get(path);
@@ -110,13 +110,46 @@ final class FieldChecker {
     }
   }
 
+  private boolean mustBeRemoved(Write write, FieldPath path, Value value) {
+    return isRemoved(write, path, value, (later, earlier) -> later.mustObserve(earlier) && !(isDiscard(later, path) && mayBeKept(write, later)));
+  }
+
   private boolean mayBeRemoved(Write write, FieldPath path, Value value) {
-    return isRemoved(write, path, value, this::mayObserve);
+    return isRemoved(write, path, value, (later, earlier) -> mayObserve(later, earlier) && !(isDiscard(later, path) && mustBeKept(value, later)));
+  }
+
+  private static boolean isDiscard(Write write, FieldPath path) {
+    return write.keptNote != null && path.equals(Schema.NOTE);
+  }
+
+  /** A discard keeps, against concurrent discards, each note of its site that it does not name. */
+  private boolean mayBeKept(Write write, Write discard) {
+    Value note = requireNonNull(findWrittenValue(write, Schema.NOTE));
+    return getRemovals(Schema.NOTE).stream()
+        .filter(removal -> removal.write().keptNote != null && !removes(removal, note))
+        .map(Removal::write)
+        .anyMatch(other -> other.mayFollow(write) && !discard.mustObserve(other) && !other.mustObserve(discard));
+  }
+
+  private boolean mustBeKept(Value note, Write discard) {
+    return trace.stream()
+        .anyMatch(other -> note.equals(other.keptNote) && !discard.mayFollow(other) && hasCurrentNotes(other));
+  }
+
+  /** Returns whether the notes cannot have changed between {@code write} and its read. */
+  private boolean hasCurrentNotes(Write write) {
+    return !hasDeletes && getRemovals(Schema.NOTE).stream()
+        .map(Removal::write)
+        .allMatch(other -> other.equals(write) || write.mustObserve(other) || !write.mayFollow(other));
+  }
+
+  private List<Removal> getRemovals(FieldPath path) {
+    return removalsByPath.computeIfAbsent(path, this::listRemovals);
   }
 
   private boolean isRemoved(
       Write write, FieldPath path, Value value, BiPredicate<Write, Write> observes) {
-    for (Removal removal : removalsByPath.computeIfAbsent(path, this::listRemovals)) {
+    for (Removal removal : getRemovals(path)) {
       if (!removal.write().equals(write)
           && observes.test(removal.write(), write)
           && removes(removal, value)) {

@@ -8,10 +8,11 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A user's edits as a web application sends them: with every other field that it read, which must
- * have no effect, and with a discard of the hidden values of {@link Schema#NOTE}.
+ * have no effect, and with a discard of all but one value of {@link Schema#NOTE}.
  */
 final class Form {
   /** What the request holds. */
@@ -20,9 +21,14 @@ final class Form {
   /** What the request must do. */
   final List<FieldEdit> expectedEdits = new ArrayList<>();
 
+  /** The note that the discard keeps, if there is one. */
+  @Nullable Value keptNote;
+
+  private final int writeId;
   private final RecordBody read;
 
-  Form(RecordBody read, List<FieldEdit> edits) {
+  Form(int writeId, RecordBody read, List<FieldEdit> edits) {
+    this.writeId = writeId;
     this.read = read;
     edits.forEach(this::addEdit);
     for (FieldPath path : Schema.FIELDS) {
@@ -64,11 +70,12 @@ final class Form {
       inputs.add(new FieldEdit.FormInput(path, TypedValue.plain(value)));
       return;
     }
-    List<Candidate> hidden = conflict.subList(1, conflict.size());
-    inputs.add(new FieldEdit.Discard(path, hidden.stream().map(Candidate::id).toList()));
+    keptNote = conflict.get(writeId % 2).value();
+    List<Candidate> others = conflict.stream().filter(each -> !each.value().equals(keptNote)).toList();
+    inputs.add(new FieldEdit.Discard(path, others.stream().map(Candidate::id).toList()));
     // Notes are unique, so a discard removes values as if they were the elements of a set.
     expectedEdits.add(
         new FieldEdit.EditElements(
-            path, List.of(), hidden.stream().map(Candidate::value).toList()));
+            path, List.of(), others.stream().map(Candidate::value).toList()));
   }
 }

@@ -44,6 +44,9 @@ final class Write {
   /** What the request holds: {@link #edits}, or a form that must have the same effect. */
   private final List<FieldEdit> requestEdits;
 
+  /** The value of {@link Schema#NOTE} that this write keeps by discarding the others. */
+  final @Nullable Value keptNote;
+
   final Requirement requirement;
   final @Nullable Context context;
   private final Safety safety;
@@ -82,12 +85,13 @@ final class Write {
     context = content.context();
     Form form =
         context != null && kind == Kind.UPDATE && id % 3 == 0
-            ? new Form(context.body(), content.edits())
+            ? new Form(id, context.body(), content.edits())
             : null;
     edits =
         form == null
             ? content.edits().stream().filter(this::hasEffect).toList()
             : form.expectedEdits;
+    keptNote = form == null ? null : form.keptNote;
     requestEdits = form == null ? content.edits() : form.inputs;
     wipeCount = cluster.getWipeCount(site);
     startNanos = cluster.getEvents().getNowNanos();
@@ -138,9 +142,11 @@ final class Write {
     if (kind == Kind.ERASE) {
       return true;
     }
-    if (context != null) {
-      return context.trace().contains(other);
-    }
+    return context == null ? mayFollow(other) : context.trace().contains(other);
+  }
+
+  /** Returns false if this write's site cannot have applied {@code other} before it. */
+  boolean mayFollow(Write other) {
     return !other.causes.isApplied(this) && (heardNanos == null || other.isKnownTo(heardNanos));
   }
 

@@ -1,0 +1,116 @@
+package io.curie.crdt;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a record's entries into the visible ones and those that its resolutions suppress.
+ *
+ * <p>If a discard removed entries, two sites that each discard what the other keeps would lose both
+ * values. So an entry stays stored, and is suppressed while all of a field's resolutions that
+ * observed it discard it. A resolution is dropped when a later one has observed it, or when nothing
+ * that it observed remains. Both conditions are permanent, so every delivery order gives one result.
+ */
+final class ResolutionMerge {
+  private record Choice(Entry entry, Resolution resolution) {}
+
+  private final Map<ByteBuffer, List<Choice>> choicesByPath = new HashMap<>();
+  private final List<Entry> visible = new ArrayList<>();
+  private final SortedSet<Entry> suppressed = new TreeSet<>();
+
+  ResolutionMerge(List<Entry> entries) {
+    for (Entry entry : Entries.filter(entries, Entry::isResolution)) {
+      choicesByPath
+          .computeIfAbsent(wrapPath(entry, entry.pathLength()), _ -> new ArrayList<>())
+          .add(new Choice(entry, Resolution.of(entry)));
+    }
+    choicesByPath.replaceAll((_, choices) -> selectConcurrent(choices));
+
+    List<Entry> values = Entries.filter(entries, entry -> !entry.isResolution());
+    int index = 0;
+    while (index < values.size()) {
+      Entry entry = values.get(index++);
+      boolean hasFloor =
+          entry.isTotal() && index < values.size() && Counters.isSameRun(values.get(index), entry);
+      addEntry(entry, hasFloor ? values.get(index++) : null);
+    }
+  }
+
+  List<Entry> getVisibleEntries() {
+    return visible;
+  }
+
+  SuppressedEntries getSuppressedEntries() {
+    return new SuppressedEntries(List.copyOf(suppressed));
+  }
+
+  private static List<Choice> selectConcurrent(List<Choice> choices) {
+    VersionVector observed =
+        choices.stream()
+            .map(choice -> choice.resolution.observed())
+            .reduce(VersionVector.EMPTY, VersionVector::max);
+    return choices.stream().filter(choice -> !choice.entry.getDot().isCoveredBy(observed)).toList();
+  }
+
+  private void addEntry(Entry entry, @Nullable Entry floor) {
+    List<Entry> run = floor == null ? List.of(entry) : List.of(entry, floor);
+    List<Choice> discards =
+        entry.isFloor()
+            ? List.of()
+            : listDiscards(entry, floor == null ? 0 : Counters.getLastSequence(floor));
+    if (discards.isEmpty()) {
+      visible.addAll(run);
+      return;
+    }
+    suppressed.addAll(run);
+    if (entry.isTotal()) {
+      Entry derivedFloor = deriveFloor(entry, discards);
+      if (Counters.getLastSequence(derivedFloor) < entry.getDot().sequence()) {
+        suppressed.remove(entry);
+        visible.addAll(List.of(entry, derivedFloor));
+      }
+    }
+  }
+
+  /** Returns the resolutions that suppress {@code entry}, and retains all that observed it. */
+  private List<Choice> listDiscards(Entry entry, long floorSequence) {
+    List<Choice> discards = new ArrayList<>();
+    int pathLength = 0;
+    while (pathLength < entry.pathLength()) {
+      pathLength = EntryKey.skipName(entry.bytes(), entry.offset() + pathLength) - entry.offset();
+      List<Choice> observers =
+          new ArrayList<>(choicesByPath.getOrDefault(wrapPath(entry, pathLength), List.of()));
+      observers.removeIf(choice -> !choice.resolution.observes(entry, floorSequence));
+      observers.forEach(choice -> suppressed.add(choice.entry));
+      if (observers.stream().allMatch(choice -> choice.resolution.discards(entry))) {
+        discards.addAll(observers);
+      }
+    }
+    return discards;
+  }
+
+  /** Returns the floor that leaves only concurrent increments. It has its resolution's id. */
+  private static Entry deriveFloor(Entry total, List<Choice> discards) {
+    return discards.stream()
+        .map(
+            choice ->
+                requireNonNull(choice.resolution.findFloor(total))
+                    .withStamp(choice.entry.stamp())
+                    .withOrdinal(choice.entry.ordinal()))
+        .max(Comparator.comparingLong(Counters::getLastSequence))
+        .orElseThrow();
+  }
+
+  private static ByteBuffer wrapPath(Entry entry, int pathLength) {
+    return ByteBuffer.wrap(entry.bytes(), entry.offset(), pathLength);
+  }
+}

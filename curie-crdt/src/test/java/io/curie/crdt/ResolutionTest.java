@@ -1,0 +1,174 @@
+package io.curie.crdt;
+
+import static io.curie.crdt.RecordScenarioTest.assertFailure;
+import static io.curie.crdt.RecordScenarioTest.assertFields;
+import static io.curie.crdt.RecordScenarioTest.listConflictValues;
+import static io.curie.protocol.Update.builder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Limits;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Discards that are concurrent with each other and with other writes. */
+final class ResolutionTest {
+  private static final FieldPath FIELD = FieldPath.of("f");
+
+  private final Replica siteA = new Replica(0);
+  private final Replica siteB = new Replica(1);
+
+  @Test
+  void oppositeChoicesRestoreTheConflictUntilItIsResolvedAgain() {
+    siteA.update(builder().set("f", "negative"));
+    siteB.update(builder().set("f", "positive"));
+    converge();
+    RecordBody conflict = siteA.read();
+    for (int round = 0; round < 2; round++) {
+      keepValue(siteA, round);
+      keepValue(siteB, 1 - round);
+      converge();
+      assertThat(siteA.read()).isEqualTo(conflict);
+    }
+
+    keepValue(siteA, 1);
+    converge();
+    assertFields(siteB, Map.of("f", "negative"));
+    assertThat(siteB.record.hasConflicts()).isFalse();
+  }
+
+  @Test
+  void oppositeChoicesOfAMapAndACounterRestoreInnerCountersAndConflicts() {
+    var siteC = new Replica(2);
+    siteA.update(builder().increment("f.doses", 2).set("f.lot", "x"));
+    siteB.update(builder().increment("f", 5));
+    siteC.update(builder().set("f.lot", "y"));
+    Replica.converge(siteA, siteB, siteC);
+    RecordBody conflict = siteA.read();
+
+    keepValue(siteA, 0);
+    keepValue(siteB, 1);
+    keepValue(siteC, 1);
+    Replica.converge(siteA, siteB, siteC);
+
+    assertThat(siteC.read()).isEqualTo(conflict);
+  }
+
+  @Test
+  void keepingAHiddenValueDoesNotUndoAConcurrentReplacement() {
+    siteA.update(builder().set("f", 1));
+    siteB.update(builder().set("f", 2));
+    converge();
+
+    keepValue(siteA, 1);
+    siteB.save(builder().set("f", 3), siteB.getContext());
+    converge();
+
+    assertFields(siteA, Map.of("f", 3));
+    assertThat(siteA.record.hasConflicts()).isFalse();
+    assertThat(siteA.record.getSuppressedEntries().entries()).isEmpty();
+  }
+
+  @Test
+  void twoDiscardsFromOneReadBothTakeEffect() {
+    var siteC = new Replica(2);
+    siteA.update(builder().set("f", 1));
+    siteB.update(builder().set("f", 2));
+    siteC.update(builder().set("f", 3));
+    Replica.converge(siteA, siteB, siteC);
+    ReadContext context = siteA.getContext();
+
+    for (String id : listIds(siteA).subList(0, 2)) {
+      siteA.save(builder().discard(FIELD, List.of(id)), context);
+    }
+
+    assertFields(siteA, Map.of("f", 1));
+    assertThat(siteA.record.hasConflicts()).isFalse();
+  }
+
+  @Test
+  void concurrentIncrementOfADiscardedCounterSurvivesAlone() {
+    siteA.update(builder().set("f", "none"));
+    siteB.update(builder().increment("f", 5));
+    converge();
+    keepValue(siteA, 1);
+    siteA.receive(siteB.save(builder().increment("f", 2), null));
+    assertThat(listConflictValues(siteA, "f")).containsExactly(Value.of(2), Value.of("none"));
+
+    keepValue(siteA, 0);
+    siteA.receive(siteB.save(builder().increment("f", 1), null));
+    converge();
+    assertFields(siteB, Map.of("f", 3));
+  }
+
+  @Test
+  void replacingTheFieldRemovesADiscardedCounterForGood() {
+    siteA.update(builder().set("f", "none"));
+    siteB.update(builder().increment("f", 5));
+    converge();
+    keepValue(siteA, 1);
+    ReadContext context = siteA.getContext();
+    Delta increment = siteB.save(builder().increment("f", 2), null);
+    Replica early = siteA.copy();
+
+    early.save(builder().set("f", "unknown"), context);
+    early.receive(increment);
+    siteA.receive(increment);
+    siteA.save(builder().set("f", "unknown"), context);
+
+    for (Replica site : List.of(early, siteA)) {
+      assertThat(listConflictValues(site, "f")).containsExactly(Value.of(2), Value.of("unknown"));
+      assertThat(site.record.getSuppressedEntries().entries()).isEmpty();
+    }
+  }
+
+  @Test
+  void discardedValuesCountTowardTheSizeLimitUntilTheFieldIsReplaced() {
+    String text = "x".repeat(Limits.MAX_RECORD_BYTES * 2 / 3);
+    siteA.update(builder().set("f", Map.of("text", text)));
+    siteB.update(builder().set("f", 1));
+    converge();
+    keepValue(siteA, 1);
+
+    assertFailure(ErrorCode.TOO_LARGE, () -> siteA.save(builder().set("g", text), null));
+    siteA.save(builder().set("f", 2).set("g", text), siteA.getContext());
+    assertThat(siteA.record.getSizeBytes()).isLessThan(Limits.MAX_RECORD_BYTES);
+  }
+
+  @Test
+  void forkRenamesTheDotsInsideAResolution() {
+    siteB.update(builder().set("f", "kept"));
+    siteA.update(builder().increment("f", 5));
+    converge();
+    siteA.save(builder().increment("f", 2), null);
+    keepValue(siteA, 1);
+    var fork = new Fork(siteA.actor, 1, Actor.getSalvageActor(siteA.actor));
+
+    RecordDiff diff = Fork.rename(List.of(fork), siteA.record, siteB.record, Map.of());
+    siteB.record = siteB.record.join(siteB.sequences, diff, fork.rename(siteA.sequences));
+
+    assertFields(siteB, Map.of("f", "kept"));
+    assertThat(siteB.record.hasConflicts()).isFalse();
+  }
+
+  private static void keepValue(Replica site, int index) {
+    List<String> ids = new ArrayList<>(listIds(site));
+    ids.remove(index);
+    site.save(builder().discard(FIELD, ids), site.getContext());
+  }
+
+  private static List<String> listIds(Replica site) {
+    return site.read().conflicts().getOrDefault(FIELD, List.of()).stream()
+        .map(RecordBody.Candidate::id)
+        .toList();
+  }
+
+  private void converge() {
+    Replica.converge(siteA, siteB);
+  }
+}
