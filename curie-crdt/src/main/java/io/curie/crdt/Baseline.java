@@ -68,15 +68,17 @@ final class Baseline {
   }
 
   /**
-   * Returns whether the read showed the field as a {@code kind}, or as a conflict. A context
-   * also covers the fields that its read did not select, and the members of hidden objects.
+   * Returns whether the read showed the field as a {@code kind}, or as a conflict. A context also
+   * covers the fields that its read did not select, and the members of hidden objects.
    */
   boolean isDisplayed(byte[] path, int kind) {
     ObservedValues observed = getContextValues();
     return observed == null
         || observed.containsType(path, kind)
         || observed.containsConflict(path)
-        || (kind == EntryKey.REGISTER && listEntries(EntryKey.appendKind(path, kind)).stream().anyMatch(observed::containsRegister));
+        || (kind == EntryKey.REGISTER
+            && listEntries(EntryKey.appendKind(path, kind)).stream()
+                .anyMatch(observed::containsRegister));
   }
 
   boolean mayHaveConflict(byte[] path) {

@@ -6,7 +6,7 @@ import io.curie.protocol.FieldEdit;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -16,7 +16,7 @@ final class ConflictResolver {
   private final DeltaBuilder delta;
   private final byte[] path;
   private final Set<Resolution.Source> discarded = new LinkedHashSet<>();
-  private final SortedSet<Entry> floors = new TreeSet<>();
+  private final NavigableSet<Entry> floors = new TreeSet<>();
 
   private ConflictResolver(DeltaBuilder delta, byte[] path) {
     this.delta = delta;

@@ -336,7 +336,9 @@ public final class CrdtRecord {
     if (segmentList != null) {
       return segmentList.oldestSequences();
     }
-    return openReader().getSegmentCount() == 0 ? VersionVector.EMPTY : openReader().getSegment(0).getOldestSequences();
+    return openReader().getSegmentCount() == 0
+        ? VersionVector.EMPTY
+        : openReader().getSegment(0).getOldestSequences();
   }
 
   private EntryReader createReader() {
@@ -442,7 +444,8 @@ public final class CrdtRecord {
     return result;
   }
 
-  private CrdtRecord create(SegmentList list, EntryReader listReader, SuppressedEntries suppressed, long fieldMask) {
+  private CrdtRecord create(
+      SegmentList list, EntryReader listReader, SuppressedEntries suppressed, long fieldMask) {
     byte[] header = encodeHeader(0, listReader.getActors(), suppressed).toByteArray();
     var result = new CrdtRecord(header, list, identity, fieldMask);
     result.reader = listReader;

@@ -3,15 +3,12 @@ package io.curie.crdt;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The immutable effect of one mutation: new entries, and the removal of each entry other than a
- * floor that has a cleared prefix and a dot in the cleared vector. Both
- * describe only what was removed at the origin, so a delta must be applied exactly once and in
- * causal order.
+ * floor that has a cleared prefix and a dot in the cleared vector. Both describe only what was
+ * removed at the origin, so a delta must be applied exactly once and in causal order.
  *
  * <pre>
  * delta = version dot varint(timestamp) vector list(bytes(prefix)) list(entry)
@@ -27,11 +24,7 @@ public final class Delta {
 
   private final List<Entry> entries;
 
-  Delta(
-      Stamp stamp,
-      VersionVector clearedDots,
-      List<byte[]> clearedPrefixes,
-      List<Entry> entries) {
+  Delta(Stamp stamp, VersionVector clearedDots, List<byte[]> clearedPrefixes, List<Entry> entries) {
     this.stamp = stamp;
     this.clearedDots = clearedDots;
     this.clearedPrefixes = clearedPrefixes;

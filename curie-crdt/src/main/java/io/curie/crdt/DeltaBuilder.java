@@ -8,7 +8,6 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -286,7 +285,8 @@ final class DeltaBuilder {
       entries.add(
           Entry.of(
               EntryKey.concatenate(prefix, TermCodec.encode(element)),
-              element instanceof Value.NumberValue ? element.toBytes() : NO_VALUE, stamp));
+              element instanceof Value.NumberValue ? element.toBytes() : NO_VALUE,
+              stamp));
     }
     entries.sort(Entry::compareKey);
     return entries;

@@ -25,7 +25,8 @@ final class Entries {
   /** Returns the entries whose keys start with {@code prefix}. */
   static List<Entry> selectPrefix(List<Entry> entries, byte[] prefix) {
     int start =
-        ~Collections.binarySearch(Lists.transform(entries, entry -> entry.compareKey(prefix) < 0 ? -1 : 1), 0);
+        ~Collections.binarySearch(
+            Lists.transform(entries, entry -> entry.compareKey(prefix) < 0 ? -1 : 1), 0);
     return entries.subList(start, entries.size()).stream()
         .takeWhile(entry -> entry.startsWith(prefix))
         .toList();

@@ -2,11 +2,11 @@ package io.curie.crdt;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
@@ -62,7 +62,9 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
         var resolution = Resolution.of(entry);
         List<Entry> movedFloors = rename(resolution.floors(), otherEntries, prunedFloors);
         byte[] value = rename(resolution, Entries.filter(movedFloors, Entry::isFloor)).toBytes();
-        renamed.add(Entry.of(entry.copyPrefix(entry.keyLength()), value, rename(entry.stamp())).withOrdinal(entry.ordinal()));
+        renamed.add(
+            Entry.of(entry.copyPrefix(entry.keyLength()), value, rename(entry.stamp()))
+                .withOrdinal(entry.ordinal()));
       } else {
         renamed.add(entry.withStamp(rename(entry.stamp())));
       }
@@ -81,7 +83,7 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
             new Resolution.Source(new Dot(newActor, source.dot().sequence()), source.kind()));
       }
     }
-    SortedSet<Entry> floors = new TreeSet<>(movedFloors);
+    NavigableSet<Entry> floors = new TreeSet<>(movedFloors);
     floors.addAll(Entries.filter(resolution.floors(), this::spansFork));
     return new Resolution(rename(resolution.observed()), discarded, List.copyOf(floors));
   }

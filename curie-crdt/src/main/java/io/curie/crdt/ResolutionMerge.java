@@ -8,7 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
  * <p>If a discard removed entries, two sites that each discard what the other keeps would lose both
  * values. So an entry stays stored, and is suppressed while all of a field's resolutions that
  * observed it discard it. A resolution is dropped when a later one has observed it, or when nothing
- * that it observed remains. Both conditions are permanent, so every delivery order gives one result.
+ * that it observed remains. Both conditions are permanent, so every delivery order gives one
+ * result.
  */
 final class ResolutionMerge {
   private record Choice(Entry entry, Resolution resolution) {}
 
   private final Map<ByteBuffer, List<Choice>> choicesByPath = new HashMap<>();
   private final List<Entry> visible = new ArrayList<>();
-  private final SortedSet<Entry> suppressed = new TreeSet<>();
+  private final NavigableSet<Entry> suppressed = new TreeSet<>();
 
   ResolutionMerge(List<Entry> entries) {
     for (Entry entry : Entries.filter(entries, Entry::isResolution)) {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
@@ -31,9 +31,9 @@ final class SuppressedRemovals {
    * Returns the observed entries under the prefixes, and for each resolution among them, what it
    * suppresses and the floors that were derived from it. Those floors must now be stored.
    */
-  SortedSet<Entry> listEntries(Predicate<Entry> isObserved) {
+  NavigableSet<Entry> listEntries(Predicate<Entry> isObserved) {
     List<byte[]> sortedPrefixes = EntryKey.sortPrefixes(prefixes);
-    SortedSet<Entry> removed = new TreeSet<>();
+    NavigableSet<Entry> removed = new TreeSet<>();
     for (Entry entry : suppressed.entries()) {
       if (!entry.isFloor() && isObserved.test(entry) && startsWithAny(entry, sortedPrefixes)) {
         removed.add(entry);
@@ -45,7 +45,7 @@ final class SuppressedRemovals {
     return removed;
   }
 
-  private void addDiscardedEntries(Entry resolution, SortedSet<Entry> removed) {
+  private void addDiscardedEntries(Entry resolution, NavigableSet<Entry> removed) {
     byte[] path = resolution.copyPrefix(resolution.pathLength());
     Resolution.of(resolution).selectDiscarded(suppressed.list(path)).stream()
         .filter(entry -> !isElementAddedAgain(entry))

@@ -55,7 +55,11 @@ final class ValueAssigner {
     if (isUnchangedRegister(path, value) || isShortenedNumber(path, value)) {
       return;
     }
-    List<Integer> kinds = baseline.listKinds(path).stream().sorted(Comparator.comparing(kind -> !baseline.isDisplayed(path, kind))).limit(1).toList();
+    List<Integer> kinds =
+        baseline.listKinds(path).stream()
+            .sorted(Comparator.comparing(kind -> !baseline.isDisplayed(path, kind)))
+            .limit(1)
+            .toList();
     if (kinds.isEmpty()) {
       if (isBlank(value)) {
         return;

@@ -18,9 +18,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -169,17 +169,20 @@ final class ProtectedWritePropertyTest {
                       Replica first = replica.copy();
                       var second = new Replica((Actor.getSite(first.actor) + 1) % 5);
                       second.join(first);
-Set<Candidate> choices = new HashSet<>();
-for (Replica site : List.of(first, second)) {
+                      Set<Candidate> choices = new HashSet<>();
+                      for (Replica site : List.of(first, second)) {
                         Candidate kept = candidates.get(history.random.nextInt(candidates.size()));
-choices.add(kept);
-site.save(discardOthers(path, candidates, kept), replica.getContext());
+                        choices.add(kept);
+                        site.save(discardOthers(path, candidates, kept), replica.getContext());
                       }
                       first.join(second);
                       RecordBody merged = first.read();
-List<Value> expected = choices.stream().map(Candidate::value).toList();
-assertThat(merged.fields().get(path)).isIn(expected);
-assertThat(merged.conflicts().getOrDefault(path, List.of())).map(Candidate::value).containsExactlyInAnyOrderElementsOf(expected.size() == 1 ? List.of() : expected);
+                      List<Value> expected = choices.stream().map(Candidate::value).toList();
+                      assertThat(merged.fields().get(path)).isIn(expected);
+                      assertThat(merged.conflicts().getOrDefault(path, List.of()))
+                          .map(Candidate::value)
+                          .containsExactlyInAnyOrderElementsOf(
+                              expected.size() == 1 ? List.of() : expected);
                     }));
   }
 
@@ -210,7 +213,8 @@ assertThat(merged.conflicts().getOrDefault(path, List.of())).map(Candidate::valu
             assertThat(replica.record.getSummary())
                 .isEqualTo(Summary.of(replica.record.openReader().listAll()));
             assertThat(Entries.computeDigest(replica.record.openReader().list(EntryKey.ROOT_PATH)))
-                .isEqualTo(Entries.computeDigest(joined.record.openReader().list(EntryKey.ROOT_PATH)));
+                .isEqualTo(
+                    Entries.computeDigest(joined.record.openReader().list(EntryKey.ROOT_PATH)));
           }
           joined.write(Mutation.DELETE, null);
           assertThat(joined.record.listStoredEntries()).allMatch(Entry::isFloor);
@@ -220,8 +224,9 @@ assertThat(merged.conflicts().getOrDefault(path, List.of())).map(Candidate::valu
   private static void assertRestoresNothing(CrdtRecord before, CrdtRecord after) {
     for (Entry entry : before.getSuppressedEntries().entries()) {
       byte[] key = entry.copyPrefix(entry.keyLength());
-      boolean isVisibleElement = entry.getKind() == EntryKey.ELEMENT && before.openReader().findFirst(key) != null;
-if (!entry.isFloor() && !isVisibleElement) {
+      boolean isVisibleElement =
+          entry.getKind() == EntryKey.ELEMENT && before.openReader().findFirst(key) != null;
+      if (!entry.isFloor() && !isVisibleElement) {
         assertThat(after.openReader().list(key)).noneMatch(entry::hasSameId);
       }
     }

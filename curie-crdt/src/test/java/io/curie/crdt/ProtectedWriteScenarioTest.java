@@ -264,7 +264,9 @@ final class ProtectedWriteScenarioTest {
     converge();
     siteA.save(builder().form(Map.of("lab", Map.of("result", "positive"))), siteA.getContext());
     assertThat(RecordScenarioTest.listConflictValues(siteA, "lab"))
-        .containsExactly(Value.from(Map.of("result", "positive")), Value.from(Map.of("result", Map.of("code", 1))));
+        .containsExactly(
+            Value.from(Map.of("result", "positive")),
+            Value.from(Map.of("result", Map.of("code", 1))));
   }
 
   @Test

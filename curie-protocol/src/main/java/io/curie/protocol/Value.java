@@ -1,12 +1,8 @@
 package io.curie.protocol;
 
 import java.math.BigDecimal;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,14 +71,7 @@ public sealed interface Value {
   /** A JSON object, whose members iterate in code point order. */
   record ObjectValue(Map<String, Value> members) implements Value {
     public ObjectValue {
-      SortedMap<String, Value> sorted = new TreeMap<>(Utf8.CODE_POINT_ORDER);
-      sorted.putAll(members);
-      sorted.forEach(
-          (name, value) -> {
-            Utf8.checkEncodable("member name", name);
-            Objects.requireNonNull(value, "member value");
-          });
-      members = Collections.unmodifiableMap(sorted);
+      members = SortedMembers.copyOf(members);
     }
 
     public @Nullable Value get(String name) {

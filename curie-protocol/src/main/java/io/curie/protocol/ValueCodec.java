@@ -136,14 +136,11 @@ public final class ValueCodec {
   }
 
   private static Value readObject(ByteReader reader, int depth) {
-    // ObjectValue copies a map with this comparator in linear time.
-    Map<String, Value> members = new TreeMap<>(Utf8.CODE_POINT_ORDER);
+    List<Map.Entry<String, Value>> members = new ArrayList<>();
     for (int prefix = reader.readVarInt(); prefix != END; prefix = reader.readVarInt()) {
       reader.countTokens(2);
-      if (members.put(Utf8.readRaw(reader, prefix - 1), read(reader, depth)) != null) {
-        throw CurieException.invalidRequest("object has a duplicate member");
-      }
+      members.add(Map.entry(Utf8.readRaw(reader, prefix - 1), read(reader, depth)));
     }
-    return new Value.ObjectValue(members);
+    return new Value.ObjectValue(new SortedMembers(members));
   }
 }

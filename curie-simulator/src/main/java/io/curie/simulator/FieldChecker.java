@@ -111,11 +111,21 @@ final class FieldChecker {
   }
 
   private boolean mustBeRemoved(Write write, FieldPath path, Value value) {
-    return isRemoved(write, path, value, (later, earlier) -> later.mustObserve(earlier) && !(isDiscard(later, path) && mayBeKept(write, later)));
+    return isRemoved(
+        write,
+        path,
+        value,
+        (later, earlier) ->
+            later.mustObserve(earlier) && !(isDiscard(later, path) && mayBeKept(write, later)));
   }
 
   private boolean mayBeRemoved(Write write, FieldPath path, Value value) {
-    return isRemoved(write, path, value, (later, earlier) -> mayObserve(later, earlier) && !(isDiscard(later, path) && mustBeKept(value, later)));
+    return isRemoved(
+        write,
+        path,
+        value,
+        (later, earlier) ->
+            mayObserve(later, earlier) && !(isDiscard(later, path) && mustBeKept(value, later)));
   }
 
   private static boolean isDiscard(Write write, FieldPath path) {
@@ -128,19 +138,28 @@ final class FieldChecker {
     return getRemovals(Schema.NOTE).stream()
         .filter(removal -> removal.write().keptNote != null && !removes(removal, note))
         .map(Removal::write)
-        .anyMatch(other -> other.mayFollow(write) && !discard.mustObserve(other) && !other.mustObserve(discard));
+        .anyMatch(
+            other ->
+                other.mayFollow(write)
+                    && !discard.mustObserve(other)
+                    && !other.mustObserve(discard));
   }
 
   private boolean mustBeKept(Value note, Write discard) {
     return trace.stream()
-        .anyMatch(other -> note.equals(other.keptNote) && !discard.mayFollow(other) && hasCurrentNotes(other));
+        .anyMatch(
+            other ->
+                note.equals(other.keptNote) && !discard.mayFollow(other) && hasCurrentNotes(other));
   }
 
   /** Returns whether the notes cannot have changed between {@code write} and its read. */
   private boolean hasCurrentNotes(Write write) {
-    return !hasDeletes && getRemovals(Schema.NOTE).stream()
-        .map(Removal::write)
-        .allMatch(other -> other.equals(write) || write.mustObserve(other) || !write.mayFollow(other));
+    return !hasDeletes
+        && getRemovals(Schema.NOTE).stream()
+            .map(Removal::write)
+            .allMatch(
+                other ->
+                    other.equals(write) || write.mustObserve(other) || !write.mayFollow(other));
   }
 
   private List<Removal> getRemovals(FieldPath path) {

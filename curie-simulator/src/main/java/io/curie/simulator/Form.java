@@ -71,7 +71,8 @@ final class Form {
       return;
     }
     keptNote = conflict.get(writeId % 2).value();
-    List<Candidate> others = conflict.stream().filter(each -> !each.value().equals(keptNote)).toList();
+    List<Candidate> others =
+        conflict.stream().filter(each -> !each.value().equals(keptNote)).toList();
     inputs.add(new FieldEdit.Discard(path, others.stream().map(Candidate::id).toList()));
     // Notes are unique, so a discard removes values as if they were the elements of a set.
     expectedEdits.add(
