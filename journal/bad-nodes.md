@@ -38,7 +38,18 @@ Request heads were a second hole: 64 KiB of short headers become thousands of ob
 Netty 4.2.21 removes a half-closed socket from the epoll set, and fails when it next waits for it. The small response of the first test
 passed, and one of 16 MiB was cut short. `HalfCloseIoHandler` works around that, and can go once `HttpConnectionTest` passes without it.
 
-## What remains
+## Two processes that start together
 
-Two processes of one node that start together can each win at another peer. Both peers log it, but until an operator stops one, the
-node can vote twice.
+Each of them can win at another peer. Nodes A and C then both had a majority, one with each process of B. While A and C cannot reach each
+other, each sees exactly what it would after a restart of B with the other one down, and a restart must need only a majority. So no
+rule among peers alone can help: the copy has to know that it may be one.
+
+**A process with another `peer_endpoint` than its disk's last one is [unconfirmed](log-tail.md#frames-beyond-the-mark).** It counts only after A and C
+have worked together. An inode number would miss a cloned volume, and a host name changes with each container.
+
+**Batches carry the generations that the sender knows of every node,** whenever the two digests differ. So when A and C do work together,
+both accept only the newer process. Each process that learns of a generation outside its own ancestry recovers, with a still newer one.
+They take turns at most every 5 s and log an error, until an operator stops one. Two generations are kept per node: with one, a third peer
+could replace the older one before the newer process had learned of it.
+
+The limit is a copy that also keeps the endpoint, where A and C resolve that to different machines and cannot reach each other.

@@ -58,4 +58,11 @@ sends a full follower what it missed, up to 64 KiB, and the unchanged test passe
 While a voter is full, the leader sends only entries that it has synced, and says so. Such an entry is on two of three disks in its own
 term, so it is committed. The follower uses that only once it leads: applying it earlier would show a write that a read at the old leader
 then misses. A leader that is elected again in the very next term also knows every commit, since only it could have made one.
-If the one healthy replica restarts with uncommitted entries, it cannot know their outcome, and reads wait for a second replica.
+A restart used to erase that knowledge, and reads then waited for a second replica. A blocked leader now appends a **commit bound**: a no-op
+that holds its commit index, which it does not raise before it has synced a later entry. Syncing the commit index before every commit would
+cost a second sync per write while a disk is full. The bound costs one when the block ends, and needs no new record type.
+It is written once the third replica has been silent for a second. If both healthy replicas fail within that second, the one that returns
+cannot know which entries were acknowledged, and reads wait for the other or for space.
+
+A blocked leader never becomes ready, so writes used to look for a leader until they failed with `no_quorum`. It now answers `disk_full`.
+The control group can be blocked too, so batches carry the sender's disk state, and a status without a coordinator uses that.

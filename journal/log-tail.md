@@ -49,6 +49,40 @@ so 2,000 commits a second hold 250 MB until the next checkpoint. Alignment and m
   covers that, but had not been run.
 - The simulator's segments of 32 KiB held only 8 frames afterward, so a full node could not store its votes. They hold 64 again.
 
+## Frames beyond the mark
+
+After a power loss the mark is up to 200 ms behind. Damage to those frames looked like a torn write, and lost committed entries in 2 of
+about 23,000 seeds. The simulator was then made to sync the mark before any damage, which only hid the case. Peers' marks do not help:
+the same power loss erases their last second.
+
+| Option | Verdict |
+| --- | --- |
+| Commit on three disks, or on two with synced marks | Not built. Exact, but each commit waits for the slowest replica or a second sync. |
+| Distrust every tail after a power loss | Not built. One machine that does not return would stop its partitions for good. |
+| Distrust a tail for some minutes | Not built. A timeout would decide safety. |
+| Trust the mark if the boot id is unchanged | Not built. A detached volume loses its page cache without a reboot. |
+| Give each sector a checksum, and distrust only a tail with an invalid sector | Chosen |
+
+An ordinary torn write leaves each sector old or new. If all sectors are valid and a frame is incomplete, one of its sectors is old, so its
+sync never returned. Blank sectors have a checksum too, so zeros are invalid. The mark names its segment, and is synced with that segment's
+first frame, which is one more sync per 8 MiB. So only one segment needs this check, and its deletion or truncation shows. A segment gets
+its name only when it is complete, and one with an invalid sector is never recycled. Copying and checksumming a frame takes 0.5 µs
+for one block and 4 µs for 30 KB in a warm loop, against about 270 µs for its commit.
+
+A garbled write and a damaged frame can leave the same bytes, so peers decide. The shard's replicas become **unconfirmed**. They recover as
+after a loss, but their votes count if one more voter than a majority answers. Whichever one replica is damaged, the others are then a
+majority. So three unconfirmed replicas restart, where three recovering ones could not. Three details came from counterexamples:
+
+- The lost frame may have held a vote. An unconfirmed replica therefore counts toward commits only for a leader that it has elected since.
+- With one replica unconfirmed and one wiped, nobody could ever win. A recovering or missing replica now answers with an abstention.
+  At first an empty replica still dropped the request, since it knows no voters to check marks with. That stalled 24 of 800 group seeds and 8 of 200 simulator seeds.
+- An unconfirmed replica keeps its last vote. Beside an abstention it counts fully, and must not vote twice.
+
 ## What remains
 
-A power loss, together with separate damage to a frame of the last 200 ms, is a rollback that only peers can notice.
+If a disk returns a valid earlier content for a sector that it synced in the last 200 ms before a power loss, the bytes equal those of
+a write that never finished. That is a rollback, which only peers can notice. Every other kind of damage is simulated without a synced mark.
+
+A sector that a power loss garbles costs availability: its partitions wait while a second replica is down.
+`restartsWithIntactDisksNeedOnlyMajority` demanded the opposite, since its crash could garble a block. No system can pass both that and
+`damageBeyondALostEndMarkLosesNoWrite` with one sync per commit. It now tears writes without garbling them, 50 times instead of once.

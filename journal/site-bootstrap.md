@@ -44,3 +44,10 @@ until its first sync, and only a status field warned of it.
 
 The flag is in the layout, not in the epoch, because each shard persists the layout: a restarted node still serves reads while the
 control group has no majority. A sync counts only from a site that is open itself; otherwise two wiped sites would open each other.
+
+## Indexes come before the opening
+
+A shard learns of an index from its next read of the catalog, so a site that opened with its first sync answered `index_building`. Each shard
+now reports the last epoch that it knew before a read of the catalog whose indexes are all built. A plain flag would not do, since it
+is also true of the empty catalog before the sync. The site opens when all shards that are neither down nor full have reached the sync's epoch.
+A restore stays listed until then, because a later coordinator has no other evidence of it. A new cluster has no index, and does not wait.

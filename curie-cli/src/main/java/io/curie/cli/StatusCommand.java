@@ -79,6 +79,7 @@ final class StatusCommand extends SiteCommand {
           getText(node, "id"),
           getText(node, "state")
               + (node.path("disk_full").asBoolean() ? " (disk full)" : "")
+              + (node.path("recovering").asBoolean() ? " (recovering)" : "")
               + (node.path("drained").asBoolean() ? " (drained)" : ""),
           getText(node, "endpoint"),
           getText(node, "zone"),

@@ -75,7 +75,13 @@ public final class ControlPlane implements EpochService {
     grantTimer = new GrantTimer(environment.scheduler());
     registerClient.addListener(grantTimer::learnEpoch);
     coordinatorClient = new CoordinatorClient(environment, directory, grantTimer);
-    adminClient = new AdminClient(environment, directory, registerClient, coordinatorClient);
+    adminClient =
+        new AdminClient(
+            environment,
+            directory,
+            registerClient,
+            coordinatorClient,
+            () -> getGroups().host().listFullNodes());
     SiteLayout layout = ReplicaReconciler.readLayout(store);
     if (layout != null) {
       exposeLayout(layout);
@@ -128,6 +134,11 @@ public final class ControlPlane implements EpochService {
   /** Makes {@code status} part of the site's status document. */
   public void reportScrub(ScrubStatus status) {
     coordinatorClient.reportScrub(status);
+  }
+
+  /** Reports that this shard has built all indexes that {@code epoch} defines. */
+  public void reportIndexedEpoch(long epoch) {
+    coordinatorClient.reportIndexedEpoch(epoch);
   }
 
   /** Gives up this shard's leaderships before a stop; runs {@code onDone} within about 2 s. */
@@ -278,7 +289,8 @@ public final class ControlPlane implements EpochService {
     coordinatorClient.reportGroups(
         services.reconciler().advanceMoves(),
         services.reconciler().listLaggingNodes(),
-        getGroups().host().hasDiskSpace());
+        services.host().hasDiskSpace(),
+        services.reconciler().hasRecoveringReplica());
     if (!hasPins()) {
       services.leaderBalancer().requestLeaderships(directory.getLayout());
     }

@@ -56,6 +56,11 @@ public interface Group<R> {
   boolean hasDiskSpace();
 
   /**
+   * Returns whether this replica was elected, but a full disk keeps it from committing anything.
+   */
+  boolean isBlockedByFullDisk();
+
+  /**
    * Appends {@code command} to the log. Unless {@link #isLeader}, the outcome is unknown. A command
    * of a {@linkplain StateMachine#getWorkClass background class} first waits for credit from the
    * members, so later foreground commands may precede it. Each caller bounds its waiting commands.

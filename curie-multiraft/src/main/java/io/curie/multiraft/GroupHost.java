@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,9 @@ public final class GroupHost {
   private static final int SPACE_CHECK_TICKS = 4;
   private static final int MARK_EXCHANGE_TICKS = 10;
   private static final int MARK_PERSISTENCE_TICKS = 20;
+
+  /** Two processes of one node supersede each other at most this often. */
+  private static final int TAKEOVER_INTERVAL_TICKS = 100;
 
   private final Environment environment;
   private final Store store;
@@ -63,6 +67,7 @@ public final class GroupHost {
   private List<GroupReplica<?>> replicas = List.of();
 
   private long tickCount;
+  private long nextTakeoverTick;
   private boolean isStopping;
   private long lostLeadershipCount;
   private boolean isClearing;
@@ -86,8 +91,13 @@ public final class GroupHost {
     snapshotReceivers = new SnapshotReceivers(environment, this.log, driver);
   }
 
-  /** Recovers the log and the replicas, creates their state machines and starts the timers. */
-  public void start() {
+  /**
+   * Recovers the log and the replicas, creates their state machines and starts the timers.
+   *
+   * @param peerEndpoint where this process listens. If that has changed, the disk may be a copy,
+   *     and another process may act as this node.
+   */
+  public void start(String peerEndpoint) {
     boolean isIntact = log.recover(driver::onDurable);
     log.startGeneration(false, 0);
     LogSpool.deleteAll(store);
@@ -104,6 +114,19 @@ public final class GroupHost {
       startRecovery(0);
       // Until a checkpoint passes the gap, a restart would lose the records after it.
       requestCheckpoint(() -> {});
+    }
+    boolean hasMoved = log.updateEndpoint(peerEndpoint);
+    if (hasMoved || log.hasUncertainTail()) {
+      LOGGER.warn(
+          "The replicas of {} wait for their peers to confirm them: {}",
+          environment.address(),
+          hasMoved
+              ? "peer_endpoint has changed"
+              : "the log has an invalid sector after its last frame");
+      for (GroupReplica<?> replica : replicas) {
+        replica.raft.requireConfirmation();
+        replica.raft.flush();
+      }
     }
     environment.scheduler().repeat(Raft.TICK, this::tick);
     driver.requestRun();
@@ -278,6 +301,11 @@ public final class GroupHost {
     return log.hasSpace();
   }
 
+  /** Returns the nodes whose disk is full, among this one and those that it shares groups with. */
+  public Set<Integer> listFullNodes() {
+    return peers.listFullNodes();
+  }
+
   /** Returns whether more committed entries wait than a few slices apply. */
   public boolean hasApplyBacklog() {
     return sumApplicableBytes() > BACKLOG_BYTES || countApplicableEntries() > BACKLOG_ENTRY_COUNT;
@@ -343,7 +371,8 @@ public final class GroupHost {
           batch.observedMark());
       startRecovery(batch.observedMark().generation());
     }
-    if (!peers.acceptBatch(node, batch)) {
+    if (!supersedeOtherProcess(peers.findForeignGeneration(batch))
+        || !peers.acceptBatch(node, batch)) {
       return;
     }
     persistMarksIfStopping();
@@ -353,15 +382,35 @@ public final class GroupHost {
         replica.raft.receive(node, envelope.message());
         replica.updateLeadership();
         driver.schedule(replica);
+      } else if (replica == null && envelope.message() instanceof RaftMessage.VoteRequest request) {
+        peers.enqueue(node, envelope.groupId(), request.createAbstention());
       }
     }
+  }
+
+  /** Recovers unless {@code foreignGeneration} is 0, and returns false if that has to wait. */
+  private boolean supersedeOtherProcess(long foreignGeneration) {
+    if (foreignGeneration == 0) {
+      return true;
+    }
+    if (tickCount < nextTakeoverTick) {
+      return false;
+    }
+    nextTakeoverTick = tickCount + TAKEOVER_INTERVAL_TICKS;
+    LOGGER.error(
+        "The disk of {} lacks generation={}: it was rolled back, or a second process has this node's id",
+        environment.address(),
+        foreignGeneration);
+    startRecovery(foreignGeneration);
+    return true;
   }
 
   private boolean isAdmissible(GroupReplica<?> replica, RaftMessage message) {
     return switch (message) {
       // The leader resends the entries when a later heartbeat reveals the gap.
       case RaftMessage.Append append -> !isApplyLagging || append.entries().isEmpty();
-      case RaftMessage.VoteRequest _ -> peers.isMajorityChecked(replica.getLatestMembership());
+      case RaftMessage.VoteRequest _ ->
+          replica.raft.hasLostState() || peers.isMajorityChecked(replica.getLatestMembership());
       default -> true;
     };
   }

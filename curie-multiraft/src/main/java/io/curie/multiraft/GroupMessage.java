@@ -16,6 +16,9 @@ public sealed interface GroupMessage extends Message {
   /** A Raft message of one group. */
   record Envelope(int groupId, RaftMessage message) {}
 
+  /** A generation of the shard on {@code node}. */
+  record NodeGeneration(int node, @Fixed long generation) {}
+
   /**
    * All Raft messages of one event loop iteration for one peer.
    *
@@ -24,12 +27,17 @@ public sealed interface GroupMessage extends Message {
    * @param receiverGeneration the receiver's generation as the sender knows it. If it is current,
    *     the batch was sent after the receiver started.
    * @param observedMark the highest mark that the sender has seen from the receiver
+   * @param generationDigest the digest of the sender's {@link KnownGenerations}
+   * @param generations all of those, or none if the receiver has reported the same digest
    */
   @Tag(0)
   record Batch(
       LogMark senderMark,
       @Fixed long receiverGeneration,
       LogMark observedMark,
+      @Fixed long generationDigest,
+      List<NodeGeneration> generations,
+      boolean isDiskFull,
       List<Envelope> envelopes)
       implements GroupMessage {}
 

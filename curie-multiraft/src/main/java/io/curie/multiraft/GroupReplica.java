@@ -341,6 +341,12 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   @Override
+  public boolean isBlockedByFullDisk() {
+    Leader leader = raft.getLeader();
+    return leader != null && leader.isBlockedByFullDisk();
+  }
+
+  @Override
   public void propose(byte[] command, @Nullable ProposalListener<R> listener) {
     if (leadership != null && getStateMachine().getWorkClass(command).isBackground()) {
       credit.add(command, listener);

@@ -1,7 +1,9 @@
 package io.curie.multiraft;
 
+import com.google.common.collect.Maps;
 import io.curie.multiraft.GroupMessage.Batch;
 import io.curie.multiraft.GroupMessage.Envelope;
+import io.curie.multiraft.GroupMessage.NodeGeneration;
 import io.curie.raft.Membership;
 import io.curie.raft.RaftMessage;
 import io.curie.runtime.Address;
@@ -9,7 +11,9 @@ import io.curie.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Batches the Raft messages for each peer shard, and exchanges {@link LogMark}s with it. No Raft
@@ -24,6 +28,8 @@ final class Peers {
     List<Envelope> outbox = new ArrayList<>();
     LogMark observedMark;
     long generation;
+    long generationDigest;
+    boolean isDiskFull;
 
     /** Whether this process has checked the mark that the peer observed of this shard. */
     boolean isChecked;
@@ -41,6 +47,7 @@ final class Peers {
   private final Lineage lineage;
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private final List<Peer> duePeers = new ArrayList<>();
+  private final KnownGenerations generations = new KnownGenerations();
 
   Peers(Environment environment, ShardLog log) {
     this.environment = environment;
@@ -88,10 +95,40 @@ final class Peers {
     }
     peer.generation = mark.generation();
     peer.isChecked |= isCurrent;
+    peer.generationDigest = batch.generationDigest();
+    peer.isDiskFull = batch.isDiskFull();
+    batch.generations().forEach(known -> generations.add(known.node(), known.generation()));
+    if (isSenderChecked) {
+      generations.add(node, mark.generation());
+    }
     if (isSenderChecked && mark.isAfter(peer.observedMark)) {
       peer.observedMark = mark;
     }
-    return isCurrent && isSenderChecked && mark.generation() == peer.observedMark.generation();
+    return isCurrent
+        && isSenderChecked
+        && mark.generation() == peer.observedMark.generation()
+        && isLatestProcess(peer);
+  }
+
+  /** Returns the highest generation of this node in {@code batch} that is no ancestor, or 0. */
+  long findForeignGeneration(Batch batch) {
+    long generation = 0;
+    for (NodeGeneration known : batch.generations()) {
+      if (known.node() == environment.address().node()
+          && !lineage.covers(new LogMark(known.generation(), 1))) {
+        generation = Math.max(generation, known.generation());
+      }
+    }
+    return generation;
+  }
+
+  /** Returns the nodes, this one included, whose disk is known to be full. */
+  Set<Integer> listFullNodes() {
+    Set<Integer> nodes = new TreeSet<>(Maps.filterValues(peers, peer -> peer.isDiskFull).keySet());
+    if (!log.hasSpace()) {
+      nodes.add(environment.address().node());
+    }
+    return nodes;
   }
 
   /** Logs the observed marks that have changed. */
@@ -117,13 +154,15 @@ final class Peers {
       List<Envelope> envelopes = peer.outbox;
       peer.outbox = new ArrayList<>();
       peer.isBatchDue = false;
-      sendBatches(peer, peer.isChecked ? envelopes : List.of());
+      sendBatches(peer, peer.isChecked && isLatestProcess(peer) ? envelopes : List.of());
     }
     duePeers.clear();
   }
 
   private void sendBatches(Peer peer, List<Envelope> envelopes) {
     var mark = new LogMark(lineage.getGeneration(), peer.isChecked ? log.getDurablePosition() : 0);
+    long digest = generations.getDigest();
+    List<NodeGeneration> known = digest == peer.generationDigest ? List.of() : generations.toList();
     int start = 0;
     do {
       int end = start;
@@ -134,10 +173,21 @@ final class Peers {
                 : 0;
       }
       var batch =
-          new Batch(mark, peer.generation, peer.observedMark, envelopes.subList(start, end));
+          new Batch(
+              mark,
+              peer.generation,
+              peer.observedMark,
+              digest,
+              known,
+              !log.hasSpace(),
+              envelopes.subList(start, end));
       environment.network().send(peer.address, batch);
       start = end;
     } while (start < envelopes.size());
+  }
+
+  private boolean isLatestProcess(Peer peer) {
+    return generations.isLatest(peer.address.node(), peer.generation);
   }
 
   private void requestBatch(Peer peer) {

@@ -3,9 +3,12 @@ package io.curie.multiraft;
 import io.curie.raft.LogUpdate;
 import io.curie.runtime.Environment;
 import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
 import io.curie.storage.wal.WriteAheadLog;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.slf4j.Logger;
@@ -20,6 +23,7 @@ final class ShardLog {
   private static final int BUFFER_BUDGET_FACTOR = 3;
 
   private static final int MIN_BUFFER_DIVISOR = 8;
+  private static final byte[] ENDPOINT_KEY = {'g', 'e'};
 
   final ShardState state;
 
@@ -45,6 +49,25 @@ final class ShardLog {
     checkpointNanos = environment.clock().getMonotonicNanos();
     return log.recover(
         state.checkpointPosition, reader -> state.apply(ShardRecordCodec.decode(reader)));
+  }
+
+  /**
+   * Stores {@code endpoint} with the next checkpoint, and returns whether the previous process had
+   * another one.
+   */
+  boolean updateEndpoint(String endpoint) {
+    byte[] previous = store.get(StoreTable.METADATA, ENDPOINT_KEY);
+    byte[] current = endpoint.getBytes(StandardCharsets.UTF_8);
+    if (Arrays.equals(previous, current)) {
+      return false;
+    }
+    store.put(StoreTable.METADATA, ENDPOINT_KEY, current);
+    requestCheckpoint(() -> {});
+    return previous != null;
+  }
+
+  boolean hasUncertainTail() {
+    return log.hasUncertainTail();
   }
 
   /** Logs a change that Raft has already made to a replica's state, and returns its position. */

@@ -12,7 +12,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Named scenarios on a group of nodes 0 to 2, led by node 0. All durations are simulated. */
 final class GroupHostTest {
@@ -196,13 +198,20 @@ final class GroupHostTest {
 
   @Test
   void restartsWithIntactDisksNeedOnlyMajority() {
-    List.of(first, second, third).forEach(TestNode::crash);
-    second.start();
-    third.start();
-    cluster.runUntil(1_500, () -> cluster.findLeader(GROUP) != null);
-    writeCommands(1);
-    first.start();
-    cluster.runFor(1_000);
+    for (int round = 0; round < 50; round++) {
+      TestNode leader = cluster.findLeader(GROUP);
+      for (int count = 0; count < 200; count++) {
+        cluster.propose(leader, GROUP);
+      }
+      cluster.runFor(round % 5);
+      List.of(first, second, third).forEach(node -> node.crash(/* mayGarble= */ false));
+      second.start();
+      third.start();
+      cluster.runUntil(1_500, () -> cluster.findLeader(GROUP) != null);
+      writeCommands(1);
+      first.start();
+      cluster.runFor(1_000);
+    }
     assertThat(cluster.nodes).noneMatch(node -> node.host.hasLostData());
   }
 
@@ -226,6 +235,80 @@ final class GroupHostTest {
   @EnumSource
   void replicaWithShortenedLogDoesNotHelpStaleReplicaToLead(MemoryDisk.Damage kind) {
     verifyDamagedReplicaAbstains(() -> second.damageLog(kind));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void damageBeyondALostEndMarkLosesNoWrite(MemoryDisk.Damage kind) {
+    for (int round = 0; round < 16; round++) {
+      cluster.runFor(2_000);
+      cluster.setIsolated(third.id, true);
+      cluster.runFor(2_000);
+      writeCommands(2 + round % 4);
+      List.of(first, second, third).forEach(TestNode::crash);
+      second.damageLog(kind);
+      cluster.setIsolated(third.id, false);
+      second.start();
+      third.start();
+      cluster.reconcileReplicas();
+      cluster.runFor(2_000);
+      first.start();
+      verifyConvergence();
+    }
+  }
+
+  @Test
+  void groupRestartsWhenAllItsReplicasAreUnconfirmed() {
+    for (TestNode node : List.of(first, second, third)) {
+      node.crash();
+      node.endpoint = "moved";
+      node.start();
+    }
+    cluster.runUntil(1_500, () -> cluster.findLeader(GROUP) != null);
+    writeCommands(1);
+  }
+
+  @ParameterizedTest(name = "hasEmptyReplica={0}")
+  @ValueSource(booleans = {false, true})
+  void unconfirmedReplicaDoesNotWaitForAWipedOne(boolean hasEmptyReplica) {
+    List.of(second, third).forEach(TestNode::crash);
+    second.endpoint = "moved";
+    third.wipeDisk();
+    List.of(second, third).forEach(TestNode::start);
+    if (hasEmptyReplica) {
+      third.runNow(() -> third.host.createEmptyReplica(GROUP));
+    }
+    cluster.runFor(3_000);
+    writeCommands(1);
+    cluster.reconcileReplicas();
+  }
+
+  /** The first node talks to one process of the second, and the third node to the other. */
+  @ParameterizedTest(name = "connectedMillis={0} clockOffsetMillis={1}")
+  @CsvSource({"0, -50", "0, 50", "1500, -50", "1500, 50", "7000, -50", "7000, 50"})
+  void twoProcessesOfOneNodeFormOneMajority(int connectedMillis, int clockOffsetMillis) {
+    first.runNow(() -> first.getGroup(GROUP).transferLeadership(third.id));
+    cluster.runUntil(100, third.getGroup(GROUP)::isLeader);
+    second.crash();
+    cluster.runFor(100);
+    TestNode duplicate = second.createDuplicate();
+    duplicate.wallOffsetMillis = clockOffsetMillis;
+    cluster.duplicatesByPeer.put(third.id, duplicate);
+    second.start();
+    duplicate.start();
+    cluster.runFor(connectedMillis);
+
+    cluster.isLinkCut[first.id][third.id] = true;
+    cluster.isLinkCut[third.id][first.id] = true;
+    cluster.runFor(3_000);
+    assertThat(List.of(first, second, duplicate, third))
+        .filteredOn(node -> cluster.awaitSuccess(cluster.propose(node, GROUP)))
+        .hasSizeLessThan(2);
+
+    duplicate.crash();
+    cluster.duplicatesByPeer.clear();
+    cluster.setIsolated(third.id, false);
+    cluster.runFor(5_000);
   }
 
   @Test
@@ -307,6 +390,7 @@ final class GroupHostTest {
     cluster.runFor(2_000);
     cluster.setIsolated(third.id, true);
     writeCommands(5);
+    second.syncEndMark();
     first.crash();
     second.crash();
     damage.run();

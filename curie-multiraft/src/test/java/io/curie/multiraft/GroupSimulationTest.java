@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.multiraft.TestNode.DiskImage;
 import io.curie.raft.Membership;
+import io.curie.storage.wal.MemoryDisk;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -140,9 +141,11 @@ final class GroupSimulationTest {
   private void damageDisk(TestNode node, DiskImage image) {
     restartAfter(node, random.nextInt(500_000));
     node.wallOffsetMillis = random.nextInt(-60_000, 60_000);
-    switch (random.nextInt(3)) {
+    MemoryDisk.Damage[] kinds = MemoryDisk.Damage.values();
+    switch (random.nextInt(4)) {
       case 0 -> node.wipeDisk();
       case 1 -> node.restoreDisk(image);
+      case 2 -> node.damageLog(kinds[random.nextInt(kinds.length)]);
       default -> node.corruptLog();
     }
   }

@@ -37,6 +37,10 @@ final class TestCluster {
   final List<TestNode> nodes = new ArrayList<>();
   final Map<Integer, History> histories = new TreeMap<>();
   final boolean[][] isLinkCut;
+
+  /** Per node id, the duplicate process that it talks to instead of the original one. */
+  final Map<Integer, TestNode> duplicatesByPeer = new TreeMap<>();
+
   long nowMicros;
   int lossPercent;
   int minDelayMicros = 100;
@@ -202,20 +206,28 @@ final class TestCluster {
     events.add(new Event(nowMicros + delayMicros, eventCount++, task));
   }
 
-  void transmit(int source, int destination, Message message) {
+  void transmit(TestNode sender, int destination, Message message) {
+    int source = sender.id;
     messageCount++;
-    if (isLinkCut[source][destination] || random.nextInt(100) < lossPercent) {
+    if (findProcess(source, destination) != sender
+        || isLinkCut[source][destination]
+        || random.nextInt(100) < lossPercent) {
       return;
     }
     var writer = new ByteWriter();
     GroupMessageCodec.encode((GroupMessage) message, writer);
     GroupMessage copy = GroupMessageCodec.decode(new ByteReader(writer.toByteArray()));
-    TestNode node = nodes.get(destination);
+    TestNode node = findProcess(destination, source);
     Runnable delivery = () -> node.host.receive(new Address(0, source, 0), copy);
     schedule(random.nextInt(minDelayMicros, maxDelayMicros), () -> node.post(0, delivery));
     if (random.nextInt(100) < lossPercent) {
       schedule(random.nextInt(2_000_000), () -> node.post(0, delivery));
     }
+  }
+
+  private TestNode findProcess(int node, int peer) {
+    TestNode duplicate = duplicatesByPeer.get(peer);
+    return duplicate != null && duplicate.id == node ? duplicate : nodes.get(node);
   }
 
   private boolean isConverged(int groupId) {

@@ -29,6 +29,7 @@ final class TestNode implements Clock, Network {
   final int id;
   final Map<Integer, ListStateMachine> stateMachines = new HashMap<>();
   GroupHost host;
+  String endpoint = "original";
   long pausedUntilMicros;
   long wallOffsetMillis;
   int minSyncMicros = 100;
@@ -77,13 +78,17 @@ final class TestNode implements Clock, Network {
             store,
             new WorkScheduler(this, scheduler, () -> false),
             factory);
-    runNow(host::start);
+    runNow(() -> host.start(endpoint));
   }
 
   void crash() {
+    crash(/* mayGarble= */ true);
+  }
+
+  void crash(boolean mayGarble) {
     host = null;
     crashCount++;
-    disk.crash(cluster.random);
+    disk.crash(cluster.random, mayGarble);
   }
 
   void wipeDisk() {
@@ -93,6 +98,16 @@ final class TestNode implements Clock, Network {
 
   DiskImage copyDisk() {
     return new DiskImage(disk.copy(), storage.copy());
+  }
+
+  /** Returns a stopped process with this node's id, on a copy of its disk. */
+  TestNode createDuplicate() {
+    var duplicate = new TestNode(cluster, id);
+    disk.listFiles().forEach(name -> duplicate.disk.putFile(name, disk.readFile(name)));
+    duplicate.disk.resetEndMark(disk.readEndMark());
+    duplicate.storage = storage.copy();
+    duplicate.endpoint = "duplicate";
+    return duplicate;
   }
 
   void restoreDisk(DiskImage image) {
@@ -113,6 +128,11 @@ final class TestNode implements Clock, Network {
       }
     }
     return false;
+  }
+
+  /** Leaves the end mark as a crash of the process alone does. */
+  void syncEndMark() {
+    disk.syncEndMark();
   }
 
   void damageLog(MemoryDisk.Damage kind) {
@@ -165,7 +185,7 @@ final class TestNode implements Clock, Network {
 
   @Override
   public void send(Address destination, Message message) {
-    cluster.transmit(id, destination.node(), message);
+    cluster.transmit(this, destination.node(), message);
   }
 
   @Override

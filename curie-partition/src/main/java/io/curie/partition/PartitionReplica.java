@@ -23,6 +23,7 @@ import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.WriteCommand;
+import io.curie.protocol.ErrorCode;
 import io.curie.records.RecordBatch;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
@@ -284,7 +285,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void write(WriteCommand command, Consumer<ApplyResult> callback) {
-    if (leader == null) {
+    if (group.isBlockedByFullDisk()) {
+      callback.accept(
+          ApplyResult.reject(
+              ErrorCode.DISK_FULL,
+              "a replica that the partition's majority needs has no disk space"));
+    } else if (leader == null) {
       callback.accept(new ApplyResult.NotLeader());
     } else {
       leader.write(command, measureDelay(callback));

@@ -1,15 +1,16 @@
 package io.curie.raft;
 
+import io.curie.raft.RaftMessage.Vote;
 import io.curie.raft.RaftMessage.VoteReply;
 import io.curie.raft.RaftMessage.VoteRequest;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 
 /** One round of pre-votes or votes. */
 final class Candidate implements Role {
   private final LocalReplica local;
   private final VoteRequest request;
-  private final Set<Integer> supporters = new HashSet<>();
+  private final Map<Integer, Vote> votes = new HashMap<>();
   private final int timeoutTicks;
   private int elapsedTicks;
   private boolean isSent;
@@ -19,7 +20,7 @@ final class Candidate implements Role {
     this.timeoutTicks = timeoutTicks;
     long term = local.getTerm() + (isPreVote ? 1 : 0);
     request = new VoteRequest(term, isPreVote, local.log.getLastIndex(), local.log.getLastTerm());
-    supporters.add(local.node);
+    votes.put(local.node, local.getGrant());
   }
 
   boolean isPreVote() {
@@ -35,15 +36,30 @@ final class Candidate implements Role {
   }
 
   void onVoteReply(int voter, VoteReply reply) {
-    if (reply.isGranted() && reply.term() == request.term() && reply.isPreVote() == isPreVote()) {
-      supporters.add(voter);
+    if (reply.vote() != Vote.DENIED
+        && reply.term() == request.term()
+        && reply.isPreVote() == isPreVote()) {
+      votes.put(voter, reply.vote());
     }
   }
 
+  /**
+   * Unconfirmed votes count only if one more voter than a majority has answered. Whichever single
+   * replica has lost state, a majority of intact ones has then granted the request.
+   */
   boolean hasWon() {
     Membership membership = local.getMembership();
-    return membership.voters().stream().filter(supporters::contains).count()
-        >= membership.getQuorumSize();
+    int quorumSize = membership.getQuorumSize();
+    long intactCount = countVotes(Vote.GRANTED);
+    long grantCount = intactCount + countVotes(Vote.UNCONFIRMED);
+    long answerCount = grantCount + countVotes(Vote.ABSTAINED);
+    return intactCount >= quorumSize
+        || (grantCount >= quorumSize
+            && answerCount >= Math.min(quorumSize + 1, membership.voters().size()));
+  }
+
+  private long countVotes(Vote vote) {
+    return local.getMembership().voters().stream().filter(node -> votes.get(node) == vote).count();
   }
 
   @Override

@@ -151,16 +151,19 @@ final class Follower implements Role {
     Integer recovered = append.recoveredIncarnation();
     if (local.isRecovering() && recovered != null && recovered == incarnation) {
       // The lost state may have held a vote in this term, so no other candidate may get one.
-      local.setHardState(new HardState(append.term(), leaderNode, incarnation, false));
+      local.setHardState(new HardState(append.term(), leaderNode, incarnation, Integrity.INTACT));
     }
   }
 
   private void sendReply(AppendStatus status, long index) {
     HardState state = local.state.hardState;
     boolean hasDiskSpace = local.host.canStoreCommands();
+    // Only a leader that was elected after the possible loss cannot precede a forgotten term.
+    boolean hasElectedLeader = local.votedTerm == state.term() && state.votedFor() == leaderNode;
+    Integrity integrity =
+        local.isRecovering() && !hasElectedLeader ? Integrity.RECOVERING : state.integrity();
     local.send(
         leaderNode,
-        new AppendReply(
-            state.term(), status, index, state.incarnation(), state.isRecovering(), hasDiskSpace));
+        new AppendReply(state.term(), status, index, state.incarnation(), integrity, hasDiskSpace));
   }
 }

@@ -8,16 +8,16 @@ import io.curie.protocol.ByteWriter;
  *
  * @param votedFor the node that has this replica's vote in {@code term}, or {@link Raft#NO_NODE}
  * @param incarnation a random id that changes whenever the replica may have lost state
- * @param isRecovering whether no leader has yet confirmed that this incarnation caught up
  */
-public record HardState(long term, int votedFor, int incarnation, boolean isRecovering) {
+public record HardState(long term, int votedFor, int incarnation, Integrity integrity) {
   HardState withVote(long newTerm, int node) {
-    return new HardState(newTerm, node, incarnation, isRecovering);
+    return new HardState(newTerm, node, incarnation, integrity);
   }
 
+  @SuppressWarnings("EnumOrdinal")
   void encode(ByteWriter writer) {
     writer.writeVarLong(term).writeSignedVarLong(votedFor);
-    writer.writeInt(incarnation).writeBoolean(isRecovering);
+    writer.writeInt(incarnation).writeByte(integrity.ordinal());
   }
 
   static HardState decode(ByteReader reader) {
@@ -25,6 +25,6 @@ public record HardState(long term, int votedFor, int incarnation, boolean isReco
         reader.readVarLong(),
         (int) reader.readSignedVarLong(),
         reader.readInt(),
-        reader.readBoolean());
+        RaftMessage.decodeEnum(reader, Integrity.values()));
   }
 }

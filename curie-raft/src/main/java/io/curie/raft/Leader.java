@@ -36,6 +36,10 @@ public final class Leader implements Role {
 
   private long[] voterValues = new long[0];
   private long readyIndex;
+
+  /** The last {@link CommitBound} of this term, or -1. */
+  private long boundIndex = -1;
+
   private @Nullable Replicator transferTarget;
   private int transferTicks;
   private boolean isTimeoutNowDue;
@@ -47,7 +51,8 @@ public final class Leader implements Role {
     updateReplicators();
     term = local.getTerm();
     inheritedIndex = findInheritedIndex();
-    firstIndex = appendNoOp();
+    boolean wasBlocked = CommitBound.findLast(local.log, local.node) != null;
+    firstIndex = wasBlocked && knowsEveryCommit() ? appendCommitBound() : appendNoOp();
     readyIndex = firstIndex;
   }
 
@@ -67,6 +72,11 @@ public final class Leader implements Role {
     return local.host.canStoreCommands()
         && (isMajority(true, voter -> voter.hasDiskSpace() && voter.isResponsive())
             || otherVoters.stream().allMatch(Replicator::hasDiskSpace));
+  }
+
+  /** Returns whether a full disk keeps even an entry without a command from being committed. */
+  public boolean isBlockedByFullDisk() {
+    return hasFullVoter() && !isMajority(true, Replicator::canCatchUp);
   }
 
   public boolean isCaughtUp(int node) {
@@ -161,8 +171,12 @@ public final class Leader implements Role {
   void advanceCommitIndex() {
     long index =
         getQuorumValue(
-            local.getDurableIndex(), voter -> voter.isRecovering() ? 0 : voter.getMatchIndex());
-    if (index >= firstIndex) {
+            local.getDurableIndex(), voter -> voter.countsForQuorum() ? voter.getMatchIndex() : 0);
+    if (local.getDurableIndex() <= boundIndex) {
+      if (index >= firstIndex && index > local.state.commitIndex && endsWithCommitBound()) {
+        appendNoOp();
+      }
+    } else if (index >= firstIndex) {
       local.advanceCommitIndex(index);
     } else if (local.leaderSyncedIndex <= local.getDurableIndex()) {
       local.advanceCommitIndex(local.leaderSyncedIndex);
@@ -182,6 +196,9 @@ public final class Leader implements Role {
     }
     reads.tick();
     replicators.forEach(Replicator::tick);
+    if (isBlockedByFullDisk() && knowsEveryCommit() && !endsWithCommitBound()) {
+      appendCommitBound();
+    }
     if (transferTarget != null) {
       isTimeoutNowDue = true;
       if (++transferTicks >= Timeouts.RESPONSE_TICKS) {
@@ -192,7 +209,7 @@ public final class Leader implements Role {
         || (!local.host.canStoreCommands() && isMajority(false, Replicator::hasDiskSpace))) {
       otherVoters.forEach(voter -> transferLeadership(voter.node));
     }
-    return !isMajority(true, voter -> voter.isResponsive() && !voter.isRecovering());
+    return !isMajority(true, voter -> voter.isResponsive() && voter.countsForQuorum());
   }
 
   @Override
@@ -228,7 +245,7 @@ public final class Leader implements Role {
   @Override
   public void close() {
     reads.failAll();
-    if (local.state.commitIndex >= inheritedIndex) {
+    if (knowsEveryCommit()) {
       local.readableTerm = term;
     }
   }
@@ -245,7 +262,11 @@ public final class Leader implements Role {
 
   /** A voter that is full and lags may prevent any commit in this term. */
   private boolean mayConfirmReads() {
-    return hasCommittedInTerm() || (hasFullVoter() && local.state.commitIndex >= inheritedIndex);
+    return hasCommittedInTerm() || (hasFullVoter() && knowsEveryCommit());
+  }
+
+  private boolean knowsEveryCommit() {
+    return local.state.commitIndex >= inheritedIndex;
   }
 
   private boolean hasFullVoter() {
@@ -264,6 +285,16 @@ public final class Leader implements Role {
   private long appendNoOp() {
     local.log.append(Entry.createNoOp(local.getTerm()));
     return local.log.getLastIndex();
+  }
+
+  private long appendCommitBound() {
+    local.log.append(new CommitBound(local.node, local.state.commitIndex).toEntry(term));
+    boundIndex = local.log.getLastIndex();
+    return boundIndex;
+  }
+
+  private boolean endsWithCommitBound() {
+    return local.log.getLastIndex() == boundIndex;
   }
 
   private void confirmReads() {

@@ -1,5 +1,6 @@
 package io.curie.raft;
 
+import io.curie.raft.RaftMessage.Vote;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,9 @@ final class LocalReplica {
   /** The last term that this replica led while it knew every commit, or -1. */
   long readableTerm = -1;
 
+  /** The last term in which this incarnation has granted a vote since the host started, or -1. */
+  long votedTerm = -1;
+
   /** Ticks since the host started. All of a host's groups share it, so heartbeats coincide. */
   long tickCount;
 
@@ -64,14 +68,28 @@ final class LocalReplica {
     log = state.log;
     writtenIndex = log.getLastIndex();
     durableIndex = writtenIndex;
+    CommitBound bound = CommitBound.findLast(log, node);
+    if (bound != null && !isRecovering()) {
+      advanceCommitIndex(bound.commitIndex());
+      readableTerm = log.getLastTerm();
+    }
   }
 
   long getTerm() {
     return state.hardState.term();
   }
 
+  Integrity getIntegrity() {
+    return state.hardState.integrity();
+  }
+
   boolean isRecovering() {
-    return state.hardState.isRecovering();
+    return getIntegrity() != Integrity.INTACT;
+  }
+
+  /** Returns the vote with which this replica supports a candidate. */
+  Vote getGrant() {
+    return getIntegrity() == Integrity.UNCONFIRMED ? Vote.UNCONFIRMED : Vote.GRANTED;
   }
 
   Membership getMembership() {

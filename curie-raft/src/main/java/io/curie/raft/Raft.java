@@ -7,6 +7,7 @@ import io.curie.raft.RaftMessage.ReadIndexRequest;
 import io.curie.raft.RaftMessage.ReadProbe;
 import io.curie.raft.RaftMessage.ReadProbeReply;
 import io.curie.raft.RaftMessage.TimeoutNow;
+import io.curie.raft.RaftMessage.Vote;
 import io.curie.raft.RaftMessage.VoteReply;
 import io.curie.raft.RaftMessage.VoteRequest;
 import java.time.Duration;
@@ -73,6 +74,11 @@ public final class Raft {
     return local.isRecovering();
   }
 
+  /** Returns whether the replica abstains from elections. */
+  public boolean hasLostState() {
+    return local.getIntegrity() == Integrity.RECOVERING;
+  }
+
   /** Returns whether the replica is waiting for a call of {@link #onDurable}. */
   public boolean hasPendingWrites() {
     return local.hasPendingWrites();
@@ -125,9 +131,20 @@ public final class Raft {
     }
   }
 
-  /** Starts a new incarnation, because acknowledged entries or votes may have been lost. */
+  /** Starts a new incarnation, because acknowledged entries or votes have been lost. */
   public void startRecovery() {
-    local.setHardState(new HardState(getTerm(), NO_NODE, local.random.nextInt(), true));
+    startIncarnation(Integrity.RECOVERING);
+  }
+
+  /** Starts a new incarnation that is at best {@link Integrity#UNCONFIRMED}. */
+  public void requireConfirmation() {
+    startIncarnation(hasLostState() ? Integrity.RECOVERING : Integrity.UNCONFIRMED);
+  }
+
+  private void startIncarnation(Integrity integrity) {
+    int votedFor = local.state.hardState.votedFor();
+    local.setHardState(new HardState(getTerm(), votedFor, local.random.nextInt(), integrity));
+    local.votedTerm = -1;
     local.forgetCommitEvidence();
     becomeFollower(NO_NODE);
   }
@@ -161,12 +178,16 @@ public final class Raft {
   }
 
   public void receive(int sender, RaftMessage message) {
+    if (message instanceof VoteRequest request && hasLostState()) {
+      local.send(sender, request.createAbstention());
+      return;
+    }
     if (message instanceof VoteRequest request && request.isPreVote()) {
       answerPreVote(sender, request);
       return;
     }
     boolean isPreVoteGrant =
-        message instanceof VoteReply reply && reply.isPreVote() && reply.isGranted();
+        message instanceof VoteReply reply && reply.isPreVote() && reply.vote() != Vote.DENIED;
     if (message.term() > getTerm() && !isPreVoteGrant) {
       local.setHardState(local.state.hardState.withVote(message.term(), NO_NODE));
       // A candidate that cannot win must not postpone this replica's own campaign.
@@ -178,7 +199,7 @@ public final class Raft {
       dispatch(sender, message);
     } else if (message instanceof Append) {
       // Any message of a later term makes the stale leader step down.
-      local.send(sender, new VoteReply(getTerm(), false, false));
+      local.send(sender, new VoteReply(getTerm(), false, Vote.DENIED));
     }
   }
 
@@ -241,7 +262,12 @@ public final class Raft {
       // voter is down, neither the sender nor any other voter can win.
       startPreVote();
     }
-    local.send(sender, new VoteReply(isGranted ? request.term() : getTerm(), true, isGranted));
+    local.send(
+        sender,
+        new VoteReply(
+            isGranted ? request.term() : getTerm(),
+            true,
+            isGranted ? local.getGrant() : Vote.DENIED));
   }
 
   private void answerVote(int sender, VoteRequest request) {
@@ -250,20 +276,20 @@ public final class Raft {
     if (isUndecided && canSupport(request)) {
       local.setHardState(state.withVote(state.term(), sender));
       becomeFollower(NO_NODE);
-      local.send(sender, new VoteReply(state.term(), false, true));
+      local.votedTerm = state.term();
+      local.send(sender, new VoteReply(state.term(), false, local.getGrant()));
     }
   }
 
   private boolean canSupport(VoteRequest request) {
     RaftLog log = local.log;
-    return !isRecovering()
-        && (request.lastTerm() == log.getLastTerm()
-            ? request.lastIndex() >= log.getLastIndex()
-            : request.lastTerm() > log.getLastTerm());
+    return request.lastTerm() == log.getLastTerm()
+        ? request.lastIndex() >= log.getLastIndex()
+        : request.lastTerm() > log.getLastTerm();
   }
 
   private boolean canLead() {
-    return !isRecovering() && local.hasDurableState();
+    return !hasLostState() && local.hasDurableState();
   }
 
   private boolean canCampaign() {
@@ -302,6 +328,9 @@ public final class Raft {
       startElection();
     } else {
       campaignCount = 0;
+      // The election has confirmed that this log holds every committed entry.
+      int incarnation = local.state.hardState.incarnation();
+      local.setHardState(new HardState(getTerm(), local.node, incarnation, Integrity.INTACT));
       setRole(new Leader(local));
     }
   }

@@ -47,19 +47,34 @@ public sealed interface RaftMessage {
     NEEDS_SNAPSHOT
   }
 
+  /** Its {@code integrity} is {@code UNCONFIRMED} only if the sender has voted for this leader. */
   record AppendReply(
       long term,
       AppendStatus status,
       long index,
       int incarnation,
-      boolean isRecovering,
+      Integrity integrity,
       boolean hasDiskSpace)
       implements RaftMessage {}
 
   record VoteRequest(long term, boolean isPreVote, long lastIndex, long lastTerm)
-      implements RaftMessage {}
+      implements RaftMessage {
+    public VoteReply createAbstention() {
+      return new VoteReply(term, isPreVote, Vote.ABSTAINED);
+    }
+  }
 
-  record VoteReply(long term, boolean isPreVote, boolean isGranted) implements RaftMessage {}
+  /** The answer to a {@link VoteRequest}. The ordinals are part of the wire format. */
+  enum Vote {
+    DENIED,
+    GRANTED,
+    /** A grant by a replica that is {@link Integrity#UNCONFIRMED}. */
+    UNCONFIRMED,
+    /** The sender has no state that a candidate would have to wait for. */
+    ABSTAINED
+  }
+
+  record VoteReply(long term, boolean isPreVote, Vote vote) implements RaftMessage {}
 
   /** Tells the target of a leadership transfer to campaign without a pre-vote. */
   record TimeoutNow(long term) implements RaftMessage {}
@@ -94,7 +109,7 @@ public sealed interface RaftMessage {
               .writeByte(reply.status.ordinal())
               .writeVarLong(reply.index)
               .writeInt(reply.incarnation)
-              .writeBoolean(reply.isRecovering)
+              .writeByte(reply.integrity.ordinal())
               .writeBoolean(reply.hasDiskSpace);
       case VoteRequest request ->
           writer
@@ -103,7 +118,7 @@ public sealed interface RaftMessage {
               .writeVarLong(request.lastIndex)
               .writeVarLong(request.lastTerm);
       case VoteReply reply ->
-          writer.writeByte(3).writeBoolean(reply.isPreVote).writeBoolean(reply.isGranted);
+          writer.writeByte(3).writeBoolean(reply.isPreVote).writeByte(reply.vote.ordinal());
       case TimeoutNow _ -> writer.writeByte(4);
       case ReadProbe probe -> writer.writeByte(5).writeVarLong(probe.round);
       case ReadProbeReply reply -> writer.writeByte(6).writeVarLong(reply.round);
@@ -134,14 +149,14 @@ public sealed interface RaftMessage {
       case 1 ->
           new AppendReply(
               term,
-              decodeStatus(reader.readByte()),
+              decodeEnum(reader, AppendStatus.values()),
               reader.readVarLong(),
               reader.readInt(),
-              reader.readBoolean(),
+              decodeEnum(reader, Integrity.values()),
               reader.readBoolean());
       case 2 ->
           new VoteRequest(term, reader.readBoolean(), reader.readVarLong(), reader.readVarLong());
-      case 3 -> new VoteReply(term, reader.readBoolean(), reader.readBoolean());
+      case 3 -> new VoteReply(term, reader.readBoolean(), decodeEnum(reader, Vote.values()));
       case 4 -> new TimeoutNow(term);
       case 5 -> new ReadProbe(term, reader.readVarLong());
       case 6 -> new ReadProbeReply(term, reader.readVarLong());
@@ -153,11 +168,11 @@ public sealed interface RaftMessage {
     };
   }
 
-  private static AppendStatus decodeStatus(int ordinal) {
-    AppendStatus[] statuses = AppendStatus.values();
-    if (ordinal >= statuses.length) {
-      throw new MalformedDataException("append status=" + ordinal + " is unknown");
+  static <T> T decodeEnum(ByteReader reader, T[] values) {
+    int ordinal = reader.readByte();
+    if (ordinal >= values.length) {
+      throw new MalformedDataException("ordinal=" + ordinal + " is unknown");
     }
-    return statuses[ordinal];
+    return values[ordinal];
   }
 }

@@ -26,13 +26,15 @@ public final class ReplicaState {
   /** Returns the state of a founder of a new group. */
   public static ReplicaState createInitial(List<Integer> voters, int incarnation) {
     var prefix = new LogPrefix(0, 0, new Membership(0, voters, List.of()));
-    return new ReplicaState(new HardState(0, Raft.NO_NODE, incarnation, false), prefix, true);
+    return new ReplicaState(
+        new HardState(0, Raft.NO_NODE, incarnation, Integrity.INTACT), prefix, true);
   }
 
   /** Returns the state of a replica that joins a group, or returns to it without its data. */
   public static ReplicaState createEmpty(int incarnation) {
     var prefix = new LogPrefix(0, 0, Membership.EMPTY);
-    return new ReplicaState(new HardState(0, Raft.NO_NODE, incarnation, true), prefix, false);
+    return new ReplicaState(
+        new HardState(0, Raft.NO_NODE, incarnation, Integrity.RECOVERING), prefix, false);
   }
 
   public void replay(LogUpdate update) {

@@ -29,6 +29,7 @@ final class Replicator {
   private long heartbeatCommitIndex;
 
   private int silentTicks;
+  private boolean hasElectedLeader;
   private boolean isKeepingUp;
   private boolean isProbing;
   private boolean isHeartbeatDue = true;
@@ -45,7 +46,12 @@ final class Replicator {
     return matchIndex;
   }
 
-  boolean isRecovering() {
+  /** Returns whether the member's acknowledgments count toward a majority. */
+  boolean countsForQuorum() {
+    return !isRecovering() || hasElectedLeader;
+  }
+
+  private boolean isRecovering() {
     return recoveryIndex != 0;
   }
 
@@ -55,6 +61,10 @@ final class Replicator {
 
   boolean hasDiskSpace() {
     return hasDiskSpace;
+  }
+
+  boolean canCatchUp() {
+    return isResponsive() && (hasDiskSpace || isLagSmall());
   }
 
   boolean isCaughtUp() {
@@ -158,8 +168,13 @@ final class Replicator {
    * whose disk is full, which then has to store the commands before that entry, if they are few.
    */
   private boolean mayCatchUpWhileFull() {
+    return !local.log.matches(local.state.commitIndex, local.getTerm()) && isLagSmall();
+  }
+
+  private boolean isLagSmall() {
     RaftLog log = local.log;
-    return !log.matches(local.state.commitIndex, local.getTerm())
+    return hasState
+        && sentIndex >= log.getBaseIndex()
         && log.getSizeBytes(matchIndex, log.getLastIndex()) <= MAX_FULL_DISK_LAG_BYTES;
   }
 
@@ -173,12 +188,13 @@ final class Replicator {
       incarnation = reply.incarnation();
       matchIndex = 0;
       isKeepingUp = false;
-      if (reply.isRecovering()) {
+      if (reply.integrity() != Integrity.INTACT) {
         local.log.append(Entry.createNoOp(local.getTerm()));
         recoveryIndex = local.log.getLastIndex();
       }
     }
-    if (!reply.isRecovering()) {
+    hasElectedLeader = reply.integrity() == Integrity.UNCONFIRMED;
+    if (reply.integrity() == Integrity.INTACT) {
       recoveryIndex = 0;
     }
   }

@@ -14,6 +14,7 @@ import io.curie.raft.RaftMessage.ReadIndexRequest;
 import io.curie.raft.RaftMessage.ReadProbe;
 import io.curie.raft.RaftMessage.ReadProbeReply;
 import io.curie.raft.RaftMessage.TimeoutNow;
+import io.curie.raft.RaftMessage.Vote;
 import io.curie.raft.RaftMessage.VoteReply;
 import io.curie.raft.RaftMessage.VoteRequest;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives node 0 of the group {0, 1, 2} message by message, through interleavings that are rare. */
@@ -39,7 +41,7 @@ final class RaftTest implements RaftHost {
     raft.flush();
     assertThat(sentMessages).isEmpty();
     syncAndFlush();
-    assertThat(sentMessages).containsExactly(Map.entry(1, new VoteReply(1, false, true)));
+    assertThat(sentMessages).containsExactly(Map.entry(1, new VoteReply(1, false, Vote.GRANTED)));
   }
 
   @Test
@@ -97,13 +99,66 @@ final class RaftTest implements RaftHost {
     for (int count = 0; count < 20; count++) {
       runHeartbeat();
     }
-    assertThat(sentMessages).isEmpty();
+    assertThat(sentMessages).containsExactly(Map.entry(1, new VoteReply(1, false, Vote.ABSTAINED)));
 
     int incarnation = state.hardState.incarnation();
     receive(1, new Append(1, 0, 0, List.of(), 0, 0, incarnation + 1, false));
     assertThat(raft.isRecovering()).isTrue();
     receive(1, new Append(1, 0, 0, List.of(), 0, 0, incarnation, false));
-    assertThat(state.hardState).isEqualTo(new HardState(1, 1, incarnation, false));
+    assertThat(state.hardState).isEqualTo(new HardState(1, 1, incarnation, Integrity.INTACT));
+  }
+
+  @ParameterizedTest(name = "isConfirmed={0} votes={1},{2}")
+  @CsvSource({
+    "true, GRANTED, DENIED, true",
+    "true, UNCONFIRMED, DENIED, false",
+    "true, UNCONFIRMED, ABSTAINED, true",
+    "true, ABSTAINED, ABSTAINED, false",
+    "false, GRANTED, DENIED, false",
+    "false, UNCONFIRMED, UNCONFIRMED, true"
+  })
+  void countsUnconfirmedVotesOnlyIfEveryVoterAnswers(
+      boolean isConfirmed, Vote firstVote, Vote secondVote, boolean isWinExpected) {
+    if (!isConfirmed) {
+      raft.requireConfirmation();
+    }
+    receive(1, new TimeoutNow(0));
+    receive(1, new VoteReply(1, false, firstVote));
+    receive(2, new VoteReply(1, false, secondVote));
+
+    assertThat(raft.getLeader() != null).isEqualTo(isWinExpected);
+  }
+
+  @Test
+  void unconfirmedReplicaCountsOnlyForALeaderThatItElectedAfterward() {
+    receive(1, new VoteRequest(1, false, 0, 0));
+    raft.requireConfirmation();
+    receive(1, createAppend(1, 0, 0));
+    receive(2, new VoteRequest(2, false, 0, 0));
+    receive(2, createAppend(2, 0, 0));
+
+    assertThat(getSent(1, AppendReply.class).getLast().integrity()).isEqualTo(Integrity.RECOVERING);
+    assertThat(getSent(2, AppendReply.class).getLast().integrity())
+        .isEqualTo(Integrity.UNCONFIRMED);
+  }
+
+  @Test
+  void blockedLeaderCommitsOnlyAfterSyncingAnEntryBeyondItsCommitBound() {
+    Leader leader = becomeLeader();
+    acknowledge(1, 1, 0, false);
+    long commandIndex = leader.propose(new byte[100_000]);
+    while (!leader.isBlockedByFullDisk()) {
+      receive(2, new AppendReply(1, AppendStatus.ACCEPTED, 1, 0, Integrity.INTACT, false));
+      runHeartbeat();
+    }
+    assertThat(CommitBound.findLast(state.log, 0)).isEqualTo(new CommitBound(0, 1));
+
+    raft.receive(
+        1, new AppendReply(1, AppendStatus.ACCEPTED, commandIndex, 0, Integrity.INTACT, true));
+    assertThat(raft.getCommitIndex()).isEqualTo(1);
+    syncAndFlush();
+    assertThat(raft.getCommitIndex()).isEqualTo(commandIndex);
+    assertThat(CommitBound.findLast(state.log, 0)).isNull();
   }
 
   @ParameterizedTest(name = "isDurable={0}")
@@ -113,8 +168,8 @@ final class RaftTest implements RaftHost {
     receive(1, new Append(1, 0, 0, command, 0, 0, null, isDurable));
     assertThat(raft.getCommitIndex()).isZero();
     receive(1, new TimeoutNow(1));
-    receive(2, new VoteReply(2, false, true));
-    receive(2, new AppendReply(2, AppendStatus.REJECTED, 0, 0, false, false));
+    receive(2, new VoteReply(2, false, Vote.GRANTED));
+    receive(2, new AppendReply(2, AppendStatus.REJECTED, 0, 0, Integrity.INTACT, false));
 
     receive(2, new ReadIndexRequest(2, 5));
 
@@ -131,8 +186,8 @@ final class RaftTest implements RaftHost {
     }
     receive(2, new TimeoutNow(raft.getTerm() + skippedTermCount));
     long term = raft.getTerm();
-    receive(2, new VoteReply(term, false, true));
-    receive(2, new AppendReply(term, AppendStatus.REJECTED, 0, 0, false, false));
+    receive(2, new VoteReply(term, false, Vote.GRANTED));
+    receive(2, new AppendReply(term, AppendStatus.REJECTED, 0, 0, Integrity.INTACT, false));
 
     receive(2, new ReadIndexRequest(term, 5));
 
@@ -179,9 +234,9 @@ final class RaftTest implements RaftHost {
 
     receive(1, new VoteRequest(6, true, 9, 4));
     for (boolean isPreVote : List.of(true, false)) {
-      receive(1, new VoteReply(6, isPreVote, true));
+      receive(1, new VoteReply(6, isPreVote, Vote.GRANTED));
       assertThat(raft.getLeader()).as("its own vote does not count").isNull();
-      receive(2, new VoteReply(6, isPreVote, true));
+      receive(2, new VoteReply(6, isPreVote, Vote.GRANTED));
     }
     acknowledge(1, 2, 0, false);
     assertThat(raft.getCommitIndex()).isZero();
@@ -237,12 +292,14 @@ final class RaftTest implements RaftHost {
       raft.tick(++tickCount);
       receive(2, equalRequest);
     }
-    assertThat(getSent(2, VoteReply.class)).hasSize(3).noneMatch(VoteReply::isGranted);
+    assertThat(getSent(2, VoteReply.class))
+        .hasSize(3)
+        .allMatch(reply -> reply.vote() == Vote.DENIED);
     for (int tick = 0; tick < Timeouts.PRECEDENCE_TICKS; tick++) {
       raft.tick(++tickCount);
     }
     receive(2, equalRequest);
-    assertThat(getSent(2, VoteReply.class).getLast().isGranted()).isTrue();
+    assertThat(getSent(2, VoteReply.class).getLast().vote()).isEqualTo(Vote.GRANTED);
   }
 
   @Test
@@ -250,9 +307,9 @@ final class RaftTest implements RaftHost {
     List<RaftMessage> messages =
         List.of(
             new Append(1, 2, 3, List.of(Entry.createNoOp(4)), 5, 6, -7, false),
-            new AppendReply(1, AppendStatus.NEEDS_SNAPSHOT, 2, -3, true, false),
+            new AppendReply(1, AppendStatus.NEEDS_SNAPSHOT, 2, -3, Integrity.RECOVERING, false),
             new VoteRequest(1, true, 2, 3),
-            new VoteReply(1, true, false),
+            new VoteReply(1, true, Vote.DENIED),
             new TimeoutNow(1),
             new ReadProbe(1, 2),
             new ReadProbeReply(1, 2),
@@ -289,14 +346,21 @@ final class RaftTest implements RaftHost {
 
   private Leader becomeLeader() {
     receive(1, new TimeoutNow(raft.getTerm()));
-    receive(1, new VoteReply(raft.getTerm(), false, true));
+    receive(1, new VoteReply(raft.getTerm(), false, Vote.GRANTED));
     return raft.getLeader();
   }
 
   private void acknowledge(int node, long index, int incarnation, boolean isRecovering) {
     long term = raft.getTerm();
     receive(
-        node, new AppendReply(term, AppendStatus.ACCEPTED, index, incarnation, isRecovering, true));
+        node,
+        new AppendReply(
+            term,
+            AppendStatus.ACCEPTED,
+            index,
+            incarnation,
+            isRecovering ? Integrity.RECOVERING : Integrity.INTACT,
+            true));
   }
 
   private void receive(int sender, RaftMessage message) {

@@ -57,7 +57,7 @@ final class ShardHost implements Backend {
     shard = new Shard(environment, log, storage.store(), memory.getCacheBytes());
     network.setUnreachableListener(shard::onUnreachable);
     network.start(shard::receive);
-    shard.start();
+    shard.start(config.node().peerEndpoint());
     shardMetrics.addShard(
         network.getAddress().shard(), loop, storage.logDisk(), shard::getStatistics);
     var limits = new ConnectionLimits(loop, memory, CLIENT_TRANSFER_TIMEOUT);

@@ -26,6 +26,7 @@ import io.curie.shard.admission.AdmissionControl;
 import io.curie.shard.admission.RequestSize;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.catalog.cache.FirstBuildReporter;
 import io.curie.shard.catalog.cache.IndexBuilder;
 import io.curie.shard.query.SiteCounter;
 import io.curie.shard.replica.CatalogExecutor;
@@ -53,6 +54,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * One shard's entry point for client requests and for other shards' calls. It does no
@@ -69,6 +71,7 @@ public final class RequestRouter {
 
   private final Environment environment;
   private final SiteDirectory directory;
+  private final EpochService epochs;
   private final BiConsumer<Request.Admin, Consumer<Response>> controlHandler;
   private final AdmissionControl admission;
   private final Tokens tokens;
@@ -100,6 +103,7 @@ public final class RequestRouter {
       BiConsumer<Request.Admin, Consumer<Response>> controlHandler) {
     this.environment = environment;
     this.directory = directory;
+    this.epochs = epochs;
     this.controlHandler = controlHandler;
     ClusterConfig cluster = environment.cluster();
     Scheduler scheduler = environment.scheduler();
@@ -143,9 +147,17 @@ public final class RequestRouter {
     dispatcher = new RequestDispatcher(siteClient, epochs, directory, renderer, catalogs, executor);
   }
 
-  /** Starts the periodic refresh of the catalog. */
-  public void start() {
+  /** Starts the periodic refresh of the catalog, and a {@link FirstBuildReporter}. */
+  public void start(LongConsumer indexedEpochListener) {
     catalogs.start();
+    new FirstBuildReporter(
+            environment.scheduler(),
+            directory,
+            epochs,
+            catalogs,
+            indexBuilder,
+            indexedEpochListener)
+        .schedulePoll();
     if (environment.address().shard() == 0) {
       environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::confirmSuspendedTokens);
     }

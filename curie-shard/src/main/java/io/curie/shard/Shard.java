@@ -103,12 +103,12 @@ public final class Shard {
         new Purger(environment, directory, records, work, services.purges(), replicas, groups, log);
   }
 
-  /** Recovers from the log and the store, and starts the timers. */
-  public void start() {
+  /** Recovers from the log and the store, and starts to serve at {@code peerEndpoint}. */
+  public void start(String peerEndpoint) {
     replicas.start();
-    groups.start();
+    groups.start(peerEndpoint);
     control.start(groups);
-    router.start();
+    router.start(control::reportIndexedEpoch);
     scrubber.start(control::reportScrub);
     purger.start();
   }

@@ -144,7 +144,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
               this,
               (admin, callback) -> callback.accept(new Response.Admin(admin.arguments())));
       routers.put(address, router);
-      router.start();
+      router.start(_ -> {});
     }
   }
 

@@ -67,7 +67,7 @@ final class TransitionDetector implements SimulatedNetwork.Observer {
   private static boolean hasVote(GroupMessage.Batch batch) {
     for (GroupMessage.Envelope envelope : batch.envelopes()) {
       if (envelope.message() instanceof RaftMessage.VoteReply reply
-          && reply.isGranted()
+          && reply.vote() != RaftMessage.Vote.DENIED
           && !reply.isPreVote()) {
         return true;
       }

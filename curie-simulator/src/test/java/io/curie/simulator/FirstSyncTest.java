@@ -3,10 +3,12 @@ package io.curie.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.protocol.Where;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,33 @@ final class FirstSyncTest {
     assertThat(awaitAnswer(sites, 0)).isInstanceOf(Response.Found.class);
     assertThat(new SiteOperator(sites, 0).getStatus("awaiting_first_sync")).isEqualTo(Value.FALSE);
     assertThat(new SiteOperator(sites, 2).getStatus("awaiting_first_sync")).isEqualTo(Value.TRUE);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void rebuiltSiteOpensWithItsIndexesBuilt(long seed) {
+    var sites = new ScriptedCluster(seed, 2, ScriptedCluster.SMALL_BOUNDS);
+    int recordCount = 600;
+    for (int index = 0; index < recordCount; index++) {
+      sites.update(0, "case-" + index, Update.builder().set("status", "open"));
+    }
+    sites.runSeconds(3);
+    rebuildSite(sites, 1);
+    SimulatedNode node = sites.cluster.getNodes(1).getFirst();
+    assertThat(sites.cluster.getEvents().runUntil(node::isReady, Duration.ofSeconds(60))).isTrue();
+
+    var query =
+        new Request.Query(
+            ScriptedCluster.TABLE,
+            ScriptedCluster.INDEX,
+            Where.equal("status", "open"),
+            Order.ANY,
+            10_000,
+            null,
+            null);
+    assertThat(sites.call(1, query))
+        .isInstanceOfSatisfying(
+            Response.QueryPage.class, page -> assertThat(page.keys()).hasSize(recordCount));
   }
 
   @Test

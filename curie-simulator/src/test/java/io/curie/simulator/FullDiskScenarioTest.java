@@ -3,6 +3,7 @@ package io.curie.simulator;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
@@ -38,6 +39,14 @@ final class FullDiskScenarioTest {
     nodes.get(fullNode).setPaused(false);
     verifyReads();
 
+    int healthyNode = 3 - fullNode - downNode;
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      verifyDiskFullErrors(fullNode);
+      nodes.get(healthyNode).crash();
+      nodes.get(healthyNode).start();
+      verifyReads();
+    }
+
     nodes.get(fullNode).setDiskFull(false);
     sites.cluster.startNodes();
     assertThat(sites.awaitConvergence()).hasSize(KEY_COUNT);
@@ -54,6 +63,18 @@ final class FullDiskScenarioTest {
             sites.cluster.getEvents().schedule(1_000_000, () -> incrementRepeatedly(key));
           }
         });
+  }
+
+  private void verifyDiskFullErrors(int fullNode) {
+    Update update = Update.builder().increment("count", 1).build();
+    for (int key = 0; key < KEY_COUNT; key++) {
+      assertThat(sites.call(0, new Request.UpdateRecord(TABLE, "k" + key, update, null)))
+          .isInstanceOfSatisfying(
+              Response.Failure.class,
+              failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DISK_FULL));
+    }
+    assertThat(new SiteOperator(sites, 0).getStatus("nodes", fullNode, "disk_full").asBoolean())
+        .isTrue();
   }
 
   private void verifyReads() {

@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
@@ -27,6 +28,28 @@ final class MembershipTest {
 
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("seedCount", 4));
+  }
+
+  @Test
+  void statusIsDegradedUntilAWipedNodeIsRefilled() {
+    var sites = new ScriptedCluster(1, 1, ScriptedCluster.SMALL_BOUNDS);
+    var site = new SiteOperator(sites, 0);
+    sites
+        .cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (_, _) -> true, GroupMessage.SnapshotChunk.class, 1, 0, 0, 0));
+    site.getNode(1).wipe();
+    site.getNode(1).start();
+    sites.runSeconds(5);
+
+    assertThat(site.listNodeValues("state")).containsOnly(Value.from("up"));
+    assertThat(site.listNodeValues("recovering"))
+        .containsExactly(Value.FALSE, Value.TRUE, Value.FALSE);
+    assertThat(site.getStatus("state")).isEqualTo(Value.from("degraded"));
+    sites.heal();
+    site.waitUntil(_ -> site.getStatus("state").equals(Value.from("healthy")));
   }
 
   @Test

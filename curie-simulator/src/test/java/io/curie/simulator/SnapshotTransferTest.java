@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.Update;
+import io.curie.raft.Integrity;
 import io.curie.raft.RaftMessage;
 import java.time.Duration;
 import java.util.HashSet;
@@ -58,7 +59,8 @@ final class SnapshotTransferTest {
   }
 
   private void recordRecovery(GroupMessage.Envelope envelope) {
-    if (envelope.message() instanceof RaftMessage.AppendReply reply && !reply.isRecovering()) {
+    if (envelope.message() instanceof RaftMessage.AppendReply reply
+        && reply.integrity() == Integrity.INTACT) {
       recoveredGroups.add(envelope.groupId());
     }
   }

@@ -16,6 +16,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.raft.Entry;
+import io.curie.raft.Integrity;
 import io.curie.raft.RaftMessage;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
@@ -151,7 +152,9 @@ final class StaleInputTest {
             message ->
                 hasRaftMessage(
                     message,
-                    raft -> raft instanceof RaftMessage.AppendReply reply && reply.isRecovering()));
+                    raft ->
+                        raft instanceof RaftMessage.AppendReply reply
+                            && reply.integrity() != Integrity.INTACT));
 
     deliverLayouts.run();
     removals.getFirst().run();

@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Sends one shard's administrative operations to the coordinator, and retries them briefly. */
 public final class AdminClient {
@@ -42,17 +44,20 @@ public final class AdminClient {
   private final SiteDirectory directory;
   private final RegisterClient registerClient;
   private final CoordinatorClient coordinator;
+  private final Supplier<Set<Integer>> fullNodeIds;
   private final Map<Long, PendingCall> calls = new HashMap<>();
 
   public AdminClient(
       Environment environment,
       SiteDirectory directory,
       RegisterClient registerClient,
-      CoordinatorClient coordinator) {
+      CoordinatorClient coordinator,
+      Supplier<Set<Integer>> fullNodeIds) {
     this.environment = environment;
     this.directory = directory;
     this.registerClient = registerClient;
     this.coordinator = coordinator;
+    this.fullNodeIds = fullNodeIds;
   }
 
   public void submit(String operation, Value arguments, Consumer<Response> callback) {
@@ -125,7 +130,9 @@ public final class AdminClient {
           .schedule(RETRY_INTERVAL, () -> sendRequest(call, remainingAttempts - 1));
     } else if (request.operation().equals(STATUS_OPERATION)) {
       SiteLayout layout = directory.hasLayout() ? directory.getLayout() : null;
-      var report = new StatusReport(environment, layout, registerClient.getLatestEpoch(), null);
+      var report =
+          new StatusReport(
+              environment, layout, registerClient.getLatestEpoch(), fullNodeIds.get(), null);
       finishRequest(request.id(), new Response.Admin(report.toValue()));
     } else {
       String message =

@@ -87,7 +87,9 @@ final class CatchUpPlanner {
       return restore == null ? planRound(null) : restore;
     }
     if (catchUp.isAdmitted()) {
+      // A listed restore is the only evidence on which a later coordinator could open the site.
       return progress.allMatch(report -> report.appliedCatchUpId() == catchUp.id())
+              && (!catchUp.isRestore() || state.getLayout().isOpen())
           ? null
           : catchUp;
     }

@@ -204,6 +204,7 @@ public final class Coordinator {
     if (state.isRolledBack()) {
       layoutManager.editLayout(LayoutEditor::markRolledBack);
     }
+    openSiteIfSynced();
     proposeEpochIfDue();
     boolean isReleaseLate =
         getNowNanos() - announcementNanos >= ANNOUNCEMENT_RETRY_NANOS
@@ -280,7 +281,7 @@ public final class Coordinator {
     Epoch published = services.registerClient().getLatestEpoch();
     if (!layoutManager.getProposedLayout().isOpen()
         && published != null
-        && firstSync.checkCompletion(published)) {
+        && firstSync.checkReadiness(published, nodes.getIndexedEpoch(state.getLayout()))) {
       layoutManager.commitEdit(LayoutEditor::openSite, term.createListener(this::announceOpening));
     }
   }
@@ -401,7 +402,12 @@ public final class Coordinator {
             links,
             state.isRolledBack(),
             catchUpLogger.getStepNanos());
-    return new StatusReport(environment, state.getLayout(), state.getEpoch(), view);
+    return new StatusReport(
+        environment,
+        state.getLayout(),
+        state.getEpoch(),
+        nodes.listFullNodes(state.getLayout()),
+        view);
   }
 
   private void sendPeerUpdates() {

@@ -26,6 +26,11 @@ public final class CoordinatorClient {
   private List<Integer> movedGroups = List.of();
   private List<Integer> laggingNodeIds = List.of();
   private boolean isDiskFull;
+
+  /** True until the replicas have been inspected. */
+  private boolean isRecovering = true;
+
+  private long indexedEpoch;
   private ScrubStatus scrub = ScrubStatus.EMPTY;
   private int coordinatorNode = -1;
   private long reportNanos = -HEARTBEAT_INTERVAL_NANOS;
@@ -71,12 +76,24 @@ public final class CoordinatorClient {
     scrub = status;
   }
 
+  /** Reports that this shard has built all indexes that {@code epoch} defines. */
+  public void reportIndexedEpoch(long epoch) {
+    if (epoch > indexedEpoch) {
+      indexedEpoch = epoch;
+      scheduleReport();
+    }
+  }
+
   /** Sets the state of the groups that this shard leads, and sends a heartbeat if one is due. */
   public void reportGroups(
-      List<Integer> newMovedGroups, List<Integer> newLaggingNodeIds, boolean hasDiskSpace) {
+      List<Integer> newMovedGroups,
+      List<Integer> newLaggingNodeIds,
+      boolean hasDiskSpace,
+      boolean hasRecoveringReplica) {
     movedGroups = newMovedGroups;
     laggingNodeIds = newLaggingNodeIds;
     isDiskFull = !hasDiskSpace;
+    isRecovering = hasRecoveringReplica;
     if (!movedGroups.isEmpty()
         || environment.clock().getMonotonicNanos() - reportNanos >= HEARTBEAT_INTERVAL_NANOS) {
       scheduleReport();
@@ -127,6 +144,8 @@ public final class CoordinatorClient {
               movedGroups,
               laggingNodeIds,
               isDiskFull,
+              isRecovering,
+              indexedEpoch,
               scrub));
       unsentProgress.clear();
     }

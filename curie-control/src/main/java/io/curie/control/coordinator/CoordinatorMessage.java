@@ -37,6 +37,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    *
    * @param movedGroups the groups whose move, as listed in {@code layoutVersion}, is complete
    * @param laggingNodeIds the voters that do not keep up in some group that the shard leads
+   * @param isRecovering whether a replica is being refilled, other than the new one of a move
+   * @param indexedEpoch until the site opens, the last epoch whose indexes the shard has all built
    */
   @Tag(8)
   record ShardReport(
@@ -46,6 +48,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       List<@Signed Integer> movedGroups,
       List<@Signed Integer> laggingNodeIds,
       boolean isDiskFull,
+      boolean isRecovering,
+      long indexedEpoch,
       ScrubStatus scrub)
       implements CoordinatorMessage {}
 

@@ -18,14 +18,27 @@ final class FirstSync {
   /** Per open site, the first of its vectors that postdates the creation of this incarnation. */
   private final Map<Integer, VersionVector> targetsBySite = new TreeMap<>();
 
+  /** The first epoch that completed the sync, or {@link Long#MAX_VALUE}. */
+  private long syncedEpoch = Long.MAX_VALUE;
+
   FirstSync(List<SiteLink> links) {
     this.links = links;
   }
 
-  /** Returns whether the site may serve clients once they read at least {@code published}. */
+  /**
+   * Returns whether the site may serve clients once they read at least {@code published}.
+   *
+   * @param indexedEpoch the last epoch whose indexes are built
+   */
+  boolean checkReadiness(Epoch published, long indexedEpoch) {
+    syncedEpoch =
+        checkCompletion(published) ? Math.min(syncedEpoch, published.number()) : Long.MAX_VALUE;
+    return indexedEpoch >= syncedEpoch || (isClusterNew() && !isRestored(published));
+  }
+
+  /** Returns whether {@code published} has the records and definitions of the first sync. */
   boolean checkCompletion(Epoch published) {
-    CatchUp catchUp = published.catchUp();
-    if ((catchUp != null && catchUp.isRestore() && catchUp.isAdmitted()) || isClusterNew()) {
+    if (isRestored(published) || isClusterNew()) {
       return true;
     }
     boolean coversSomeTarget = false;
@@ -50,6 +63,11 @@ final class FirstSync {
       }
     }
     return coversSomeTarget && !lacksOwnWrites;
+  }
+
+  private static boolean isRestored(Epoch published) {
+    CatchUp catchUp = published.catchUp();
+    return catchUp != null && catchUp.isRestore() && catchUp.isAdmitted();
   }
 
   /** A site accepts no write before it opens, so if none is open, none holds a record. */

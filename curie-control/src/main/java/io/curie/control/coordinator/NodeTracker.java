@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Which nodes of the local site respond, and which one leads each partition. */
 final class NodeTracker {
@@ -79,10 +80,32 @@ final class NodeTracker {
 
   /** Returns the nodes whose last report says that they accept no writes for lack of space. */
   Set<Integer> listFullNodes(SiteLayout layout) {
+    return listNodes(layout, ShardReport::isDiskFull);
+  }
+
+  Set<Integer> listRecoveringNodes(SiteLayout layout) {
+    return listNodes(layout, ShardReport::isRecovering);
+  }
+
+  /**
+   * Returns the last epoch whose indexes are built on every shard that is neither down nor full.
+   */
+  long getIndexedEpoch(SiteLayout layout) {
+    List<Address> downShards = listDownShards(layout);
+    return listShards(layout).stream()
+        .filter(shard -> !downShards.contains(shard))
+        .map(lastReports::get)
+        .filter(report -> report == null || !report.isDiskFull())
+        .mapToLong(report -> report == null ? 0 : report.indexedEpoch())
+        .min()
+        .orElse(0);
+  }
+
+  private Set<Integer> listNodes(SiteLayout layout, Predicate<ShardReport> condition) {
     Set<Integer> nodeIds = new TreeSet<>();
     for (Address shard : listShards(layout)) {
       ShardReport report = lastReports.get(shard);
-      if (report != null && report.isDiskFull()) {
+      if (report != null && condition.test(report)) {
         nodeIds.add(shard.node());
       }
     }

@@ -39,16 +39,19 @@ final class StatusReport {
   private final Environment environment;
   private final @Nullable SiteLayout layout;
   private final @Nullable Epoch epoch;
+  private final Set<Integer> fullNodeIds;
   private final @Nullable CoordinatorView view;
 
   StatusReport(
       Environment environment,
       @Nullable SiteLayout layout,
       @Nullable Epoch epoch,
+      Set<Integer> fullNodeIds,
       @Nullable CoordinatorView view) {
     this.environment = environment;
     this.layout = layout;
     this.epoch = epoch;
+    this.fullNodeIds = fullNodeIds;
     this.view = view;
   }
 
@@ -85,8 +88,9 @@ final class StatusReport {
     boolean isHealthy =
         layout != null
             && view.progress().size() == environment.cluster().partitionCount()
-            && layout.drainedNodeIds().containsAll(view.nodes().listDownNodes(layout))
-            && layout.drainedNodeIds().containsAll(view.nodes().listFullNodes(layout));
+            && layout.drainedNodeIds().containsAll(view.nodes().listUnconfirmedNodes(layout))
+            && layout.drainedNodeIds().containsAll(view.nodes().listRecoveringNodes(layout))
+            && layout.drainedNodeIds().containsAll(fullNodeIds);
     return isHealthy ? "healthy" : "degraded";
   }
 
@@ -97,8 +101,8 @@ final class StatusReport {
             : layout.nodes();
     Set<Integer> downNodeIds =
         view == null || layout == null ? Set.of() : view.nodes().listDownNodes(layout);
-    Set<Integer> fullNodeIds =
-        view == null || layout == null ? Set.of() : view.nodes().listFullNodes(layout);
+    Set<Integer> recoveringNodeIds =
+        view == null || layout == null ? Set.of() : view.nodes().listRecoveringNodes(layout);
     List<Map<String, @Nullable Object>> descriptions = new ArrayList<>();
     for (Node node : nodes) {
       Map<String, @Nullable Object> description = new LinkedHashMap<>();
@@ -110,6 +114,7 @@ final class StatusReport {
       description.put(
           "state", !isKnown ? "unknown" : downNodeIds.contains(node.id()) ? "down" : "up");
       description.put("disk_full", fullNodeIds.contains(node.id()));
+      description.put("recovering", recoveringNodeIds.contains(node.id()));
       description.put("drained", layout != null && layout.drainedNodeIds().contains(node.id()));
       description.put(
           "control_member", layout != null && layout.controlMembers().contains(node.id()));

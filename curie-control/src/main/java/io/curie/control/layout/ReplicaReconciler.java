@@ -2,6 +2,7 @@ package io.curie.control.layout;
 
 import io.curie.control.api.ControlCodecs;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.api.SiteLayout.Move;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
 import io.curie.protocol.ByteReader;
@@ -164,6 +165,19 @@ public final class ReplicaReconciler {
       }
     }
     return nodeIds;
+  }
+
+  /** Returns whether a local replica is being refilled. The new replica of a move is no loss. */
+  public boolean hasRecoveringReplica() {
+    for (Group<?> group : host.getGroups()) {
+      if (group.isRecovering() || !group.hasState()) {
+        Move move = storedLayout == null ? null : storedLayout.findMove(group.getId());
+        if (move == null || move.joiningNodeId() != localNode) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns whether the replicas that the layout asks for have been created. */

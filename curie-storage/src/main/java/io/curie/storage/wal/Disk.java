@@ -24,8 +24,9 @@ public interface Disk {
   byte[] readFile(String name);
 
   /**
-   * Creates a file of {@code sizeBytes} zeros. {@code onDone} receives true once the file and its
-   * directory entry are durable, or false if it could not be allocated.
+   * Atomically creates a file of {@code sizeBytes} in blank {@link Sectors}. {@code onDone}
+   * receives true once the file and its directory entry are durable, or false if it could not be
+   * allocated.
    */
   void createFile(String name, int sizeBytes, Consumer<Boolean> onDone);
 
@@ -46,7 +47,7 @@ public interface Disk {
    * blocks, and then sets the end mark to {@code mark}. The file grows if necessary. Until {@code
    * onDurable} runs, the caller neither changes {@code data} nor starts another write.
    *
-   * @param offset a multiple of {@link #BLOCK_BYTES}
+   * @param offset a multiple of {@link #BLOCK_BYTES}. If it is 0, the end mark is synced too.
    */
   void write(String name, int offset, byte[] data, int length, EndMark mark, Runnable onDurable);
 

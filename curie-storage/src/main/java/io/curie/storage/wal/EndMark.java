@@ -6,8 +6,12 @@ package io.curie.storage.wal;
  *
  * @param logPosition the end of the last synced frame
  * @param checkpointPosition the log position of the store's last durable checkpoint
+ * @param segmentId the only segment that can hold acknowledged frames after {@code logPosition}, or
+ *     {@link #NO_SEGMENT}
  */
-public record EndMark(long logPosition, long checkpointPosition) {
+public record EndMark(long logPosition, long checkpointPosition, long segmentId) {
+  static final long NO_SEGMENT = 0;
+
   /** The mark that every log and store satisfy. */
-  public static final EndMark ZERO = new EndMark(0, 0);
+  public static final EndMark ZERO = new EndMark(0, 0, NO_SEGMENT);
 }

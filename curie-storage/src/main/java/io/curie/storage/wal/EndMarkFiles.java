@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * Stores an {@link EndMark} in two files, each with the layout
  *
  * <pre>
- * sequence:8 logPosition:8 checkpointPosition:8 checksum:4
+ * sequence:8 logPosition:8 checkpointPosition:8 segmentId:8 checksum:4
  * </pre>
  *
  * Writes go to the page cache, and move to the other file after each sync. Only one file has
  * unsynced data at a time, so a power loss cannot garble both. Not thread-safe.
  */
 final class EndMarkFiles implements AutoCloseable {
-  private static final int CHECKSUM_OFFSET = 3 * Long.BYTES;
+  private static final int CHECKSUM_OFFSET = 4 * Long.BYTES;
   private static final int FILE_BYTES = CHECKSUM_OFFSET + Integer.BYTES;
 
   private final ByteBuffer buffer = ByteBuffer.allocate(FILE_BYTES);
@@ -53,7 +53,7 @@ final class EndMarkFiles implements AutoCloseable {
   /** Writes a mark that survives the process at once, and a power loss after {@link #sync}. */
   void write(EndMark mark) throws IOException {
     buffer.clear().putLong(++sequence);
-    buffer.putLong(mark.logPosition()).putLong(mark.checkpointPosition());
+    buffer.putLong(mark.logPosition()).putLong(mark.checkpointPosition()).putLong(mark.segmentId());
     buffer.putInt(computeChecksum()).flip();
     while (buffer.hasRemaining()) {
       activeFile.write(buffer, buffer.position());
@@ -84,7 +84,7 @@ final class EndMarkFiles implements AutoCloseable {
       return null;
     }
     sequence = buffer.flip().getLong();
-    return new EndMark(buffer.getLong(), buffer.getLong());
+    return new EndMark(buffer.getLong(), buffer.getLong(), buffer.getLong());
   }
 
   private void swapFiles() {

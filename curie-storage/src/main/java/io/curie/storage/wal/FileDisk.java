@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -48,7 +49,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private String openName = "";
 
   // Confined to the allocator thread.
-  private final LogSegmentWriter zeroWriter = new LogSegmentWriter();
+  private final LogSegmentWriter blankWriter = new LogSegmentWriter();
   private boolean hasAllocationFailed;
 
   /**
@@ -151,6 +152,9 @@ public final class FileDisk implements Disk, AutoCloseable {
           frameWriter.write(offset, data, length);
           frameWriter.sync();
           endMarkFiles.write(mark);
+          if (offset == 0) {
+            endMarkFiles.sync();
+          }
           syncObserver.accept(System.nanoTime() - startNanos);
           shardExecutor.execute(onDurable);
         });
@@ -181,17 +185,20 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   private boolean allocateFile(Path file, int sizeBytes) throws IOException {
-    try (zeroWriter) {
-      zeroWriter.open(Files.createFile(file));
-      zeroWriter.writeZeros(sizeBytes);
-      zeroWriter.sync();
+    Path temporaryFile = directory.resolve("segment.tmp");
+    try (blankWriter) {
+      Files.deleteIfExists(temporaryFile);
+      blankWriter.open(Files.createFile(temporaryFile));
+      blankWriter.writeBlankBlocks(sizeBytes);
+      blankWriter.sync();
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException exception) {
       if (!hasAllocationFailed) {
         LOGGER.error("Cannot allocate the log segment {}: {}", file, exception.toString());
       }
       hasAllocationFailed = true;
       // Java does not identify ENOSPC. The file holds no data yet, so any failure can be retried.
-      Files.deleteIfExists(file);
+      Files.deleteIfExists(temporaryFile);
       return false;
     }
     hasAllocationFailed = false;

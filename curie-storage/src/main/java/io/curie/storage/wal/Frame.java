@@ -1,13 +1,15 @@
 package io.curie.storage.wal;
 
+import static io.curie.storage.wal.Sectors.SECTOR_BYTES;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of one group commit. A frame starts at a block boundary, or at any sector boundary if
- * release 0.1.0 wrote it:
+ * The records of one group commit. A frame fills the {@link Sectors} of whole blocks. One of
+ * version 1 is contiguous instead, and starts at any sector boundary:
  *
  * <pre>
  * checksum:4 version:4 payloadLength:4 position:8 payload
@@ -17,12 +19,13 @@ import org.jspecify.annotations.Nullable;
  * data that remains in a recycled segment from passing as a frame.
  *
  * @param position the log position of the payload's first byte
+ * @param storedBytes the space that the frame takes in its segment
  */
-record Frame(long position, byte[] payload) {
+record Frame(long position, byte[] payload, int storedBytes) {
   static final int HEADER_BYTES = 20;
-  static final int SECTOR_BYTES = 512;
 
-  private static final int VERSION = 1;
+  private static final int CONTIGUOUS_VERSION = 1;
+  private static final int VERSION = 2;
   private static final int VERSION_OFFSET = 4;
   private static final int LENGTH_OFFSET = 8;
   private static final int POSITION_OFFSET = 12;
@@ -31,18 +34,18 @@ record Frame(long position, byte[] payload) {
     return position + payload.length;
   }
 
-  /** Returns {@code byteCount} rounded up to whole sectors. */
-  static int alignToSector(int byteCount) {
-    return Math.ceilDiv(byteCount, SECTOR_BYTES) * SECTOR_BYTES;
-  }
-
   /** Fills in the header of the frame that occupies the first {@code length} bytes of data. */
   static void writeHeader(byte[] data, int length, long segmentId, long position) {
     ByteBuffer.wrap(data)
         .putInt(VERSION_OFFSET, VERSION)
         .putInt(LENGTH_OFFSET, length - HEADER_BYTES)
         .putLong(POSITION_OFFSET, position)
-        .putInt(0, computeChecksum(segmentId, data, 0, length));
+        .putInt(0, computeChecksum(segmentId, data, length));
+  }
+
+  /** Returns the length, with its header, that the frame at {@code offset} states. */
+  static int readLength(byte[] segment, int offset) {
+    return HEADER_BYTES + ByteBuffer.wrap(segment).getInt(offset + LENGTH_OFFSET);
   }
 
   /** Returns the intact frame at {@code offset} of {@code segment}, or null if there is none. */
@@ -54,23 +57,34 @@ record Frame(long position, byte[] payload) {
       return null;
     }
     int version = buffer.getInt(offset + VERSION_OFFSET);
-    int end = offset + HEADER_BYTES + payloadLength;
+    int length = HEADER_BYTES + payloadLength;
+    boolean isContiguous = version == CONTIGUOUS_VERSION;
     if (version >>> Byte.SIZE != 0
-        || buffer.getInt(offset) != computeChecksum(segmentId, segment, offset, end)) {
+        || (!isContiguous && Sectors.getStoredBytes(length) > segment.length - offset)) {
       return null;
     }
-    if (version != VERSION) {
+    byte[] data =
+        isContiguous
+            ? Arrays.copyOfRange(segment, offset, offset + length)
+            : Sectors.unpack(segment, offset, length);
+    if (buffer.getInt(offset) != computeChecksum(segmentId, data, length)) {
+      return null;
+    }
+    if (!isContiguous && version != VERSION) {
       throw new IllegalStateException("write-ahead log version=" + version + " is not supported");
     }
     return new Frame(
         buffer.getLong(offset + POSITION_OFFSET),
-        Arrays.copyOfRange(segment, offset + HEADER_BYTES, end));
+        Arrays.copyOfRange(data, HEADER_BYTES, length),
+        isContiguous
+            ? Math.ceilDiv(length, SECTOR_BYTES) * SECTOR_BYTES
+            : Sectors.getStoredBytes(length));
   }
 
-  private static int computeChecksum(long segmentId, byte[] data, int frameStart, int frameEnd) {
+  private static int computeChecksum(long segmentId, byte[] data, int length) {
     var checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(segmentId).array());
-    checksum.update(data, frameStart + VERSION_OFFSET, frameEnd - frameStart - VERSION_OFFSET);
+    checksum.update(data, VERSION_OFFSET, length - VERSION_OFFSET);
     return (int) checksum.getValue();
   }
 }

@@ -22,6 +22,7 @@ final class LogSegmentWriter implements AutoCloseable {
   static final int BUFFER_BYTES = 512 << 10;
 
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+  private static final byte[] BLANK_BLOCK = Sectors.createBlankBlock();
 
   private final ByteBuffer buffer =
       ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES)
@@ -49,12 +50,12 @@ final class LogSegmentWriter implements AutoCloseable {
     }
   }
 
-  /** Fills the blocks that hold the first {@code length} bytes of the file with zeros. */
-  void writeZeros(int length) throws IOException {
+  /** Overwrites the first {@code length} bytes of the file with blank {@link Sectors}. */
+  void writeBlankBlocks(int length) throws IOException {
     for (int start = 0; start < length; start += BUFFER_BYTES) {
       buffer.clear();
       while (buffer.position() < Math.min(length - start, BUFFER_BYTES)) {
-        buffer.put(ZEROS);
+        buffer.put(BLANK_BLOCK);
       }
       writeBuffer(start);
     }

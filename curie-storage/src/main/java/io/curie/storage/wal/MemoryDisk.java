@@ -1,5 +1,6 @@
 package io.curie.storage.wal;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,11 @@ public final class MemoryDisk implements Disk {
    * and an unsynced end mark may be lost.
    */
   public void crash(RandomGenerator random) {
+    crash(random, /* mayGarble= */ true);
+  }
+
+  /** Like {@link #crash(RandomGenerator)}, but blocks end up garbled only if {@code mayGarble}. */
+  public void crash(RandomGenerator random, boolean mayGarble) {
     crashCount++;
     isUnsyncedEndMarkLost |= random.nextBoolean();
     Write write = pendingWrite;
@@ -65,7 +71,7 @@ public final class MemoryDisk implements Disk {
     for (int offset = firstOffset; offset < write.getEndOffset(); offset += BLOCK_BYTES) {
       if (random.nextInt(100) < lossPercent) {
         byte[] block = Arrays.copyOfRange(oldContent, offset, offset + BLOCK_BYTES);
-        if (random.nextInt(4) > 0) {
+        if (mayGarble && random.nextInt(4) > 0) {
           random.nextBytes(block);
         }
         System.arraycopy(block, 0, getContent(write.name()), offset, BLOCK_BYTES);
@@ -93,11 +99,9 @@ public final class MemoryDisk implements Disk {
   }
 
   /**
-   * Damages the latest synced writes after a {@link #crash}. That crash counts as one of the
-   * process alone, after which the end mark reaches the disk.
+   * Damages the latest synced writes after a {@link #crash}, which may have lost their end mark.
    */
   public void damage(Damage kind, RandomGenerator random) {
-    resetEndMark(endMark);
     Write write = lastWrite;
     if (write == null || !files.containsKey(write.name())) {
       return;
@@ -119,8 +123,10 @@ public final class MemoryDisk implements Disk {
     previousWrite = null;
   }
 
+  /** Corrupts a byte of the frame, since one of its padding would destroy no record. */
   private void corruptWrite(Write write, RandomGenerator random) {
-    corrupt(write.name(), write.offset() + random.nextInt(write.data().length));
+    int length = Frame.readLength(write.data(), 0);
+    corrupt(write.name(), write.offset() + random.nextInt(length));
   }
 
   /** Corrupts the synced write before the last one, unless it was deleted or overwritten. */
@@ -153,7 +159,12 @@ public final class MemoryDisk implements Disk {
     scheduleCompletion(
         () -> {
           if (!isFull) {
-            files.put(name, new byte[sizeBytes]);
+            var content = ByteBuffer.allocate(sizeBytes);
+            byte[] blankBlock = Sectors.createBlankBlock();
+            while (content.hasRemaining()) {
+              content.put(blankBlock);
+            }
+            files.put(name, content.array());
           }
           onDone.accept(!isFull);
         });
@@ -186,8 +197,13 @@ public final class MemoryDisk implements Disk {
           applyWrite(write);
           endMark = mark;
           pendingWrite = null;
-          previousWrite = lastWrite;
-          lastWrite = write;
+          if (offset == 0) {
+            syncEndMark();
+          }
+          if (length > 0) {
+            previousWrite = lastWrite;
+            lastWrite = write;
+          }
           onDurable.run();
         });
   }

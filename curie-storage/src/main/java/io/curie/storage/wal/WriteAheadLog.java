@@ -20,7 +20,9 @@ import java.util.regex.Pattern;
  *
  * <p>At most one {@link Frame} is being written, and it shares no block with another, so a crash
  * damages no synced frame. A gap before an intact frame or before the {@link EndMark} is therefore
- * lost data, and anything after both is a torn write that was never acknowledged.
+ * lost data. After a power loss the mark may lag, but only within the segment that it names. If
+ * that segment's later {@link Sectors} are all valid, an incomplete frame was never synced.
+ * Otherwise the log {@link #hasUncertainTail}.
  *
  * <p>Segments are prewritten and recycled, so that a sync changes no file metadata. They need no
  * order or header: each frame states its position, and a recycled segment's stale frames precede
@@ -55,12 +57,17 @@ public final class WriteAheadLog {
   private final Deque<Segment> usedSegments = new ArrayDeque<>();
   private final Deque<Segment> freeSegments = new ArrayDeque<>();
   private ByteWriter openFrame = new ByteWriter().writeRaw(BLANK_HEADER);
-  private ByteWriter submittedFrame = new ByteWriter();
+  private byte[] submittedBlocks = new byte[0];
   private Runnable durabilityListener = () -> {};
   private long submittedPosition;
   private long durablePosition;
   private int segmentOffset;
   private boolean isAllocating;
+  private boolean isWriting;
+  private boolean hasUncertainTail;
+
+  /** The segment that the durable end mark names. It is neither recycled nor deleted. */
+  private long markedSegmentId;
 
   /** Whether a spare segment is needed, even if one is free. */
   private boolean isAllocationDue;
@@ -94,9 +101,11 @@ public final class WriteAheadLog {
    *     the same way, and skips new records, until a checkpoint passes the gap.
    */
   public boolean recover(long checkpointPosition, Consumer<ByteReader> recordReader) {
-    List<Frame> frames = readSegments(checkpointPosition);
+
     EndMark storedMark = disk.readEndMark();
     EndMark mark = requireNonNullElse(storedMark, EndMark.ZERO);
+    markedSegmentId = mark.segmentId();
+    List<Frame> frames = readSegments(checkpointPosition);
     // Later records may depend on a snapshot that only the lost checkpoint held.
     boolean isIntact = checkpointPosition >= mark.checkpointPosition();
     long position = checkpointPosition;
@@ -111,15 +120,29 @@ public final class WriteAheadLog {
       }
       position = Math.max(position, frame.getEndPosition());
     }
-    // Without its mark a used log has an unknown end, which a gap of one byte records.
-    boolean isMarkLost = storedMark == null && (position > 0 || !usedSegments.isEmpty());
-    durablePosition = isMarkLost ? position + 1 : Math.max(position, mark.logPosition());
+    // Without its mark or its last segment a log has an unknown end, which a gap of one byte
+    // records.
+    boolean isEndLost = storedMark == null && (position > 0 || !usedSegments.isEmpty());
+    if (markedSegmentId != EndMark.NO_SEGMENT && usedSegments.stream().noneMatch(this::isMarked)) {
+      isEndLost = true;
+      markedSegmentId = EndMark.NO_SEGMENT;
+    }
+    durablePosition = Math.max(isEndLost ? position + 1 : position, mark.logPosition());
     submittedPosition = durablePosition;
     highestCheckpointPosition = Math.max(checkpointPosition, mark.checkpointPosition());
-    disk.resetEndMark(createEndMark());
+    disk.resetEndMark(createEndMark(markedSegmentId));
     truncate(checkpointPosition);
     tick();
     return isIntact && position == durablePosition;
+  }
+
+  /**
+   * Returns whether {@link #recover} found an invalid sector after the last frame. Either a power
+   * loss garbled a write in progress, or acknowledged frames are damaged. Every recovery finds the
+   * same until the next frame is durable.
+   */
+  public boolean hasUncertainTail() {
+    return hasUncertainTail;
   }
 
   /** Sets the task that runs whenever {@link #getDurablePosition} has advanced. */
@@ -146,11 +169,19 @@ public final class WriteAheadLog {
    * The owner calls this after each batch of appends and of durability notifications.
    */
   public void flush() {
-    if (submittedPosition > durablePosition || getEndPosition() == submittedPosition) {
+    if (isWriting) {
+      return;
+    }
+    if (getEndPosition() == submittedPosition) {
+      if (segmentOffset == 0 && !isMarked(usedSegments.getLast())) {
+        // The mark alone moves to a replacement segment, so that the obsolete one can be deleted.
+        startWrite(usedSegments.getLast(), 0);
+      }
       return;
     }
     int length = openFrame.size();
-    if (length > segmentBytes - segmentOffset) {
+    int storedBytes = Sectors.getStoredBytes(length);
+    if (storedBytes > segmentBytes - segmentOffset) {
       if (freeSegments.isEmpty()) {
         return;
       }
@@ -162,15 +193,8 @@ public final class WriteAheadLog {
     Frame.writeHeader(openFrame.array(), length, segment.id, submittedPosition);
     submittedPosition = getEndPosition();
     segment.endPosition = submittedPosition;
-    disk.write(
-        segment.name,
-        segmentOffset,
-        openFrame.array(),
-        length,
-        createEndMark(),
-        this::completeWrite);
-    segmentOffset += Disk.alignToBlock(length);
-    swapBuffers();
+    packOpenFrame(storedBytes);
+    startWrite(segment, storedBytes);
   }
 
   /** Releases the segments that end at or before the durable {@code checkpointPosition}. */
@@ -185,7 +209,9 @@ public final class WriteAheadLog {
     }
     // A checkpoint may run ahead of the log, and the segment of the write in progress must stay.
     long releasedPosition = Math.min(checkpointPosition, durablePosition);
-    while (usedSegments.size() > 1 && usedSegments.element().endPosition <= releasedPosition) {
+    while (usedSegments.size() > 1
+        && !isMarked(usedSegments.element())
+        && usedSegments.element().endPosition <= releasedPosition) {
       Segment segment = usedSegments.remove();
       if (!segment.isObsolete && freeSegments.size() < freeSegmentLimit) {
         freeSegments.add(segment);
@@ -248,8 +274,12 @@ public final class WriteAheadLog {
     disk.syncEndMark();
   }
 
-  private EndMark createEndMark() {
-    return new EndMark(submittedPosition, highestCheckpointPosition);
+  private boolean isMarked(Segment segment) {
+    return segment.id == markedSegmentId;
+  }
+
+  private EndMark createEndMark(long segmentId) {
+    return new EndMark(submittedPosition, highestCheckpointPosition, segmentId);
   }
 
   /** Registers all segments as used and returns their frames that end after the checkpoint. */
@@ -264,31 +294,56 @@ public final class WriteAheadLog {
       segments.add(segment);
       byte[] content = disk.readFile(name);
       int offset = 0;
+      int tailOffset = 0;
       while (offset < content.length) {
         Frame frame = Frame.read(content, offset, segment.id);
-        int payloadLength = frame == null ? 0 : frame.payload().length;
-        offset += Frame.alignToSector(Frame.HEADER_BYTES + payloadLength);
+        offset += frame == null ? Sectors.SECTOR_BYTES : frame.storedBytes();
         if (frame != null && frame.getEndPosition() > checkpointPosition) {
           frames.add(frame);
           segment.endPosition = Math.max(segment.endPosition, frame.getEndPosition());
+          tailOffset = offset;
         }
       }
+      int damageEnd = content.length < segmentBytes ? segmentBytes : Sectors.findDamageEnd(content);
+      // If it were recycled, its invalid sectors would make a later tail uncertain.
+      segment.isObsolete = damageEnd > 0;
+      hasUncertainTail |= isMarked(segment) && damageEnd > tailOffset;
     }
-    segments.sort(Comparator.comparingLong(segment -> segment.endPosition));
+    segments.sort(
+        Comparator.<Segment>comparingLong(segment -> segment.endPosition)
+            .thenComparing(this::isMarked));
     usedSegments.addAll(segments);
     frames.sort(Comparator.comparingLong(Frame::position));
     return frames;
   }
 
-  private void swapBuffers() {
-    ByteWriter idleBuffer =
-        submittedFrame.array().length > MAX_IDLE_BUFFER_BYTES ? new ByteWriter() : submittedFrame;
-    submittedFrame = openFrame;
-    idleBuffer.truncate(0);
-    openFrame = idleBuffer.writeRaw(BLANK_HEADER);
+  private void packOpenFrame(int storedBytes) {
+    if (submittedBlocks.length < storedBytes || submittedBlocks.length > MAX_IDLE_BUFFER_BYTES) {
+      submittedBlocks = new byte[storedBytes];
+    }
+    Sectors.pack(openFrame.array(), openFrame.size(), submittedBlocks);
+    if (openFrame.array().length > MAX_IDLE_BUFFER_BYTES) {
+      openFrame = new ByteWriter().writeRaw(BLANK_HEADER);
+    } else {
+      openFrame.truncate(Frame.HEADER_BYTES);
+    }
   }
 
-  private void completeWrite() {
+  private void startWrite(Segment segment, int length) {
+    isWriting = true;
+    disk.write(
+        segment.name,
+        segmentOffset,
+        submittedBlocks,
+        length,
+        createEndMark(segment.id),
+        () -> completeWrite(segment));
+    segmentOffset += length;
+  }
+
+  private void completeWrite(Segment segment) {
+    isWriting = false;
+    markedSegmentId = segment.id;
     durablePosition = submittedPosition;
     durabilityListener.run();
   }

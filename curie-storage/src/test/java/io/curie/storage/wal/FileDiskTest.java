@@ -59,6 +59,7 @@ final class FileDiskTest {
   void padsWritesOfAnyLengthToWholeBlocks() throws Exception {
     var random = new Random(3);
     byte[] expected = new byte[3 * LogSegmentWriter.BUFFER_BYTES];
+    System.arraycopy(Sectors.createBlankBlock(), 0, expected, Disk.BLOCK_BYTES, Disk.BLOCK_BYTES);
     int offset = 0;
     try (var disk = new FileDisk(directory, 0, completions::add)) {
       disk.createFile("a.wal", 8192, isCreated -> assertThat(isCreated).isTrue());
@@ -67,6 +68,7 @@ final class FileDiskTest {
           new int[] {1, 511, 3000, 4096, 2 * LogSegmentWriter.BUFFER_BYTES + 1, 700}) {
         byte[] data = new byte[length + 1];
         random.nextBytes(data);
+        Arrays.fill(expected, offset, offset + Disk.alignToBlock(length), (byte) 0);
         System.arraycopy(data, 0, expected, offset, length);
         disk.write("a.wal", offset, data, length, EndMark.ZERO, () -> {});
         completions.take().run();
@@ -81,7 +83,7 @@ final class FileDiskTest {
 
   @Test
   void writesEndMarkBeforeReportingDurability() throws Exception {
-    var mark = new EndMark(7, 3);
+    var mark = new EndMark(7, 3, 5);
     try (var disk = new FileDisk(directory, 0, completions::add);
         var files = new EndMarkFiles(directory)) {
       assertThat(disk.readEndMark()).isNull();
@@ -95,7 +97,7 @@ final class FileDiskTest {
   @Test
   void keepsSyncedEndMarkWhenLaterWritesAreGarbled() throws Exception {
     for (int syncCount = 1; syncCount < 5; syncCount++) {
-      var syncedMark = new EndMark(syncCount, 0);
+      var syncedMark = new EndMark(syncCount, 0, 0);
       byte[] syncedContent;
       try (var files = new EndMarkFiles(directory)) {
         files.read();
@@ -104,8 +106,8 @@ final class FileDiskTest {
           files.sync();
         }
         syncedContent = Files.readAllBytes(directory.resolve("end0"));
-        files.write(new EndMark(100, 0));
-        files.write(new EndMark(101, 0));
+        files.write(new EndMark(100, 0, 0));
+        files.write(new EndMark(101, 0, 0));
       }
       boolean isFirstUnchanged =
           Arrays.equals(syncedContent, Files.readAllBytes(directory.resolve("end0")));

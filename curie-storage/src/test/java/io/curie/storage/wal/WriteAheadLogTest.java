@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -114,6 +116,7 @@ final class WriteAheadLogTest {
       disk = new MemoryDisk(completions::add);
       recover(0);
       IntStream.range(0, recordCount).forEach(this::appendAndSync);
+      disk.syncEndMark();
       disk.crash(random);
       disk.damage(kind, random);
 
@@ -126,6 +129,80 @@ final class WriteAheadLogTest {
       assertThat(recover(checkpointPosition)).isTrue();
       assertThat(replayed).containsExactly(recordCount);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noticesDamageAfterAPowerLossThatLostTheEndMark(MemoryDisk.Damage kind) {
+    for (int recordCount = 2; recordCount < 60; recordCount++) {
+      disk = new MemoryDisk(completions::add);
+      recover(0);
+      IntStream.range(2, recordCount).forEach(value -> log.truncate(appendAndSync(value)));
+      long checkpointPosition = log.getEndPosition();
+      IntStream.range(0, 2).forEach(this::appendAndSync);
+      disk.crash(random);
+      disk.damage(kind, random);
+
+      for (int startCount = 0; startCount < 2; startCount++) {
+        assertThat(recover(checkpointPosition) && !log.hasUncertainTail())
+            .as("recordCount=%d startCount=%d", recordCount, startCount)
+            .isFalse();
+        runCompletions(100);
+        disk.crash(random);
+      }
+    }
+  }
+
+  @Test
+  void tornWriteOfOldAndNewBlocksLeavesACertainTail() {
+    int blockCount = 3;
+    for (int recordCount : new int[] {2, 42}) {
+      disk = new MemoryDisk(completions::add);
+      recover(0);
+      IntStream.range(0, recordCount).forEach(value -> log.truncate(appendAndSync(value)));
+      long checkpointPosition = log.getEndPosition();
+      MemoryDisk oldDisk = disk.copy();
+      append(0, (blockCount - 1) * Disk.BLOCK_BYTES);
+      log.flush();
+      runCompletions(100);
+      String name = HexFormat.of().toHexDigits(disk.readEndMark().segmentId()) + ".wal";
+      byte[] newContent = disk.readFile(name);
+
+      for (int writtenMask = 0; writtenMask < (1 << blockCount) - 1; writtenMask++) {
+        byte[] content = oldDisk.readFile(name);
+        int frameOffset =
+            Arrays.mismatch(content, newContent) / Disk.BLOCK_BYTES * Disk.BLOCK_BYTES;
+        for (int index = 0; index < blockCount; index++) {
+          int offset = frameOffset + index * Disk.BLOCK_BYTES;
+          if ((writtenMask >> index & 1) != 0) {
+            System.arraycopy(newContent, offset, content, offset, Disk.BLOCK_BYTES);
+          }
+        }
+        disk = oldDisk.copy();
+        disk.putFile(name, content);
+        assertThat(recover(checkpointPosition)).isTrue();
+        assertThat(log.hasUncertainTail()).as("writtenMask=%d", writtenMask).isFalse();
+        assertThat(replayed).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void replacesSegmentsOfAnIdleLog() {
+    recover(0);
+    long checkpointPosition = appendAndSync(0);
+    log.truncate(checkpointPosition);
+    List<String> oldFiles = disk.listFiles();
+
+    log.startReplacingSegments();
+    runCompletions(100);
+    assertThat(log.finishReplacingSegments()).isFalse();
+    runCompletions(100);
+
+    assertThat(log.finishReplacingSegments()).isTrue();
+    assertThat(disk.listFiles()).doesNotContainAnyElementsOf(oldFiles);
+    disk.crash(random);
+    assertThat(recover(checkpointPosition)).isTrue();
   }
 
   @Test
