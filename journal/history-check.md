@@ -108,14 +108,14 @@ direct writes, so only the simulator tests the log's `fsync`.
 
 One count got `index_building` for an old index, 0.4 s after the first get that a rebuilt site served. A site receives the definitions with its first
 sync and then builds the indexes, but `Coordinator.openSiteIfSynced` does not wait for that, as in 0.1.0. With more records the refusals should last
-as long as the build. The fix is to open the site only when its indexes are ready. The check is unchanged.
+as long as the build. The site now [opens only when its indexes are ready](site-bootstrap.md#indexes-come-before-the-opening). The check is unchanged.
 
 ### A second wipe during a refill
 
 `stale_majority` wiped node 1, whose refill began when node 0 returned. The site reported `healthy` 3.5 s later, and after 2.5 s more the next round wiped
 node 0. One partition then stayed without a leader. Heap dumps showed both replicas as recovering: node 1 had installed its snapshot, but accepted
 no append yet. The refusal is the [documented limit](../docs/guarantees.md#lost-disks), so the check left the fault model. Its wrong assumption is that
-`healthy` means refilled. The status should say `degraded` while a replica recovers, or the check should wait for `ok-to-stop`.
+`healthy` means refilled. The status now says `degraded` while a replica recovers.
 
 Seed 905 had the same sequence, and left two replicas of the control group recovering. Both times exactly one group was affected, between its
 snapshot and its first append. Whether that refill was only unfinished or had stalled is not known.

@@ -31,13 +31,8 @@ These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No f
 
 ## Disks and misconfigured nodes
 
-- With one replica full and lagging and another down, a new leader serves reads but never becomes ready. Writes then fail with
-  `no_quorum` instead of `disk_full`, and the status may show `no_coordinator`, which hides the full disk.
-- In that state, reads stop if the healthy node [restarts with uncommitted entries](damaged-replicas.md#a-full-follower-blocked-reads).
-- After a power loss, the [end mark](log-tail.md#what-remains) is up to 200 ms behind. Separate damage to those frames lost committed entries
-  in 2 of about 23,000 seeds. The simulator now syncs the mark before it damages a log, and so no longer covers that case.
-- [Two processes of one node](bad-nodes.md#what-remains) that start together can each be accepted by another peer.
-- The status says `healthy` [while a replica is being refilled](history-check.md#a-second-wipe-during-a-refill). Only `ok-to-stop` shows that.
+- With one replica full and lagging, reads stop if the other two [fail within a second](damaged-replicas.md#a-full-follower-blocked-reads) and only one returns.
+- Without a coordinator, a node's status knows only the full disks of the nodes that it shares groups with.
 
 ## Large requests and overload
 
@@ -86,8 +81,6 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 
 - The heal [misses its targets](catch-up-rounds.md#on-separate-machines) on 8 cores: 117 s against 60 with writes stopped, and 522 s for the first round alone at the peak write rate.
   No loaded heal of that size has run to its end.
-- A new or rebuilt site opens before its indexes are built. One query after `dev add-site` got `index_building`, and so did one count of
-  `curie check --membership`, which reported a violation of `DOCUMENTED_ERRORS`.
 - If the rounds do not converge, the stream replays the rest outside the background share. A replay of 520 s overloaded all sites.
 - One heal without load lost 10 leaderships, and delayed visibility between connected sites by 6.4 s. The cause is unknown.
 - Under a few requests a second, the last part of a round or write-back sometimes runs many times slower. We suspect the share of the shard that serves them.
