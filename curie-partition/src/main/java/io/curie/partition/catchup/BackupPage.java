@@ -33,8 +33,8 @@ public record BackupPage(
   /** Bounds the time for which one page, or one restored chunk, blocks a shard. */
   public static final int MAX_ROW_COUNT = 128;
 
-  /** A page ends with the row that reaches this size. */
-  public static final int TARGET_BYTES = 256 << 10;
+  /** A page ends with the row that reaches this size. A gateway encodes it in about 0.5 ms. */
+  public static final int TARGET_BYTES = 64 << 10;
 
   public static long computeDigest(RecordKey key, CrdtRecord record) {
     return record.getDigest() ^ Arrays.hashCode(key.toBytes());

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The pinned states of one replica, and the transfers that it serves from them. */
 public final class CatchUpSource {
-  private final Environment environment;
+  /** The time to encode a backup page as Base64 and JSON, and to send it. */
+ private static final long GATEWAY_NANOS_PER_PAGE_BYTE = 12;
+
+private final Environment environment;
   private final WorkScheduler work;
   private final RowWindows windows;
   private final Map<Long, PinnedState> pinnedStates = new TreeMap<>();
@@ -93,7 +96,10 @@ public final class CatchUpSource {
                 WorkClass.BACKUP,
                 state::readInBackground,
                 () -> state.readPage(knownSequences, after),
-                callback);
+ page -> {
+   work.charge(WorkClass.BACKUP, page.rows().length * GATEWAY_NANOS_PER_PAGE_BYTE);
+   callback.accept(page);
+ });
           }
         });
   }

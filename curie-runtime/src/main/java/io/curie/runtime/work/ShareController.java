@@ -9,44 +9,53 @@ import java.time.Duration;
  * journal/work-scheduler.md.
  */
 final class ShareController {
-  static final double MIN_SHARE = 0.1;
+  static final double MIN_SHARE = 0.1; 
 
   private static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final double MIN_INCREMENT = 0.02;
   private static final double MIN_DECREASE_FACTOR = 0.7;
   private static final double UNUSED_DECAY_FACTOR = 0.95;
 
-  /** The fraction of the requests that exceed the normal delay, which is thus a 95th percentile. */
-  private static final double TAIL_FRACTION = 0.05;
+  /** Requests that start closer together, such as the keys of one page, are one sample. */
+  private static final long SAMPLE_SPACING_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** An interval with fewer samples has too little load to be worth a new measurement. */
+  private static final int MIN_PROBE_SAMPLE_COUNT = 20;
 
   /** This many late requests in an interval are no evidence, however few requests it had. */
   private static final int IGNORED_LATE_COUNT = 2;
 
   private static final double TOLERATED_DELAY_FACTOR = 1.3;
-  private static final double MIN_NORMAL_DELAY_NANOS = 2e6;
-
-  /** Bounds the change of the normal delay per interval, so that a pause hardly affects it. */
-  private static final double LEARNING_RATE = 0.02;
-
+  
+  private final NormalDelay normalDelay = new NormalDelay();
   private double share = 1;
-  private double normalDelayNanos = MIN_NORMAL_DELAY_NANOS;
+
+  /** Whether the least share applies until the normal delay is measured, as in BBR's ProbeRTT. */
+  private boolean isProbing;
+
+  private long lastSampleStartNanos;
   private long intervalStartNanos;
   private long workNanos;
   private int requestCount;
-  private int tailCount;
+  private int sampleCount;
   private int lateCount;
 
   /** Returns the share, between {@link #MIN_SHARE} and 1. */
   double getShare(long nowNanos) {
     finishInterval(nowNanos);
-    return share;
+    return  isProbing ? MIN_SHARE : share;
   }
 
   void recordRequest(long nowNanos, long delayNanos) {
     finishInterval(nowNanos);
     requestCount++;
-    tailCount += delayNanos > normalDelayNanos ? 1 : 0;
-    lateCount += delayNanos > normalDelayNanos * TOLERATED_DELAY_FACTOR ? 1 : 0;
+    long startNanos = nowNanos - delayNanos;
+    if (Math.abs(startNanos - lastSampleStartNanos) >= SAMPLE_SPACING_NANOS) {
+      lastSampleStartNanos = startNanos;
+      sampleCount++;
+      lateCount += delayNanos > normalDelay.getNanos() * TOLERATED_DELAY_FACTOR ? 1 : 0;
+      normalDelay.addSample(delayNanos);
+    }
   }
 
   void recordWork(long durationNanos) {
@@ -59,30 +68,37 @@ final class ShareController {
       return;
     }
     double usedShare = Math.min(share, (double) workNanos / elapsedNanos);
-    double expectedTailCount = requestCount * TAIL_FRACTION;
-    // No lower share exists, so the delay at the least share is normal for the present load.
-    if (usedShare <= MIN_SHARE && requestCount > 0) {
-      double error = Math.min(1, (tailCount - expectedTailCount) / Math.max(1, expectedTailCount));
-      normalDelayNanos =
-          Math.max((double) MIN_NORMAL_DELAY_NANOS, normalDelayNanos * (1 + LEARNING_RATE * error));
+    
+    if (!isProbing && usedShare > MIN_SHARE) {
+      normalDelay.restartMeasurement(nowNanos);
+    } else if (normalDelay.acceptInterval(nowNanos, requestCount, isProbing || usedShare > MIN_SHARE / 2)) {
+      isProbing = false;
     }
-    double nextShare;
-    if (lateCount > expectedTailCount + IGNORED_LATE_COUNT) {
-      // In proportion to the late requests, as in DCTCP, because they come in bursts even without
-      // work.
-      nextShare = share * Math.max(MIN_DECREASE_FACTOR, 1 - 0.5 * lateCount / requestCount);
-    } else if (2 * usedShare < share && requestCount > IGNORED_LATE_COUNT) {
-      // An unused share is untested, so it does not accumulate.
-      nextShare = share * UNUSED_DECAY_FACTOR;
-    } else {
-      // Fewer requests permit a larger step, but a stall completes none either.
-      nextShare = share + Math.clamp(1.0 / (1 + requestCount), MIN_INCREMENT, share);
+    if (sampleCount >= MIN_PROBE_SAMPLE_COUNT) {
+      boolean hasLoadRisen = normalDelay.hasLoadRisen((double) requestCount / elapsedNanos);
+      share = hasLoadRisen ? MIN_SHARE : share;
+      isProbing |= hasLoadRisen || normalDelay.isExpired(nowNanos);
     }
-    share = Math.clamp(nextShare, MIN_SHARE, 1);
+    if (!isProbing) {
+      share = Math.clamp(computeNextShare(usedShare), MIN_SHARE, 1);
+    }
     intervalStartNanos = nowNanos;
     workNanos = 0;
     requestCount = 0;
-    tailCount = 0;
+    sampleCount = 0;
     lateCount = 0;
+  }
+
+  private double computeNextShare(double usedShare) {
+    if (lateCount > sampleCount * NormalDelay.TAIL_FRACTION + IGNORED_LATE_COUNT) {
+      // Proportional, as in DCTCP, because late requests come in bursts even without work.
+      return share * Math.max(MIN_DECREASE_FACTOR, 1 - 0.5 * lateCount / sampleCount);
+    }
+    if (2 * usedShare < share && sampleCount > IGNORED_LATE_COUNT) {
+      // An unused share is untested, so it does not accumulate.
+      return share * UNUSED_DECAY_FACTOR;
+    }
+    // Fewer requests permit a larger step, but a stall completes none either.
+    return share + Math.clamp(1.0 / (1 + sampleCount), MIN_INCREMENT, share);
   }
 }

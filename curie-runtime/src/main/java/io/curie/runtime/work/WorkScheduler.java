@@ -32,7 +32,8 @@ public final class WorkScheduler {
   private static final long MAX_BURST_NANOS = Duration.ofMillis(2).toNanos();
 
   private static final int MAX_SLICE_STEP_COUNT = 32;
-  private static final long POLL_NANOS = Duration.ofMillis(5).toNanos();
+private static final int READER_THREAD_COUNT = 4;
+  private static final long POLL_NANOS = Duration.ofMillis(1).toNanos();
 
   private static final class ClassQueue {
     final WorkClass workClass;
@@ -43,6 +44,9 @@ public final class WorkScheduler {
 
     /** The time at which the share has covered the time on other threads. */
     long resumeNanos;
+
+    /** The duration of the last task on another thread, which the next is expected to take. */
+    long offThreadNanos = SLICE_NANOS;
 
     long totalNanos;
 
@@ -127,14 +131,19 @@ public final class WorkScheduler {
 
   /**
    * Lets the running step pass {@code task} to {@code executor}, which runs it on another thread
-   * and then {@code onResult} on this one. {@code workClass} then pauses so that this time stays
-   * within the share too. Other classes go on, because the task does not occupy the shard.
+   * and then {@code onResult} on this one. {@code workClass} pauses so that this time stays
+   * within the same share of the store's reader threads. Other classes go on, because the task does not occupy the shard.
    */
   public <T> void runOffThread(
       WorkClass workClass,
       BiConsumer<Supplier<T>, Consumer<T>> executor,
       Supplier<T> task,
       Consumer<T> onResult) {
+    ClassQueue queue = getQueue(workClass);
+    long nowNanos = clock.getMonotonicNanos();
+    // A pause after the result would let all queued steps start together, and finish together.
+    long expectedPauseNanos = getPauseNanos(nowNanos, queue.offThreadNanos, READER_THREAD_COUNT);
+ queue.resumeNanos = nowNanos + expectedPauseNanos;
     long[] durationNanos = new long[1];
     executor.accept(
         () -> {
@@ -144,13 +153,21 @@ public final class WorkScheduler {
           return result;
         },
         result -> {
-          ClassQueue queue = getQueue(workClass);
-          long nowNanos = clock.getMonotonicNanos();
           queue.totalNanos += durationNanos[0];
-          queue.resumeNanos =
-              Math.max(queue.resumeNanos, nowNanos) + getPauseNanos(nowNanos, durationNanos[0]);
+          queue.offThreadNanos = durationNanos[0];
+ queue.resumeNanos += getPauseNanos(clock.getMonotonicNanos(), durationNanos[0], READER_THREAD_COUNT) - expectedPauseNanos;
+          
           onResult.accept(result);
         });
+  }
+
+  /** Submits a step that only calls {@link #runOffThread}. */
+  public <T> void submitOffThread(
+      WorkClass workClass,
+      BiConsumer<Supplier<T>, Consumer<T>> executor,
+      Supplier<T> task,
+      Consumer<T> onResult) {
+    submit(workClass, () -> runOffThread(workClass, executor, task, onResult));
   }
 
   /** Counts work that delays no step, for {@link #getWorkNanos} only. */
@@ -226,7 +243,7 @@ public final class WorkScheduler {
 
   private void chargeQueue(ClassQueue queue, long startNanos, long durationNanos) {
     queue.totalNanos += durationNanos;
-    long pauseNanos = getPauseNanos(startNanos, durationNanos);
+    long pauseNanos = getPauseNanos(startNanos, durationNanos, 1);
     controller.recordWork(durationNanos);
     queue.virtualNanos =
         Math.max(queue.virtualNanos, virtualNanos) + 1 + durationNanos / queue.workClass.weight;
@@ -234,8 +251,7 @@ public final class WorkScheduler {
   }
 
   /** A very long step was probably paused, which must not stop the work ten times as long. */
-  private long getPauseNanos(long startNanos, long durationNanos) {
-    double share = controller.getShare(startNanos);
+  private long getPauseNanos(long startNanos, long durationNanos, int threadCount) { double share = Math.min(1, threadCount * controller.getShare(startNanos));
     return (long) (Math.min(durationNanos, 10 * MAX_SLICE_NANOS) * (1 / share - 1));
   }
 }

@@ -47,6 +47,29 @@ final class WorkSchedulerTest implements Clock {
   }
 
   @Test
+  void delayOfAnEarlierLoadDoesNotCountAsNormal() {
+    runRequests(20, () -> 200);
+    runLoop(2, () -> nowNanos += MILLISECOND_NANOS);
+    submitEndlessWork(WorkClass.CATCH_UP_RECEIVE);
+
+    assertThat(runRequests(20, () -> 5 + 3 * work.getShare())).isBetween(0.35, 0.6);
+  }
+
+  @Test
+  void keysOfOnePageAreOneRequest() {
+    submitEndlessWork(WorkClass.WRITE_BACK);
+    scheduler.repeat(
+        Duration.ofMillis(250),
+        () -> {
+          for (int keyCount = 0; keyCount < 800; keyCount++) {
+            work.recordRequestDelay(nowNanos - 50 * MILLISECOND_NANOS);
+          }
+        });
+
+    assertThat(runLoop(5, () -> nowNanos += 1000)).isGreaterThan(0.99);
+  }
+
+  @Test
   void shortBurstsOfLateRequestsDoNotStarveTheWork() {
     // Every 500 ms, the requests of 10 ms are late, with or without background work.
     DoubleSupplier delayMillis = () -> nowNanos / MILLISECOND_NANOS % 500 < 10 ? 50 : 5;
