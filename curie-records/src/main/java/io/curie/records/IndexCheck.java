@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
  * second pass look up each on the other side, to name the keys.
  *
  * <p>The live index may change between steps, so it gets only the second pass, in smaller steps,
- * and only {@link #getMismatchedKeys} is meaningful.
+ * and only {@link #getMismatchedKeys} is meaningful. A step that a {@link
+ * io.curie.storage.NonBlockingReader} aborts resumes at the same row.
  */
 public final class IndexCheck implements IndexTask {
   private static final int MAX_REPORTED_KEY_COUNT = 100;
@@ -45,6 +46,7 @@ public final class IndexCheck implements IndexTask {
   private long checksum;
 
   private long postingCount;
+  private StepBudget budget;
 
   IndexCheck(PostingView view, IndexLayout layout, BitSet partitions) {
     this.view = view;
@@ -52,19 +54,21 @@ public final class IndexCheck implements IndexTask {
     this.partitions = (BitSet) partitions.clone();
     partition = partitions.nextSetBit(0);
     isSecondPass = !view.isSnapshot();
+    budget = createBudget(view);
   }
 
   @Override
   public boolean step() {
-    StepBudget budget = view.isSnapshot() ? new StepBudget() : StepBudget.createSmall();
+
     if (partition >= 0) {
-      checkRecords(budget);
-    } else if (!isComplete && checkPostings(budget)) {
+      checkRecords();
+    } else if (!isComplete && checkPostings()) {
       isComplete = isSecondPass || (checksum == 0 && postingCount == sumLeafCounts());
       if (!isComplete) {
         startSecondPass();
       }
     }
+    budget = createBudget(view);
     return isComplete;
   }
 
@@ -87,6 +91,10 @@ public final class IndexCheck implements IndexTask {
     return layout;
   }
 
+  private static StepBudget createBudget(PostingView view) {
+    return view.isSnapshot() ? new StepBudget() : StepBudget.createSmall();
+  }
+
   private void startSecondPass() {
     isSecondPass = true;
     partition = partitions.nextSetBit(0);
@@ -94,7 +102,7 @@ public final class IndexCheck implements IndexTask {
     remainingPostings = ALL_POSTINGS;
   }
 
-  private void checkRecords(StepBudget budget) {
+  private void checkRecords() {
     KeyRange range =
         KeyRange.ofPrefix(layout.encodeRecordPrefix(partition)).startAfter(lastStoreKey);
     try (StoreCursor cursor = range.openCursor(view.store(), StoreTable.RECORDS, false)) {
@@ -103,34 +111,34 @@ public final class IndexCheck implements IndexTask {
           partition = partitions.nextSetBit(partition + 1);
           return;
         }
-        lastStoreKey = cursor.getKey();
-        CrdtRecord record =
-            DeltaChain.decode(view.store(), lastStoreKey, cursor.getValue()).record();
-        for (Posting posting : layout.listPostings(lastStoreKey, record)) {
+        byte[] storeKey = cursor.getKey();
+        CrdtRecord record = DeltaChain.decode(view.store(), storeKey, cursor.getValue()).record();
+        for (Posting posting : layout.listPostings(storeKey, record)) {
           checksum += hash(posting);
-          if (isSecondPass && !isStored(posting, budget)) {
+          if (isSecondPass && !isStored(posting)) {
             report(posting);
           }
         }
+        lastStoreKey = storeKey;
         budget.chargeRow(record.getSizeBytes());
       }
     }
   }
 
   /** Returns true if no posting is left. */
-  private boolean checkPostings(StepBudget budget) {
+  private boolean checkPostings() {
     var cursor = new AscendingCursor(view, remainingPostings, budget);
     for (Posting posting = cursor.next(); posting != null; posting = cursor.next()) {
       if (partitions.get(posting.getPartition())) {
         postingCount++;
         checksum -= hash(posting);
-        if (isSecondPass && !isImpliedByRecord(posting, budget)) {
+        if (isSecondPass && !isImpliedByRecord(posting)) {
           report(posting);
         }
       }
+      remainingPostings =
+          new TermRange(StoreKeys.getSuccessor(posting.key()), ALL_POSTINGS.toExclusive());
       if (budget.isExhausted()) {
-        remainingPostings =
-            new TermRange(StoreKeys.getSuccessor(posting.key()), ALL_POSTINGS.toExclusive());
         return false;
       }
     }
@@ -143,13 +151,13 @@ public final class IndexCheck implements IndexTask {
         .sum();
   }
 
-  private boolean isStored(Posting posting, StepBudget budget) {
+  private boolean isStored(Posting posting) {
     var range = new TermRange(posting.key(), StoreKeys.getSuccessor(posting.key()));
     Posting stored = new AscendingCursor(view, range, budget).next();
     return stored != null && stored.flags() == posting.flags();
   }
 
-  private boolean isImpliedByRecord(Posting posting, StepBudget budget) {
+  private boolean isImpliedByRecord(Posting posting) {
     byte[] storeKey = RecordKeys.encode(posting.getPartition(), layout.decodeRecordKey(posting));
     CrdtRecord record = layout.readRecord(view.store(), posting, budget);
     return Collections.binarySearch(layout.listPostings(storeKey, record), posting) >= 0;

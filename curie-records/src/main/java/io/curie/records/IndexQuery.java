@@ -5,6 +5,9 @@ import io.curie.crdt.TermQuery;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Grouping;
 import io.curie.protocol.Where;
+import io.curie.storage.NonBlockingReader;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,15 +16,41 @@ import org.jspecify.annotations.Nullable;
 public final class IndexQuery {
   private static final long MAX_FILTERED_COUNT = 1_000_000;
 
+  private static final int MAX_PRELOADED_RANGE_COUNT = 32;
+
+  private final PostingTree tree;
   private final IndexReader reader;
 
   IndexQuery(IndexLayout layout, PostingTree tree, Where where, BitSet partitions) {
-    reader = new IndexReader(layout, tree, where, partitions);
+    this.tree = tree;
+    reader = new IndexReader(layout, tree.getView(), where, partitions);
   }
 
   /** Returns the filter in a form that tests single records. */
   public TermQuery getTermQuery() {
     return reader.getQuery();
+  }
+
+  /** Makes the first step use {@code store}. The blocks at the ranges' ends load together. */
+  public void setReader(NonBlockingReader store) {
+    if (store.isReadSlow(StoreTable.POSTING_BLOCKS)) {
+      List<byte[]> blockKeys = new ArrayList<>();
+      getTermQuery().getRanges().stream()
+          .limit(MAX_PRELOADED_RANGE_COUNT)
+          .forEach(range -> tree.collectUncachedBlocks(range, blockKeys));
+      store.requireLoaded(StoreTable.POSTING_BLOCKS, blockKeys);
+    }
+    reader.setView(tree.getView().withStore(store));
+  }
+
+  /** Makes all further steps read the state of this moment, so that any thread can run them. */
+  public void switchToSnapshot() {
+    reader.setView(tree.openSnapshot());
+  }
+
+  /** Returns false if the started task is already complete. */
+  public boolean hasSnapshot() {
+    return reader.getView().isSnapshot();
   }
 
   /**
@@ -51,8 +80,8 @@ public final class IndexQuery {
   }
 
   private <T extends IndexTask> T start(T task) {
-    if (!task.step()) {
-      reader.switchToSnapshot();
+    if (!hasSnapshot() && !task.step()) {
+      switchToSnapshot();
     }
     return task;
   }

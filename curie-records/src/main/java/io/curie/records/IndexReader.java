@@ -17,10 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One filter on an index, restricted to a set of partitions. It reads the live postings until
- * {@link #switchToSnapshot} is called.
- */
+/** One filter on an index, restricted to a set of partitions. */
 final class IndexReader implements AutoCloseable {
   /** The postings of records with too many or too long terms, which must be tested one by one. */
   static final TermRange OVERFLOW_RANGE =
@@ -29,7 +26,7 @@ final class IndexReader implements AutoCloseable {
   private static final int MAX_FIRST_TERM_BYTES = 2 << 20;
 
   private final IndexLayout layout;
-  private final PostingTree tree;
+
   private final BitSet partitions;
   private final TermQuery query;
   private final boolean includesConflicts;
@@ -46,15 +43,14 @@ final class IndexReader implements AutoCloseable {
   private long firstTermBytes;
   private PostingView view;
 
-  IndexReader(IndexLayout layout, PostingTree tree, Where where, BitSet partitions) {
+  IndexReader(IndexLayout layout, PostingView view, Where where, BitSet partitions) {
     this.layout = layout;
-    this.tree = tree;
+    this.view = view;
     this.partitions = (BitSet) partitions.clone();
     query = layout.getTerms().createQuery(where);
     whereFieldCount = where.conditions().size();
     fixedFieldCount = where.countFixedFields(layout.getDefinition().fields());
     includesConflicts = where.includesConflicts();
-    view = tree.getView();
   }
 
   /** Returns whether {@code range} is a part of the overflow postings. */
@@ -90,9 +86,8 @@ final class IndexReader implements AutoCloseable {
         : new RangeQueue(Collections.emptyIterator());
   }
 
-  /** Lets later tasks read the state of this moment. */
-  void switchToSnapshot() {
-    view = tree.openSnapshot();
+  void setView(PostingView newView) {
+    view = newView;
   }
 
   /** Returns the flags of the postings that may not be the first match of their record. */

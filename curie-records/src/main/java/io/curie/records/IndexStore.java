@@ -3,17 +3,18 @@ package io.curie.records;
 import io.curie.crdt.CrdtRecord;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.protocol.CurieException;
 import io.curie.protocol.Where;
 import io.curie.records.WriteBackEntry.Tagged;
 import io.curie.runtime.memory.CacheBudget;
 import io.curie.storage.Store;
+import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import io.curie.storage.ValueCache;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,6 @@ public final class IndexStore {
   private static final int MIN_BLOCKS_PER_BUFFER = 32;
 
   private static final int BUFFER_BYTES_PER_TERM_LOG_ENTRY = 128;
-  private static final int MAX_PREFETCHED_RANGE_COUNT = 32;
 
   private final Store store;
   private final BitSet publishedPartitions;
@@ -135,6 +135,12 @@ public final class IndexStore {
     return writers.stream().allMatch(writer -> writer.getTree().flushStep());
   }
 
+  /** Runs a whole flush. Each step goes to {@code executor} once its blocks are loaded. */
+  public void runFlush(Executor executor, Runnable onFlushed) {
+    startFlush();
+    continueFlush(executor, onFlushed);
+  }
+
   /**
    * Prepares a query of the records in {@code partitions}, for use within the current task.
    *
@@ -144,6 +150,10 @@ public final class IndexStore {
   public IndexQuery createQuery(IndexDefinition definition, Where where, BitSet partitions) {
     IndexWriter writer = getReadyWriter(definition);
     return new IndexQuery(writer.getLayout(), writer.getTree(), where, partitions);
+  }
+
+  public Store getStore() {
+    return store;
   }
 
   public TermLog getTermLog() {
@@ -162,23 +172,13 @@ public final class IndexStore {
     return getReadyWriter(prefix.index()).scanTerms(prefix, position, consumer);
   }
 
-  /** Prepares a {@link #createQuery}; see {@link Store#load}. It accepts any arguments. */
-  public void load(IndexDefinition definition, Where where, Runnable onLoaded) {
-    IndexWriter writer =
-        store.isReadSlow(StoreTable.POSTING_BLOCKS) ? findWriter(definition) : null;
-    if (writer == null) {
-      onLoaded.run();
-      return;
-    }
-    List<byte[]> blockKeys = new ArrayList<>();
-    try {
-      writer.getLayout().getTerms().createQuery(where).getRanges().stream()
-          .limit(MAX_PREFETCHED_RANGE_COUNT)
-          .forEach(range -> writer.getTree().collectUncachedBlocks(range, blockKeys));
-    } catch (CurieException e) {
-      // The query itself reports that the index cannot serve the filter.
-    }
-    store.load(StoreTable.POSTING_BLOCKS, blockKeys, onLoaded);
+  /** Prepares a {@link #scanTerms}; see {@link Store#load}. It accepts any arguments. */
+  public void loadTerms(IndexPrefix prefix, byte[] position, Runnable onLoaded) {
+    IndexWriter writer = findWriter(prefix.index());
+    store.load(
+        StoreTable.POSTING_BLOCKS,
+        writer == null ? List.of() : writer.getTree().listScannedBlocks(position),
+        onLoaded);
   }
 
   /**
@@ -194,11 +194,16 @@ public final class IndexStore {
   /**
    * Like {@link #startCheck}, but for a slow check: it takes smaller steps, and holds no snapshot
    * that would keep overwritten data on disk. It may step only while it {@link #isCurrent}.
+   *
+   * @param reader the live store, or a {@link io.curie.storage.NonBlockingReader} of it
    */
-  public IndexCheck startLiveCheck(IndexDefinition definition, BitSet partitions) {
+  public IndexCheck startLiveCheck(
+      IndexDefinition definition, BitSet partitions, StoreReader reader) {
     IndexWriter writer = getReadyWriter(definition);
     return new IndexCheck(
-        writer.getTree().getView().withoutCache(), writer.getLayout(), partitions);
+        writer.getTree().getView().withoutCache().withStore(reader),
+        writer.getLayout(),
+        partitions);
   }
 
   /** Returns whether the index of {@code check} has been neither dropped nor reset since. */
@@ -237,6 +242,24 @@ public final class IndexStore {
         writer.removeTag(tagged.posting());
       }
     }
+  }
+
+  private void continueFlush(Executor executor, Runnable onFlushed) {
+    List<byte[]> blockKeys =
+        writers.stream()
+            .map(writer -> writer.getTree().listFlushedBlocks())
+            .filter(keys -> !keys.isEmpty())
+            .findFirst()
+            .orElse(List.of());
+    Runnable step =
+        () -> {
+          if (flushStep()) {
+            onFlushed.run();
+          } else {
+            continueFlush(executor, onFlushed);
+          }
+        };
+    store.load(StoreTable.POSTING_BLOCKS, blockKeys, () -> executor.execute(step));
   }
 
   private IndexWriter getReadyWriter(IndexDefinition definition) {

@@ -157,8 +157,11 @@ final class Leaf {
     return sortedChanges.length;
   }
 
-  /** Returns the net effect of all changes, as a block. */
-  byte[] sortChanges() {
+  /**
+   * Returns the net effect of all changes, as a block. It is the only mutation of a leaf that
+   * snapshots share, and their readers run on other threads.
+   */
+  synchronized byte[] sortChanges() {
     if (unsortedBytes == 0) {
       return sortedChanges;
     }

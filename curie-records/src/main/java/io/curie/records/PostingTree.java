@@ -8,10 +8,14 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreTable;
 import io.curie.storage.ValueCache;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * The sorted postings of one index, as a buffer tree of height two (Arge, "The Buffer Tree"). The
@@ -51,6 +55,9 @@ final class PostingTree {
 
   /** The number of {@link #changedLeaves}, from the oldest, whose blocks were requested. */
   private int loadedLeafCount;
+
+  /** The lower bounds of the leaves that wait in {@link #rewriteWhenLoaded}. */
+  private final Set<byte[]> loadingBounds = new TreeSet<>(Arrays::compareUnsigned);
 
   private long maxLogBytes;
   private long flushPosition;
@@ -123,11 +130,38 @@ final class PostingTree {
     byte[] entry = change.encode();
     Leaf leaf = addToLeaf(leafIndex, change, entry, log.getEndPosition());
     log.append(entry);
-    // Relative to the block's size, so that removals cannot leave a long run of emptied leaves.
-    if (leaf.getSortedBytes() > Math.max(leaf.getBlockBytes(), maxBlockBytes / 4) / 2) {
-      rewriteLeaf(leafIndex);
+    if (leaf.getSortedBytes() > getMaxChangeBytes(leaf)) {
+      rewriteWhenLoaded(leafIndex);
     }
     truncateLog(log.getEndPosition() - maxLogBytes, MAX_EXPIRED_LEAVES_PER_CHANGE);
+  }
+
+  /** Returns the keys of the blocks that one step of a scan from {@code position} reads. */
+  List<byte[]> listScannedBlocks(byte[] position) {
+    List<byte[]> blockKeys = new ArrayList<>();
+    var budget = new StepBudget();
+    for (int index = leaves.find(position);
+        index < leaves.size() && !budget.isExhausted();
+        index++) {
+      blockKeys.add(getBlockKey(index));
+      budget.chargeRow(leaves.get(index).getBlockBytes());
+      budget.chargePostings(leaves.get(index).getPostingCount());
+    }
+    return blockKeys;
+  }
+
+  /** Returns the keys of the blocks that the next {@link #flushStep} rewrites. */
+  List<byte[]> listFlushedBlocks() {
+    IntStream leafIndexes =
+        hasChangeBelow(flushPosition)
+            ? changedLeaves.stream()
+                .limit(FLUSHED_LEAVES_PER_STEP)
+                .mapToInt(leaf -> leaves.find(leaf.lowerBound()))
+            : IntStream.iterate(leaves.find(sweepKey), index -> index > 0, index -> index - 1)
+                .filter(index -> leaves.get(index).hasOrphanBound())
+                .limit(FLUSHED_LEAVES_PER_STEP)
+                .flatMap(index -> IntStream.of(index - 1, index));
+    return leafIndexes.mapToObj(this::getBlockKey).toList();
   }
 
   /** Selects all changes so far for {@link #flushStep}. */
@@ -168,14 +202,41 @@ final class PostingTree {
 
   /** Deletes the tree from the store. It must not be used afterward. */
   void drop() {
+    loadingBounds.clear();
     store.deletePrefix(StoreTable.POSTING_BLOCKS, view.idPrefix());
     store.deletePrefix(StoreTable.POSTINGS, view.idPrefix());
   }
 
   private void collectIfUncached(int leafIndex, List<byte[]> blockKeys) {
-    byte[] key = view.encodeBlockKey(leaves.getLowerBound(leafIndex));
+    byte[] key = getBlockKey(leafIndex);
     if (!blockCache.contains(key)) {
       blockKeys.add(key);
+    }
+  }
+
+  private byte[] getBlockKey(int leafIndex) {
+    return view.encodeBlockKey(leaves.getLowerBound(leafIndex));
+  }
+
+  /** Relative to the block's size, so that removals cannot leave a long run of emptied leaves. */
+  private int getMaxChangeBytes(Leaf leaf) {
+    return Math.max(leaf.getBlockBytes(), maxBlockBytes / 4) / 2;
+  }
+
+  /** The leaf collects further changes while its block is loading. */
+  private void rewriteWhenLoaded(int leafIndex) {
+    byte[] lowerBound = leaves.getLowerBound(leafIndex);
+    if (!store.isReadSlow(StoreTable.POSTING_BLOCKS)) {
+      rewriteLeaf(leafIndex);
+    } else if (loadingBounds.add(lowerBound)) {
+      store.load(
+          StoreTable.POSTING_BLOCKS,
+          List.of(getBlockKey(leafIndex)),
+          () -> {
+            if (loadingBounds.remove(lowerBound)) {
+              rewriteLeaf(leaves.find(lowerBound));
+            }
+          });
     }
   }
 

@@ -31,6 +31,10 @@ record PostingView(
     return new PostingView(store, null, idPrefix, leaves, publishedPartitions);
   }
 
+  PostingView withStore(StoreReader reader) {
+    return new PostingView(reader, cache, idPrefix, leaves, publishedPartitions);
+  }
+
   /** Returns the postings of a leaf: its block with its changes. */
   BlockMerger readLeaf(int leafIndex) {
     Leaf leaf = leaves.get(leafIndex);

@@ -22,7 +22,11 @@ final class StepBudget {
 
   /** Accounts for decoding and examining one posting. */
   void chargePosting() {
-    remainingBytes -= POSTING_COST_BYTES;
+    chargePostings(1);
+  }
+
+  void chargePostings(long postingCount) {
+    remainingBytes -= postingCount * POSTING_COST_BYTES;
   }
 
   /** Accounts for creating and finding keys of {@code keyBytes}. */

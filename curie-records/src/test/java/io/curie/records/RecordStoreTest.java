@@ -11,14 +11,19 @@ import io.curie.protocol.Grouping;
 import io.curie.protocol.Update;
 import io.curie.protocol.Where;
 import io.curie.storage.MemoryStorage;
+import io.curie.storage.NonBlockingReader;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCorruptedException;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreSnapshot;
 import io.curie.storage.StoreTable;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,15 +94,20 @@ final class RecordStoreTest {
     for (RecordKey key : List.of(KEY, absentKey)) {
       restarted.load(writer.getPartition(key), List.of(key), () -> {});
     }
-    restarted.getIndexes().load(INDEX, Where.ALL, () -> {});
 
     assertThat(restarted.get(writer.getPartition(KEY), KEY).getDigest()).isEqualTo(expectedDigest);
     assertThat(restarted.get(writer.getPartition(absentKey), absentKey).isEmpty()).isTrue();
-    IndexQuery query =
-        restarted.getIndexes().createQuery(INDEX, Where.ALL, writer.getAllPartitions());
-    try (IndexCount count = query.startCount(List.of())) {
-      assertThat(count.getTotal()).isEqualTo(RECORD_COUNT);
-    }
+    var reader = NonBlockingReader.forRequest(store);
+    IndexCount count =
+        repeatUntilLoaded(
+            reader,
+            () -> {
+              IndexQuery query =
+                  restarted.getIndexes().createQuery(INDEX, Where.ALL, writer.getAllPartitions());
+              query.setReader(reader);
+              return query.startCount(List.of(Grouping.of("number")));
+            });
+    assertThat(RecordWriter.runTask(count).getTotal()).isEqualTo(RECORD_COUNT);
     assertThat(storage.getReadRowCount()).isEqualTo(expectedRowCount);
   }
 
@@ -127,9 +137,38 @@ final class RecordStoreTest {
     store.put(StoreTable.RECORDS, RecordKeys.encode(writer.getPartition(key), key), record);
     store.delete(StoreTable.RECORDS, RecordKeys.encode(writer.getPartition(KEY), KEY));
 
-    IndexCheck check = records.getIndexes().startLiveCheck(INDEX, writer.getAllPartitions());
+    var reader = NonBlockingReader.forBackgroundWork(store);
+    IndexCheck check =
+        records.getIndexes().startLiveCheck(INDEX, writer.getAllPartitions(), reader);
+    while (!repeatUntilLoaded(reader, check::step)) {
+      // Each step advances the check.
+    }
 
-    assertThat(RecordWriter.runTask(check).getMismatchedKeys()).containsExactly(KEY, key);
+    assertThat(check.getMismatchedKeys()).containsExactly(KEY, key);
+  }
+
+  @Test
+  void flushReadsItsBlocksOnOtherThreads() {
+    RecordWriter.flushIndexes(records);
+    for (int number = 0; number < RECORD_COUNT; number += 50) {
+      writer.write(
+          records,
+          RecordKey.of(TABLE, "new-" + number),
+          Update.builder().set("status", "open").set("number", number));
+    }
+    store.checkpoint(() -> {});
+    long expectedRowCount = storage.getReadRowCount();
+    long writeCount = store.getWriteCount();
+    Queue<Runnable> steps = new ArrayDeque<>();
+    var isFlushed = new AtomicBoolean();
+
+    records.getIndexes().runFlush(steps::add, () -> isFlushed.set(true));
+    while (!isFlushed.get()) {
+      steps.remove().run();
+    }
+
+    assertThat(store.getWriteCount()).isGreaterThan(writeCount + 10);
+    assertThat(storage.getReadRowCount()).isEqualTo(expectedRowCount);
   }
 
   /** The postings equal the records, since both are gone, but the leaves still count them. */
@@ -213,6 +252,14 @@ final class RecordStoreTest {
       }
     }
     return values;
+  }
+
+  private static <T> T repeatUntilLoaded(NonBlockingReader reader, Supplier<T> step) {
+    T result = null;
+    while (result == null) {
+      result = reader.tryRead(step::get, () -> {});
+    }
+    return result;
   }
 
   private IndexCheck runCheck() {

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** The pinned states of one replica, and the transfers that it serves from them. */
 public final class CatchUpSource {
   /** The time to encode a backup page as Base64 and JSON, and to send it. */
- private static final long GATEWAY_NANOS_PER_PAGE_BYTE = 12;
+  private static final long GATEWAY_NANOS_PER_PAGE_BYTE = 12;
 
-private final Environment environment;
+  private final Environment environment;
   private final WorkScheduler work;
   private final RowWindows windows;
   private final Map<Long, PinnedState> pinnedStates = new TreeMap<>();
@@ -96,10 +96,10 @@ private final Environment environment;
                 WorkClass.BACKUP,
                 state::readInBackground,
                 () -> state.readPage(knownSequences, after),
- page -> {
-   work.charge(WorkClass.BACKUP, page.rows().length * GATEWAY_NANOS_PER_PAGE_BYTE);
-   callback.accept(page);
- });
+                page -> {
+                  work.charge(WorkClass.BACKUP, page.rows().length * GATEWAY_NANOS_PER_PAGE_BYTE);
+                  callback.accept(page);
+                });
           }
         });
   }

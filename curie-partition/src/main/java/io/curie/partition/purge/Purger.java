@@ -119,11 +119,9 @@ public final class Purger {
           targets.removeIf(target -> dropEntries(target, getNowNanos() >= forceNanos));
           return targets.isEmpty();
         },
-        () -> {
-          indexes.startFlush();
-          work.submitUntilDone(
-              WorkClass.CLEANUP, indexes::flushStep, () -> awaitLogWrite(partitions));
-        });
+        () ->
+            indexes.runFlush(
+                step -> work.submit(WorkClass.CLEANUP, step), () -> awaitLogWrite(partitions)));
   }
 
   /** A purge rewrites all of the shard's indexes, so one should serve a whole series of moves. */

@@ -9,6 +9,7 @@ import io.curie.records.IndexStore;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
+import io.curie.storage.NonBlockingReader;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -38,6 +39,7 @@ public final class Scrubber {
   private final Supplier<Map<Integer, ReplicaScrub>> intactReplicas;
   private final GroupHost groups;
   private final IndexStore indexes;
+  private final NonBlockingReader reader;
   private final Consumer<IndexDefinition> indexRebuilder;
   private final ScrubSchedule indexSchedule;
   private final Queue<IndexDefinition> pendingIndexes = new ArrayDeque<>();
@@ -57,6 +59,7 @@ public final class Scrubber {
     this.intactReplicas = intactReplicas;
     this.groups = groups;
     this.indexes = indexes;
+    reader = NonBlockingReader.forBackgroundWork(indexes.getStore());
     this.indexRebuilder = indexRebuilder;
     indexSchedule = new ScrubSchedule(environment);
   }
@@ -68,7 +71,7 @@ public final class Scrubber {
         .scheduler()
         .scheduleAligned(
             tick.compareTo(MAX_TICK) < 0 ? tick : MAX_TICK,
-            () -> work.submit(WorkClass.SCRUB, () -> runSteps(statusListener)));
+            () -> work.submit(WorkClass.SCRUB, () -> finishTick(runReplicaStep(), statusListener)));
   }
 
   /** Counts and logs a mismatch between the replicas of {@code partition}. */
@@ -92,8 +95,15 @@ public final class Scrubber {
     }
   }
 
-  private void runSteps(Consumer<ScrubStatus> statusListener) {
-    int pendingCount = runReplicaStep() + runIndexStep();
+  private void finishTick(int dueReplicaCount, Consumer<ScrubStatus> statusListener) {
+    Integer dueIndexCount =
+        reader.tryRead(
+            this::runIndexStep,
+            () -> work.submit(WorkClass.SCRUB, () -> finishTick(dueReplicaCount, statusListener)));
+    if (dueIndexCount == null) {
+      return;
+    }
+    int pendingCount = dueReplicaCount + dueIndexCount;
     statusListener.accept(new ScrubStatus(pendingCount, replicaMismatchCount, indexMismatchCount));
     start(statusListener);
   }
@@ -130,7 +140,7 @@ public final class Scrubber {
     if (indexCheck == null && indexes.isReady(index)) {
       var partitions = new BitSet();
       intactReplicas.get().keySet().forEach(partitions::set);
-      indexCheck = indexes.startLiveCheck(index, partitions);
+      indexCheck = indexes.startLiveCheck(index, partitions, reader);
     }
     if (indexCheck == null || !indexes.isCurrent(indexCheck)) {
       return true;

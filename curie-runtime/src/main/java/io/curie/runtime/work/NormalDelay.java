@@ -13,16 +13,17 @@ final class NormalDelay {
   private static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
   private static final double MAX_RATE_FACTOR = 3;
 
-/** A rise is trusted slowly, because one disturbed second must not excuse the work. */
- private static final double MAX_RISE_FACTOR = 1.1;
+  /** A rise is trusted slowly, because one disturbed second must not excuse the work. */
+  private static final double MAX_RISE_FACTOR = 1.1;
 
-/** A delay during work includes the compactions that the work has caused earlier. */
- private static final double MAX_RISE_FACTOR_DURING_WORK = 1.005;
+  /** A delay during work includes the compactions that the work has caused earlier. */
+  private static final double MAX_RISE_FACTOR_DURING_WORK = 1.005;
 
   private final long[] samples = new long[2048];
   private int sampleCount;
   private long requestCount;
-  private long startNanos; private boolean hadWork;
+  private long startNanos;
+  private boolean hadWork;
   private long delayNanos = MIN_DELAY_NANOS;
   private double requestsPerNano;
   private long measuredNanos;
@@ -45,7 +46,8 @@ final class NormalDelay {
   }
 
   /** Accepts the samples so far, and returns whether that has completed a measurement. */
-  boolean acceptInterval(long nowNanos, int intervalRequestCount, boolean hasWork) { hadWork |= hasWork;
+  boolean acceptInterval(long nowNanos, int intervalRequestCount, boolean hasWork) {
+    hadWork |= hasWork;
     requestCount += intervalRequestCount;
     if (nowNanos - startNanos < MEASUREMENT_NANOS) {
       return false;
@@ -54,8 +56,8 @@ final class NormalDelay {
     if (count > 0) {
       Arrays.sort(samples, 0, count);
       double maxFactor = hadWork ? MAX_RISE_FACTOR_DURING_WORK : MAX_RISE_FACTOR;
-long tailNanos = samples[(int) (count * (1 - TAIL_FRACTION))];
- delayNanos = Math.clamp(tailNanos, MIN_DELAY_NANOS, (long) (delayNanos * maxFactor));
+      long tailNanos = samples[(int) (count * (1 - TAIL_FRACTION))];
+      delayNanos = Math.clamp(tailNanos, MIN_DELAY_NANOS, (long) (delayNanos * maxFactor));
     }
     requestsPerNano = (double) requestCount / (nowNanos - startNanos);
     measuredNanos = nowNanos;
@@ -66,6 +68,7 @@ long tailNanos = samples[(int) (count * (1 - TAIL_FRACTION))];
   void restartMeasurement(long nowNanos) {
     startNanos = nowNanos;
     sampleCount = 0;
-    requestCount = 0; hadWork = false;
+    requestCount = 0;
+    hadWork = false;
   }
 }

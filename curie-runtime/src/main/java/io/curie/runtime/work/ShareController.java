@@ -9,7 +9,7 @@ import java.time.Duration;
  * journal/work-scheduler.md.
  */
 final class ShareController {
-  static final double MIN_SHARE = 0.1; 
+  static final double MIN_SHARE = 0.1;
 
   private static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final double MIN_INCREMENT = 0.02;
@@ -26,7 +26,7 @@ final class ShareController {
   private static final int IGNORED_LATE_COUNT = 2;
 
   private static final double TOLERATED_DELAY_FACTOR = 1.3;
-  
+
   private final NormalDelay normalDelay = new NormalDelay();
   private double share = 1;
 
@@ -43,7 +43,7 @@ final class ShareController {
   /** Returns the share, between {@link #MIN_SHARE} and 1. */
   double getShare(long nowNanos) {
     finishInterval(nowNanos);
-    return  isProbing ? MIN_SHARE : share;
+    return isProbing ? MIN_SHARE : share;
   }
 
   void recordRequest(long nowNanos, long delayNanos) {
@@ -68,10 +68,11 @@ final class ShareController {
       return;
     }
     double usedShare = Math.min(share, (double) workNanos / elapsedNanos);
-    
+
     if (!isProbing && usedShare > MIN_SHARE) {
       normalDelay.restartMeasurement(nowNanos);
-    } else if (normalDelay.acceptInterval(nowNanos, requestCount, isProbing || usedShare > MIN_SHARE / 2)) {
+    } else if (normalDelay.acceptInterval(
+        nowNanos, requestCount, isProbing || usedShare > MIN_SHARE / 2)) {
       isProbing = false;
     }
     if (sampleCount >= MIN_PROBE_SAMPLE_COUNT) {

@@ -32,7 +32,7 @@ public final class WorkScheduler {
   private static final long MAX_BURST_NANOS = Duration.ofMillis(2).toNanos();
 
   private static final int MAX_SLICE_STEP_COUNT = 32;
-private static final int READER_THREAD_COUNT = 4;
+  private static final int READER_THREAD_COUNT = 4;
   private static final long POLL_NANOS = Duration.ofMillis(1).toNanos();
 
   private static final class ClassQueue {
@@ -131,8 +131,9 @@ private static final int READER_THREAD_COUNT = 4;
 
   /**
    * Lets the running step pass {@code task} to {@code executor}, which runs it on another thread
-   * and then {@code onResult} on this one. {@code workClass} pauses so that this time stays
-   * within the same share of the store's reader threads. Other classes go on, because the task does not occupy the shard.
+   * and then {@code onResult} on this one. {@code workClass} pauses so that this time stays within
+   * the same share of the store's reader threads. Other classes go on, because the task does not
+   * occupy the shard.
    */
   public <T> void runOffThread(
       WorkClass workClass,
@@ -143,7 +144,7 @@ private static final int READER_THREAD_COUNT = 4;
     long nowNanos = clock.getMonotonicNanos();
     // A pause after the result would let all queued steps start together, and finish together.
     long expectedPauseNanos = getPauseNanos(nowNanos, queue.offThreadNanos, READER_THREAD_COUNT);
- queue.resumeNanos = nowNanos + expectedPauseNanos;
+    queue.resumeNanos = nowNanos + expectedPauseNanos;
     long[] durationNanos = new long[1];
     executor.accept(
         () -> {
@@ -155,8 +156,10 @@ private static final int READER_THREAD_COUNT = 4;
         result -> {
           queue.totalNanos += durationNanos[0];
           queue.offThreadNanos = durationNanos[0];
- queue.resumeNanos += getPauseNanos(clock.getMonotonicNanos(), durationNanos[0], READER_THREAD_COUNT) - expectedPauseNanos;
-          
+          queue.resumeNanos +=
+              getPauseNanos(clock.getMonotonicNanos(), durationNanos[0], READER_THREAD_COUNT)
+                  - expectedPauseNanos;
+
           onResult.accept(result);
         });
   }
@@ -251,7 +254,8 @@ private static final int READER_THREAD_COUNT = 4;
   }
 
   /** A very long step was probably paused, which must not stop the work ten times as long. */
-  private long getPauseNanos(long startNanos, long durationNanos, int threadCount) { double share = Math.min(1, threadCount * controller.getShare(startNanos));
+  private long getPauseNanos(long startNanos, long durationNanos, int threadCount) {
+    double share = Math.min(1, threadCount * controller.getShare(startNanos));
     return (long) (Math.min(durationNanos, 10 * MAX_SLICE_NANOS) * (1 / share - 1));
   }
 }

@@ -21,6 +21,7 @@ import io.curie.storage.StoreSnapshot;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -29,7 +30,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Hashes this shard's replicas and compares its indexes with a full scan, on a snapshot. */
+/**
+ * Hashes this shard's replicas and compares its indexes with a full scan, on a snapshot and another
+ * thread.
+ */
 public final class ShardVerifier {
   private static final int STEP_BYTES = 128 << 10;
 
@@ -79,43 +83,48 @@ public final class ShardVerifier {
               replica.getChangePosition(),
               report.digests()));
     }
+    Map<IndexDefinition, IndexCheck> checks = new LinkedHashMap<>();
     for (IndexDefinition index : indexes.getDefinitions()) {
       if (!request.tables().isEmpty() && !request.tables().contains(index.table())) {
         continue;
       }
       if (indexes.isReady(index)) {
         IndexCheck check = indexes.startCheck(index, partitions);
-        tasks.add(() -> continueCheck(index, check, report.mismatches()));
+        checks.put(index, check);
+        tasks.add(check::step);
       } else {
         report.buildingIndexes().add(index);
       }
     }
-    tasks.add(
+    runTasks(
         () -> {
           snapshot.close();
+          checks.forEach(
+              (index, check) -> {
+                if (!check.isConsistent()) {
+                  report.mismatches().add(new IndexMismatch(index, check.getMismatchedKeys()));
+                }
+                check.close();
+              });
           callback.accept(report);
-          return true;
         });
-    work.submitUntilDone(WorkClass.LONG_REQUEST, this::runStep, () -> {});
   }
 
-  private boolean runStep() {
-    if (tasks.element().getAsBoolean()) {
-      tasks.remove();
+  private void runTasks(Runnable onDone) {
+    if (tasks.isEmpty()) {
+      onDone.run();
+      return;
     }
-    return tasks.isEmpty();
-  }
-
-  private static boolean continueCheck(
-      IndexDefinition index, IndexCheck check, List<IndexMismatch> mismatches) {
-    if (!check.step()) {
-      return false;
-    }
-    if (!check.isConsistent()) {
-      mismatches.add(new IndexMismatch(index, check.getMismatchedKeys()));
-    }
-    check.close();
-    return true;
+    work.<Boolean>submitOffThread(
+        WorkClass.LONG_REQUEST,
+        store::readInBackground,
+        tasks.element()::getAsBoolean,
+        isFinished -> {
+          if (isFinished) {
+            tasks.remove();
+          }
+          runTasks(onDone);
+        });
   }
 
   private static final class DigestTask implements BooleanSupplier {

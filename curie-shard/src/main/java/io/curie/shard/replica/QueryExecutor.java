@@ -4,24 +4,18 @@ import io.curie.crdt.ConflictFilter;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
 import io.curie.crdt.RecordKey;
-import io.curie.protocol.CurieException;
-import io.curie.protocol.ErrorCode;
+import io.curie.partition.Partition;
 import io.curie.protocol.RecordData;
-import io.curie.protocol.Response;
-import io.curie.protocol.Where;
-import io.curie.records.IndexCount;
-import io.curie.records.IndexDefinition;
 import io.curie.records.IndexHit;
 import io.curie.records.IndexPage;
 import io.curie.records.IndexQuery;
-import io.curie.records.IndexStore;
-import io.curie.records.IndexTask;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.replica.IndexTaskRunner.Selection;
 import io.curie.shard.replica.ReadBatcher.Replicas;
 import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.PageSource;
@@ -30,8 +24,6 @@ import io.curie.shard.rpc.ReplicaReply.Row;
 import io.curie.shard.rpc.ReplicaRequest.CountMatches;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import io.curie.shard.rpc.ReplicaRequest.ReadPage;
-import io.curie.shard.rpc.ReplyBudget;
-import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.ReplyLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -59,10 +51,8 @@ public final class QueryExecutor {
   private final ReadBatcher readBatcher;
   private final RecordRenderer renderer;
   private final ReplyLimits limits;
-  private final ReplyBudget taskMemory;
+  private final IndexTaskRunner indexTasks;
   private final RecordStore records;
-  private final IndexStore indexes;
-  private final CatalogCache catalogs;
 
   public QueryExecutor(
       WorkScheduler work,
@@ -75,23 +65,15 @@ public final class QueryExecutor {
     this.readBatcher = readBatcher;
     this.renderer = renderer;
     this.limits = limits;
-    taskMemory = new ReplyBudget(limits, limits.memory().getIndexReadLimit());
+    indexTasks = new IndexTaskRunner(work, readBatcher, records, catalogs, limits);
     this.records = records;
-    this.catalogs = catalogs;
-    indexes = records.getIndexes();
   }
 
   public void readPage(ReadPage request, Consumer<ReplicaReply> callback) {
     BitSet partitions = request.partitions();
     switch (request.source()) {
       case PageSource.Matches source ->
-          awaitIndex(
-              source.index(),
-              source.where(),
-              partitions,
-              request.minEpoch(),
-              callback,
-              replicas -> new MatchSlice(request, source, replicas, callback).start());
+          new MatchSlice(request, source, callback).start(request.minEpoch());
       case PageSource.AllRecords(String table) ->
           readBatcher.await(
               partitions, callback, replicas -> readAllRecords(request, table, replicas, callback));
@@ -103,104 +85,13 @@ public final class QueryExecutor {
 
   public void countMatches(CountMatches request, Consumer<ReplicaReply> callback) {
     CountQuery query = request.query();
-    awaitIndex(
-        query.index(),
-        query.where(),
-        request.partitions(),
-        request.minEpoch(),
+    indexTasks.runTask(
+        new Selection(query.index(), query.where(), request.partitions(), request.minEpoch()),
+        indexQuery -> indexQuery.startCount(query.groupings()),
         callback,
-        replicas -> {
-          IndexCount count;
-          try {
-            count =
-                indexes
-                    .createQuery(query.index(), query.where(), request.partitions())
-                    .startCount(query.groupings());
-          } catch (CurieException e) {
-            callback.accept(new ReplicaReply.Failed(Response.Failure.of(e)));
-            return;
-          }
-          runSteps(
-              count,
-              callback,
-              _ -> callback.accept(ReplicaReply.Counts.of(count.getTotal(), count.getGroups())));
-        });
-  }
-
-  /**
-   * Runs the first step of {@code task} now and the others as background work, then closes it.
-   *
-   * @param onComplete receives whether other tasks have run since this call
-   */
-  private void runSteps(
-      IndexTask task, Consumer<ReplicaReply> onFailure, Consumer<Boolean> onComplete) {
-    runSteps(task, taskMemory.createBoundedReservation(), false, onFailure, onComplete);
-  }
-
-  private void runSteps(
-      IndexTask task,
-      Reservation reservation,
-      boolean isDelayed,
-      Consumer<ReplicaReply> onFailure,
-      Consumer<Boolean> onComplete) {
-    Response.Failure failure;
-    try {
-      boolean isComplete = task.step();
-      failure = reservation.tryResize(task.getHeldBytes());
-      if (failure == null && !isComplete) {
-        work.submit(
-            WorkClass.LONG_REQUEST, () -> runSteps(task, reservation, true, onFailure, onComplete));
-        return;
-      }
-    } catch (CurieException e) {
-      failure = Response.Failure.of(e);
-    }
-    task.close();
-    reservation.release();
-    if (failure == null) {
-      onComplete.accept(isDelayed);
-    } else {
-      onFailure.accept(new ReplicaReply.Failed(failure));
-    }
-  }
-
-  /** Runs {@code action} once {@code partitions} are readable, if {@code index} is built here. */
-  private void awaitIndex(
-      IndexDefinition index,
-      Where where,
-      BitSet partitions,
-      long minEpoch,
-      Consumer<ReplicaReply> callback,
-      Consumer<Replicas> action) {
-    Consumer<Replicas> checkedAction =
-        replicas -> {
-          if (indexes.isReady(index)) {
-            action.accept(replicas);
-          } else if (isDefined(index)) {
-            callback.accept(new ReplicaReply.IndexBuilding());
-          } else {
+        result ->
             callback.accept(
-                new ReplicaReply.Failed(
-                    ErrorCode.UNKNOWN_INDEX, "index " + index.name() + " was dropped or replaced"));
-          }
-        };
-    if (isDefined(index)) {
-      indexes.load(
-          index, where, () -> readBatcher.await(partitions, minEpoch, callback, checkedAction));
-      return;
-    }
-    catalogs.refresh(
-        isCurrent -> {
-          if (isCurrent) {
-            readBatcher.await(partitions, minEpoch, callback, checkedAction);
-          } else {
-            callback.accept(new ReplicaReply.Unreadable(partitions));
-          }
-        });
-  }
-
-  private boolean isDefined(IndexDefinition index) {
-    return index.equals(catalogs.get().findIndex(index.table(), index.name()));
+                ReplicaReply.Counts.of(result.task().getTotal(), result.task().getGroups())));
   }
 
   private void readAllRecords(
@@ -327,37 +218,32 @@ public final class QueryExecutor {
   private final class MatchSlice extends Slice {
     final PageSource.Matches source;
     final boolean readsRecords;
-    final Replicas replicas;
     final Consumer<ReplicaReply> callback;
 
-    MatchSlice(
-        ReadPage request,
-        PageSource.Matches source,
-        Replicas replicas,
-        Consumer<ReplicaReply> callback) {
+    MatchSlice(ReadPage request, PageSource.Matches source, Consumer<ReplicaReply> callback) {
       super(request);
       this.source = source;
       readsRecords = request.includesRecords() || source.hasFilter();
-      this.replicas = replicas;
       this.callback = callback;
     }
 
-    void start() {
+    void start(long minEpoch) {
       int maxLimit = readsRecords ? MAX_SLICE_RECORD_COUNT : MAX_SLICE_KEY_COUNT;
       int limit = source.hasFilter() ? maxLimit : Math.min(request.limit(), maxLimit);
-      IndexQuery query = indexes.createQuery(source.index(), source.where(), request.partitions());
-      IndexPage page = query.startPage(source.order(), request.after(), limit);
-      runSteps(page, callback, isDelayed -> verifyHits(query, page, isDelayed));
+      indexTasks.runTask(
+          new Selection(source.index(), source.where(), request.partitions(), minEpoch),
+          query -> query.startPage(source.order(), request.after(), limit),
+          callback,
+          result ->
+              verifyHits(result.query(), result.task(), result.replicas(), result.isDelayed()));
     }
 
     /** A hit with a pending change is checked against its record, which is read as by a get. */
-    private void verifyHits(IndexQuery query, IndexPage page, boolean isDelayed) {
+    private void verifyHits(
+        IndexQuery query, IndexPage page, Replicas replicas, boolean isDelayed) {
       if (isDelayed && !readsRecords && !replicas.areCurrent(request.partitions())) {
         // A change that was pending when its key was listed may have been merged since.
-        readBatcher.await(
-            request.partitions(),
-            callback,
-            current -> new MatchSlice(request, source, current, callback).start());
+        start(Partition.CURRENT_EPOCH);
         return;
       }
       List<IndexHit> uncertainHits =

@@ -30,7 +30,13 @@ public final class TermExecutor {
   }
 
   public void readTerms(ReadTerms request, Consumer<ReplicaReply> callback) {
-    readBatcher.read(request.partitions(), callback, _ -> readTerms(request));
+    Runnable read = () -> readBatcher.read(request.partitions(), callback, _ -> readTerms(request));
+    Scan scan = request.scan();
+    if (scan == null) {
+      read.run();
+    } else {
+      indexes.loadTerms(scan.prefix(), scan.position(), read);
+    }
   }
 
   private ReplicaReply readTerms(ReadTerms request) {

@@ -68,10 +68,8 @@ public final class IndexBuilder {
   }
 
   private void startFlush() {
-    indexes.startFlush();
-    work.submitUntilDone(
-        WorkClass.CLEANUP,
-        indexes::flushStep,
+    indexes.runFlush(
+        step -> work.submit(WorkClass.CLEANUP, step),
         () -> scheduler.schedule(FLUSH_INTERVAL, this::startFlush));
   }
 

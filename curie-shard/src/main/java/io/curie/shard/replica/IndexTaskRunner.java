@@ -1,0 +1,193 @@
+package io.curie.shard.replica;
+
+import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response;
+import io.curie.protocol.Where;
+import io.curie.records.IndexDefinition;
+import io.curie.records.IndexQuery;
+import io.curie.records.IndexStore;
+import io.curie.records.IndexTask;
+import io.curie.records.RecordStore;
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
+import io.curie.shard.catalog.cache.CatalogCache;
+import io.curie.shard.replica.ReadBatcher.Replicas;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplyBudget;
+import io.curie.shard.rpc.ReplyBudget.Reservation;
+import io.curie.shard.rpc.ReplyLimits;
+import io.curie.storage.NonBlockingReader;
+import io.curie.storage.Store;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the index reads of requests. The first step reads the live index, and starts again after
+ * each load from the disk. All further steps read a snapshot, on other threads.
+ */
+final class IndexTaskRunner {
+  /** A first step that needs more loads than this costs more than a snapshot. */
+  private static final int MAX_ABORT_COUNT = 8;
+
+  /** What a request reads; see {@link ReadBatcher#await} for {@code minEpoch}. */
+  record Selection(IndexDefinition index, Where where, BitSet partitions, long minEpoch) {}
+
+  /**
+   * A complete and closed task.
+   *
+   * @param isDelayed whether the index may have changed since the task read it
+   */
+  record Result<T extends IndexTask>(
+      T task, IndexQuery query, Replicas replicas, boolean isDelayed) {}
+
+  private final WorkScheduler work;
+  private final ReadBatcher readBatcher;
+  private final Store store;
+  private final IndexStore indexes;
+  private final CatalogCache catalogs;
+  private final ReplyBudget taskMemory;
+
+  IndexTaskRunner(
+      WorkScheduler work,
+      ReadBatcher readBatcher,
+      RecordStore records,
+      CatalogCache catalogs,
+      ReplyLimits limits) {
+    this.work = work;
+    this.readBatcher = readBatcher;
+    this.catalogs = catalogs;
+    store = records.getStore();
+    indexes = records.getIndexes();
+    taskMemory = new ReplyBudget(limits, limits.memory().getIndexReadLimit());
+  }
+
+  /** Calls either {@code onFailure} or {@code onComplete}, once. */
+  <T extends IndexTask> void runTask(
+      Selection selection,
+      Function<IndexQuery, T> starter,
+      Consumer<ReplicaReply> onFailure,
+      Consumer<Result<T>> onComplete) {
+    var run = new Run<>(selection, starter, onFailure, onComplete);
+    if (isDefined(selection.index())) {
+      run.awaitReplicas();
+      return;
+    }
+    catalogs.refresh(
+        isCurrent -> {
+          if (isCurrent) {
+            run.awaitReplicas();
+          } else {
+            onFailure.accept(new ReplicaReply.Unreadable(selection.partitions()));
+          }
+        });
+  }
+
+  private boolean isDefined(IndexDefinition index) {
+    return index.equals(catalogs.get().findIndex(index.table(), index.name()));
+  }
+
+  private final class Run<T extends IndexTask> {
+    final Selection selection;
+    final Function<IndexQuery, T> starter;
+    final Consumer<ReplicaReply> onFailure;
+    final Consumer<Result<T>> onComplete;
+    final NonBlockingReader reader = NonBlockingReader.forRequest(store);
+    final Reservation reservation = taskMemory.createBoundedReservation();
+
+    /** Set by the step that has failed, before the shard's thread receives its result. */
+    Response.@Nullable Failure failure;
+
+    Run(
+        Selection selection,
+        Function<IndexQuery, T> starter,
+        Consumer<ReplicaReply> onFailure,
+        Consumer<Result<T>> onComplete) {
+      this.selection = selection;
+      this.starter = starter;
+      this.onFailure = onFailure;
+      this.onComplete = onComplete;
+    }
+
+    void awaitReplicas() {
+      readBatcher.await(selection.partitions(), selection.minEpoch(), onFailure, this::start);
+    }
+
+    void start(Replicas replicas) {
+      ReplicaReply refusal = findRefusal(replicas);
+      if (refusal != null) {
+        onFailure.accept(refusal);
+        return;
+      }
+      Result<T> result = reader.tryRead(() -> runFirstStep(replicas), () -> start(replicas));
+      if (result != null) {
+        continueTask(result, !result.isDelayed());
+      }
+    }
+
+    @Nullable ReplicaReply findRefusal(Replicas replicas) {
+      IndexDefinition index = selection.index();
+      BitSet unreadable = replicas.findUnreadable(selection.partitions());
+      if (!unreadable.isEmpty()) {
+        return new ReplicaReply.Unreadable(unreadable);
+      }
+      if (indexes.isReady(index)) {
+        return null;
+      }
+      return isDefined(index)
+          ? new ReplicaReply.IndexBuilding()
+          : new ReplicaReply.Failed(
+              ErrorCode.UNKNOWN_INDEX, "index " + index.name() + " was dropped or replaced");
+    }
+
+    /** Returns null after it has reported a failure. */
+    @Nullable Result<T> runFirstStep(Replicas replicas) {
+      try {
+        IndexQuery query =
+            indexes.createQuery(selection.index(), selection.where(), selection.partitions());
+        if (reader.getAbortCount() < MAX_ABORT_COUNT) {
+          query.setReader(reader);
+        } else {
+          query.switchToSnapshot();
+        }
+        return new Result<>(starter.apply(query), query, replicas, query.hasSnapshot());
+      } catch (CurieException e) {
+        onFailure.accept(new ReplicaReply.Failed(Response.Failure.of(e)));
+        return null;
+      }
+    }
+
+    void continueTask(Result<T> result, boolean isComplete) {
+      T task = result.task();
+      if (failure == null) {
+        failure = reservation.tryResize(task.getHeldBytes());
+      }
+      if (failure == null && !isComplete) {
+        work.<Boolean>submitOffThread(
+            WorkClass.LONG_REQUEST,
+            store::readInBackground,
+            () -> runStep(task),
+            isLast -> continueTask(result, isLast));
+        return;
+      }
+      task.close();
+      reservation.release();
+      if (failure == null) {
+        onComplete.accept(result);
+      } else {
+        onFailure.accept(new ReplicaReply.Failed(failure));
+      }
+    }
+
+    boolean runStep(T task) {
+      try {
+        return task.step();
+      } catch (CurieException e) {
+        failure = Response.Failure.of(e);
+        return true;
+      }
+    }
+  }
+}
