@@ -6,27 +6,32 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The newest version that the client saw in each site, and the sites that may still lack it. */
+/**
+ * The newest version that the client saw in each site, that of its last write there, and the sites
+ * that may still lack them. The newest covers the write's, unless a rollback has lost that write.
+ */
 final class CausalHistory {
+  private record Origin(int siteIndex, boolean isLastWrite) {}
+
   private final List<byte[]> newestVersions = new ArrayList<>();
 
-  /** For each target site, the versions that it has not confirmed, by the index of their origin. */
-  private final List<Map<Integer, byte[]>> unconfirmedVersions = new ArrayList<>();
+  /** For each target site, the versions that it has not confirmed, by their origin. */
+  private final List<Map<Origin, byte[]>> unconfirmedVersions = new ArrayList<>();
 
   CausalHistory(int siteCount) {
     for (int siteIndex = 0; siteIndex < siteCount; siteIndex++) {
       newestVersions.add(new byte[0]);
-      unconfirmedVersions.add(new TreeMap<>());
+      unconfirmedVersions.add(new LinkedHashMap<>());
     }
   }
 
   /** Returns the versions that a request to the site must wait for. */
   List<byte[]> getUnconfirmedVersions(int siteIndex) {
-    Map<Integer, byte[]> versions = unconfirmedVersions.get(siteIndex);
-    return versions.isEmpty() ? List.of() : List.copyOf(versions.values());
+    Map<Origin, byte[]> versions = unconfirmedVersions.get(siteIndex);
+    return versions.isEmpty() ? List.of() : versions.values().stream().distinct().toList();
   }
 
   /** Records a successful {@code response} to a request that waited for {@code awaitedVersions}. */
@@ -45,7 +50,7 @@ final class CausalHistory {
 
   private void recordVersions(int siteIndex, Response response) {
     if (response instanceof Response.Written written) {
-      recordVersion(siteIndex, written.version());
+      recordVersion(siteIndex, written.version(), /* isWrite= */ true);
     } else if (response instanceof Response.Found found) {
       recordRecord(siteIndex, found.record());
     } else if (response instanceof Response.BulkResults bulk) {
@@ -63,18 +68,29 @@ final class CausalHistory {
 
   private void recordRecord(int siteIndex, @Nullable RecordData record) {
     if (record != null) {
-      recordVersion(siteIndex, record.version());
+      recordVersion(siteIndex, record.version(), /* isWrite= */ false);
     }
   }
 
-  private void recordVersion(int originIndex, byte[] version) {
-    if (Arrays.compareUnsigned(version, newestVersions.get(originIndex)) > 0) {
-      byte[] copy = version.clone();
+  private void recordVersion(int originIndex, byte[] version, boolean isWrite) {
+    boolean isNewest = Arrays.compareUnsigned(version, newestVersions.get(originIndex)) > 0;
+    if (!isNewest && !isWrite) {
+      return;
+    }
+    byte[] copy = version.clone();
+    if (isNewest) {
       newestVersions.set(originIndex, copy);
-      for (int targetIndex = 0; targetIndex < unconfirmedVersions.size(); targetIndex++) {
-        if (targetIndex != originIndex) {
-          unconfirmedVersions.get(targetIndex).put(originIndex, copy);
-        }
+      markUnconfirmed(new Origin(originIndex, /* isLastWrite= */ false), copy);
+    }
+    if (isWrite) {
+      markUnconfirmed(new Origin(originIndex, /* isLastWrite= */ true), copy);
+    }
+  }
+
+  private void markUnconfirmed(Origin origin, byte[] version) {
+    for (int targetIndex = 0; targetIndex < unconfirmedVersions.size(); targetIndex++) {
+      if (targetIndex != origin.siteIndex()) {
+        unconfirmedVersions.get(targetIndex).put(origin, version);
       }
     }
   }

@@ -42,7 +42,7 @@ final class FailoverTest {
   }
 
   @Test
-  void carriesGreatestVersionUntilNewSiteConfirmsIt() {
+  void carriesGreatestAndLastWrittenVersionUntilNewSiteConfirmsThem() {
     for (int version : new int[] {5, 200, 7}) {
       firstSite.handler = exchange -> exchange.respond(MockSite.createWritten(version));
       table.update("a", UPDATE);
@@ -53,7 +53,7 @@ final class FailoverTest {
     assertThat(client.getCurrentSiteIndex()).isOne();
     List<Request> requests = secondSite.getRequests();
     assertThat(((Request.After) requests.get(0)).versions())
-        .containsExactly(new byte[] {(byte) 200});
+        .containsExactly(new byte[] {(byte) 200}, new byte[] {7});
     assertThat(requests.get(requests.size() - 1)).isInstanceOf(Request.UpdateRecord.class);
   }
 

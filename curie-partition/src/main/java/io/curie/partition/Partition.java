@@ -1,5 +1,6 @@
 package io.curie.partition;
 
+import io.curie.partition.stream.BranchTip;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public interface Partition {
   /** Makes {@link #awaitEpoch} wait for {@link Freshness#CURRENT}. */
   long CURRENT_EPOCH = Long.MAX_VALUE;
+
+  int getId();
 
   boolean isLeader();
 
@@ -84,6 +87,12 @@ public interface Partition {
 
   /** Returns an id that differs if a rollback has reused {@code dot}, which must be applied. */
   long findBranchId(Dot dot);
+
+  /** Returns the last delta that this site has written, or null if there is none. */
+  @Nullable BranchTip findLocalTip();
+
+  /** Returns whether the deltas up to {@code tip} are applied, and not others with their dots. */
+  boolean containsTip(BranchTip tip);
 
   /**
    * Returns the key of each change that follows {@code position}, of all tables, or null if some

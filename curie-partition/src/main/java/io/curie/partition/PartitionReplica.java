@@ -1,5 +1,6 @@
 package io.curie.partition;
 
+import io.curie.partition.stream.BranchTip;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
@@ -264,6 +265,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   @Override
+  public int getId() {
+    return partition;
+  }
+
+  @Override
   public boolean isLeader() {
     return leader != null;
   }
@@ -357,6 +363,16 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   @Override
   public long findBranchId(Dot dot) {
     return state.findBranchId(dot);
+  }
+
+  @Override
+  public @Nullable BranchTip findLocalTip() {
+    return state.findLocalTip();
+  }
+
+  @Override
+  public boolean containsTip(BranchTip tip) {
+    return state.containsTip(tip);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import io.curie.shard.replica.Version;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
@@ -111,7 +112,7 @@ public final class RequestRouter {
     admission = new AdmissionControl(memory.getRequestLimit());
     ClusterSecrets secrets = cluster.secrets();
     tokens = new Tokens(secrets.current(), secrets.getAlternate());
-    versionWaiter = new VersionWaiter(scheduler, epochs);
+    
 
     ReplyLimits limits = ReplyLimits.of(environment);
     var calls = new CallClient(environment, this::execute);
@@ -121,6 +122,7 @@ public final class RequestRouter {
             calls,
             new ReplicaSelector(environment, directory, partitions, calls),
             new ReplyBudget(limits, memory.getGatewayReadLimit()));
+    versionWaiter = new VersionWaiter(siteClient, epochs);
     firstSyncGate = new FirstSyncGate(siteClient, directory, controlHandler);
     indexBuilder = new IndexBuilder(scheduler, work, records.getIndexes());
     catalogs = new CatalogCache(siteClient, directory, epochs, store, indexBuilder);
@@ -269,16 +271,14 @@ public final class RequestRouter {
       dispatcher.dispatch(request, /* allowsStaleness= */ true, callback);
       return;
     }
-    VersionVector required = VersionVector.EMPTY;
-    try {
-      for (byte[] version : versions) {
-        required = required.max(tokens.verifyVersion(version));
-      }
-    } catch (CurieException e) {
+    List<Version> required;
+ try {
+ required = versions.stream().map(tokens::verifyVersion).toList();
+ } catch (CurieException e) {
       callback.accept(Failure.of(e));
       return;
     }
-    versionWaiter.awaitVersion(
+    versionWaiter.awaitVersions(
         required,
         () -> dispatcher.dispatch(operation, /* allowsStaleness= */ false, callback),
         callback);

@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import io.curie.partition.stream.BranchTip;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -69,7 +70,7 @@ final class FakeGroup {
       records.put(id, command.key(), records.get(id, command.key()), after);
     }
     changes.add(command.key());
-    return new ApplyResult.Applied(site.getLatestEpoch().vector());
+    return new ApplyResult.Applied();
   }
 
   RecordStore getRecords(int node) {
@@ -158,6 +159,21 @@ final class FakeGroup {
     @Override
     public RecordBatch scanRecords(String table, RecordKey after, int limit) {
       return getRecords(node).scan(id, table, after, limit);
+    }
+
+    @Override
+    public int getId() {
+      return id;
+    }
+
+    @Override
+    public BranchTip findLocalTip() {
+      return new BranchTip(FakeSite.ACTOR, changes.size(), BranchTip.UNKNOWN_BRANCH);
+    }
+
+    @Override
+    public boolean containsTip(BranchTip tip) {
+      return tip.sequence() <= changes.size();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import io.curie.shard.replica.Version;
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -215,11 +216,12 @@ final class WriteTest {
   void afterWaitsForTheVersion() {
     site.update("key", Update.builder().set("a", 1));
     VersionVector remote = VersionVector.EMPTY.with(1 << 27, 7);
-    var get = new Request.Get(TABLE, "key", null);
+    var version = new Version(remote, 0, null);
+var get = new Request.Get(TABLE, "key", null);
     var after =
         new Request.After(
-            List.of(new Tokens(site.cluster.secrets().current()).signVersion(remote)), get);
-    var foreign = new Request.After(List.of(new Tokens(new byte[32]).signVersion(remote)), get);
+            List.of(new Tokens(site.cluster.secrets().current()).signVersion(version)), get);
+    var foreign = new Request.After(List.of(new Tokens(new byte[32]).signVersion(version)), get);
 
     assertThat(site.executeFailing(foreign)).isEqualTo(ErrorCode.INVALID_REQUEST);
     assertThat(site.executeFailing(new Request.After(List.of(new byte[0]), get)))

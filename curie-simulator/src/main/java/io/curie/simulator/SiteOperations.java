@@ -212,10 +212,8 @@ final class SiteOperations {
     }
     Runnable endOutage = faults.startOutage(site);
     cluster.restoreSite(site, image);
-    workload.setRolledBackSites(List.of(site));
     incarnationListener.accept(site);
-    // Requests in flight may carry versions of lost writes.
-    events.runFor(DOWNTIME.multipliedBy(2));
+    events.runFor(DOWNTIME);
     Runnable heal = mayIsolate(site);
     cluster.getNodes(site).forEach(SimulatedNode::start);
     runForRandomTime();
@@ -237,14 +235,12 @@ final class SiteOperations {
   private void diverge(int site, int follower, Runnable startFaults) {
     List<Integer> side = List.of(site, follower);
     Runnable healFollower = isolate(List.of(follower));
-    workload.setRolledBackSites(List.of(follower));
     events.runFor(DOWNTIME);
     var image = cluster.copySite(site);
     events.runFor(ADMISSION_TIME);
     runForRandomTime();
     Runnable endOutage = faults.startOutage(site);
     cluster.restoreSite(site, image);
-    workload.setRolledBackSites(side);
     incarnationListener.accept(site);
     events.runFor(DOWNTIME);
     Runnable heal = isolate(side);
@@ -333,7 +329,6 @@ final class SiteOperations {
       history.recordSalvage(site);
       wipe(site).run();
     }
-    workload.setRolledBackSites(List.of());
     sites.forEach(site -> rebuild(site, () -> {}));
     endOutage.run();
     for (int index = 0; index < sites.size(); index++) {

@@ -41,11 +41,7 @@ final class Workload {
   private final boolean hasSafeWrites;
   private long endNanos;
 
-  /** The last call of {@link #setRolledBackSites}. */
-  private long rollbackNanos;
-
-  /** The sites whose versions mean something else in the others. */
-  private List<Integer> rolledBackSites = List.of();
+  
 
   Workload(SimulatedCluster cluster, History history, FaultInjector faults) {
     this.cluster = cluster;
@@ -69,13 +65,7 @@ final class Workload {
     return keys;
   }
 
-  /** Keeps the clients of {@code sites} from exchanging versions. */
-  void setRolledBackSites(List<Integer> sites) {
-    rolledBackSites = sites;
-    // A version may name writes that the rollback has lost.
-    acknowledgments.clear();
-    rollbackNanos = cluster.getEvents().getNowNanos();
-  }
+  
 
   /** Starts requests for {@code duration}, whether or not earlier ones have completed. */
   void start(Duration duration) {
@@ -204,10 +194,9 @@ final class Workload {
                   || code == ErrorCode.ERASED;
           if (isLost
               || (code != null && (code.isOutcomeUnknown() || (mayBeApplied && !isPermanent)))) {
-            boolean mayHaveLostVersion =
-                request instanceof Request.After && write.startNanos <= rollbackNanos;
+            
             if (retryCount > 0
-                && !mayHaveLostVersion
+                
                 && cluster.getEvents().getNowNanos() < endNanos) {
               startAttempt(client, write, request, retryCount - 1, true);
             }
@@ -217,7 +206,7 @@ final class Workload {
             history.recordRejection(write, code);
           } else {
             history.recordSuccess(write);
-            if (write.kind == Write.Kind.UPDATE && !rolledBackSites.contains(write.site)) {
+            if (write.kind == Write.Kind.UPDATE ) {
               addRecent(
                   acknowledgments,
                   new Acknowledgment(write, ((Response.Written) response).version()));
@@ -266,7 +255,7 @@ final class Workload {
 
   private @Nullable Acknowledgment drawAcknowledgment(SiteClient client) {
     return acknowledgments.isEmpty()
-            || rolledBackSites.contains(client.getSite())
+            
             || random.nextBoolean(0.9)
         ? null
         : random.chooseElement(acknowledgments);

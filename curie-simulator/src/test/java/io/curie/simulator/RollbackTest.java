@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import java.util.stream.Stream;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,6 +79,29 @@ final class RollbackTest {
         .hasOnlyElementsOfType(Response.Written.class);
   }
 
+  /** The lost write shares its epoch with the image, and has left the site only if replicated. */
+  @ParameterizedTest(name = "isReplicated={0}")
+  @ValueSource(booleans = {false, true})
+  void versionOfOneBranchIsRefusedOnTheOther(boolean isReplicated) {
+    if (!isReplicated) {
+      sites.isolate(1);
+    }
+    byte[] commonVersion = setStatus("new");
+    var image = cluster.copySite(1);
+    byte[] lostVersion = setStatus("open");
+    sites.runSeconds(30);
+
+    cluster.restoreSite(1, image);
+    sites.heal();
+    assertThat(cluster.startNodes()).isTrue();
+    assertThat(acceptsVersion(1, lostVersion)).isFalse();
+    byte[] reusedVersion = setStatus("closed");
+    sites.runSeconds(10);
+
+    assertThat(Stream.of(commonVersion, lostVersion, reusedVersion).map(version -> acceptsVersion(1, version))).containsExactly(true, false, true);
+    assertThat(Stream.of(commonVersion, lostVersion, reusedVersion).map(version -> acceptsVersion(0, version))).containsExactly(true, isReplicated, !isReplicated);
+  }
+
   @Test
   void rolledBackSiteSuspendsItsTokensUntilItRejoins() {
     List.of("enabled", "kept", "revoked").forEach(this::createToken);
@@ -113,6 +137,20 @@ final class RollbackTest {
     operator.execute(
         "credential.create",
         Map.of("name", name, "role", "read", "token_hash", Credential.hashToken(name)));
+  }
+
+  private byte[] setStatus(String status) {
+    Update update = Update.builder().set("status", status).build();
+    return ((Response.Written) sites.call(1, new Request.UpdateRecord(TABLE, KEY, update, null))).version();
+  }
+
+  private boolean acceptsVersion(int site, byte[] version) {
+    if (sites.call(site, new Request.After(List.of(version), new Request.ListTables())) instanceof Response.Failure failure) {
+      assertThat(failure.code()).isEqualTo(ErrorCode.SITE_BEHIND);
+      assertThat(failure.message()).contains("another branch");
+      return false;
+    }
+    return true;
   }
 
   private byte[] setStatusAndRead(String status, int writeCount) {

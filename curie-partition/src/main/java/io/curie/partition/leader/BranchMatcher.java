@@ -138,10 +138,7 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   }
 
   private boolean isOtherBranch(BranchTip tip) {
-    long branchId = branches.findBranchId(tip.actor(), tip.sequence());
-    return branchId != tip.branchId()
-        && branchId != BranchTip.UNKNOWN_BRANCH
-        && tip.branchId() != BranchTip.UNKNOWN_BRANCH;
+    return BranchTip.areDifferent(branches.findBranchId(tip.actor(), tip.sequence()), tip.branchId());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import io.curie.partition.stream.BranchTip;
 import static io.curie.partition.stream.BranchTip.UNKNOWN_BRANCH;
 
 import io.curie.crdt.CrdtRecord;
@@ -10,17 +11,27 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 
-/**
- * Names the branch of an applied dot. Every call reads the current {@link BranchHistory} record and
- * only its decoding is cached, so all replicas give the same result at one log position.
- */
+/** Names the branch of an applied dot. */
 final class AppliedBranches {
-  private record DecodedHistory(RecordKey key, long sequence, BranchHistory history) {}
+  private static final class CachedHistory {
+    final RecordKey key;
+    BranchHistory history = BranchHistory.EMPTY;
+
+    /** The delta that wrote {@link #history}. */
+    long historySequence;
+
+    /** {@link #history} lacks no branch that starts up to this sequence. */
+    long validSequence;
+
+    CachedHistory(RecordKey key) {
+      this.key = key;
+    }
+  }
 
   private final int partition;
   private final int partitionCount;
   private final Function<RecordKey, CrdtRecord> recordReader;
-  private final Map<Integer, DecodedHistory> historiesByActor = new HashMap<>();
+  private final Map<Integer, CachedHistory> historiesByActor = new HashMap<>();
 
   AppliedBranches(int partition, int partitionCount, Function<RecordKey, CrdtRecord> recordReader) {
     this.partition = partition;
@@ -28,29 +39,36 @@ final class AppliedBranches {
     this.recordReader = recordReader;
   }
 
+  /** Reads the history only for a newer dot than in any earlier call. */
   long findBranchId(Dot dot) {
-    DecodedHistory decoded = historiesByActor.get(dot.actor());
-    RecordKey key =
-        decoded == null
-            ? BranchHistory.getKey(dot.actor(), partition, partitionCount)
-            : decoded.key();
-    CrdtRecord record = recordReader.apply(key);
-    long sequence = record.getFrontier().get(dot.actor());
-    if (decoded == null || decoded.sequence() != sequence) {
-      decoded = new DecodedHistory(key, sequence, BranchHistory.fromRecord(record));
-      historiesByActor.put(dot.actor(), decoded);
-    }
-    return decoded.history().findBranchId(dot.sequence());
+    CachedHistory cached = historiesByActor.get(dot.actor());
+    BranchHistory history = cached != null && dot.sequence() <= cached.validSequence ? cached.history : readHistory(dot);
+    return history.findBranchId(dot.sequence());
+  }
+
+  /**
+   * Returns whether {@code dot} names another write than in the branch {@code branchId}. A cached
+   * history may have branches that the stored one has dropped, so this always reads the latter: all
+   * replicas must give the same result at one log position.
+   */
+  boolean isOtherBranch(Dot dot, long branchId) {
+    return BranchTip.areDifferent(readHistory(dot).findBranchId(dot.sequence()), branchId);
   }
 
   /** Returns whether a dot of {@code context}, all of which are applied, names another write. */
   boolean hasDivergedFrom(ReadContext context) {
-    for (ReadContext.ObservedBranch observed : context.listBranches()) {
-      long id = findBranchId(observed.dot());
-      if (id != observed.id() && id != UNKNOWN_BRANCH && observed.id() != UNKNOWN_BRANCH) {
-        return true;
-      }
+    return context.listBranches().stream().anyMatch(observed -> isOtherBranch(observed.dot(), observed.id()));
+  }
+
+  private BranchHistory readHistory(Dot dot) {
+    CachedHistory cached = historiesByActor.computeIfAbsent(dot.actor(), actor -> new CachedHistory(BranchHistory.getKey(actor, partition, partitionCount)));
+    CrdtRecord record = recordReader.apply(cached.key);
+    long sequence = record.getFrontier().get(dot.actor());
+    if (cached.historySequence != sequence) {
+      cached.historySequence = sequence;
+      cached.history = BranchHistory.fromRecord(record);
     }
-    return false;
+    cached.validSequence = Math.max(cached.validSequence, dot.sequence());
+    return cached.history;
   }
 }

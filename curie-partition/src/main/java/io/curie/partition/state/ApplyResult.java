@@ -10,8 +10,8 @@ public sealed interface ApplyResult {
     return new Rejected(new CurieException(code, message));
   }
 
-  /** The write is durable on a majority, and the epochs in {@code version} cover it. */
-  record Applied(VersionVector version) implements ApplyResult {}
+  /** The write is durable on a majority. */
+  record Applied() implements ApplyResult {}
 
   /** This attempt changed nothing. */
   record Rejected(CurieException error) implements ApplyResult {}

@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import io.curie.partition.stream.BranchTip;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochCodec;
@@ -225,6 +226,16 @@ public final class PartitionState implements PartitionView {
     return branches.findBranchId(dot);
   }
 
+  public @Nullable BranchTip findLocalTip() {
+    long sequence = getLocalSequence();
+    return epoch == null || sequence == 0 ? null : new BranchTip(epoch.actor(), sequence, findBranchId(new Dot(epoch.actor(), sequence)));
+  }
+
+  public boolean containsTip(BranchTip tip) {
+    var dot = new Dot(tip.actor(), tip.sequence());
+    return dot.isCoveredBy(deltas.getAppliedSequences()) && !branches.isOtherBranch(dot, tip.branchId());
+  }
+
   public boolean hasIdempotencyRecords() {
     return !idempotency.isEmpty();
   }
@@ -370,7 +381,7 @@ public final class PartitionState implements PartitionView {
       }
     }
     CurieException error = outcome.getError();
-    return error == null ? new ApplyResult.Applied(getVersion()) : new ApplyResult.Rejected(error);
+    return error == null ? new ApplyResult.Applied() : new ApplyResult.Rejected(error);
   }
 
   private void startBranch(Command.StartBranch start) {

@@ -11,4 +11,9 @@ import io.curie.protocol.Encoded.Fixed;
 @Encoded
 public record BranchTip(@Fixed int actor, long sequence, @Fixed long branchId) {
   public static final long UNKNOWN_BRANCH = 0;
+
+  /** Returns whether two branch ids are both known, and differ. */
+  public static boolean areDifferent(long firstId, long secondId) {
+    return firstId != secondId && firstId != UNKNOWN_BRANCH && secondId != UNKNOWN_BRANCH;
+  }
 }

@@ -61,8 +61,7 @@ public final class RecordExecutor {
 
   private ReplicaReply toReply(Partition replica, ApplyResult result) {
     return switch (result) {
-      case ApplyResult.Applied(VersionVector version) ->
-          new ReplicaReply.Written(renderer.tokens().signVersion(version));
+      case ApplyResult.Applied _ -> new ReplicaReply.Written(renderer.signVersion(replica));
       case ApplyResult.Rejected(CurieException error) -> new ReplicaReply.Failed(Failure.of(error));
       case ApplyResult.NotLeader _, ApplyResult.NoQuorum _ ->
           new ReplicaReply.NotLeader(replica.getLeaderNode());
@@ -159,6 +158,18 @@ public final class RecordExecutor {
         request.keys(),
         callback,
         replicas -> new ReplicaReply.Checked(areUnchanged(request, replicas)));
+  }
+
+  /** Applied deltas are committed, so only a negative result needs a barrier. */
+  public void checkTip(ReplicaRequest.CheckTip request, Consumer<ReplicaReply> callback) {
+    Partition replica = partitions.get(request.partition());
+    if (replica != null && replica.isIntact() && replica.containsTip(request.tip())) {
+      callback.accept(new ReplicaReply.Checked(true));
+      return;
+    }
+    var required = new BitSet();
+    required.set(request.partition());
+    readBatcher.read(required, callback, replicas -> new ReplicaReply.Checked(replicas.get(request.partition()).containsTip(request.tip())));
   }
 
   private static boolean areUnchanged(

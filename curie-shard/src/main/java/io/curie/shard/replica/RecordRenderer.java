@@ -27,6 +27,11 @@ public record RecordRenderer(
         key.getKey(),
         record.render(projection, siteNames),
         contextAuthenticator.sign(key, context.withBranches(partition::findBranchId)),
-        tokens.signVersion(partition.getVersion()));
+        signVersion(partition));
+  }
+
+  /** Returns the version of the present state of {@code partition}. */
+  byte[] signVersion(Partition partition) {
+    return tokens.signVersion(new Version(partition.getVersion(), partition.getId(), partition.findLocalTip()));
   }
 }

@@ -1,5 +1,6 @@
 package io.curie.shard.replica;
 
+import io.curie.partition.stream.BranchTipCodec;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * token   = FORMAT payload mac     mac: 12 bytes of HMAC-SHA-256(scope, FORMAT, payload)
- * version = token with the payload int64(sum of the epochs) VersionVector
+ * version = token with the payload int64(sum of the epochs) VersionVector [varint(partition) BranchTip]
  * </pre>
  *
  * <p>The sum makes one site's versions order by their bytes, which clients rely on.
@@ -28,12 +29,12 @@ public final class Tokens {
   private static final byte[] VERSION_SCOPE = {};
   private static final int VERSION_CACHE_SIZE = 1024;
 
-  private record CachedVersion(VersionVector vector, byte[] token) {}
+  private record CachedVersion(Version version, byte[] token) {}
 
   private final Mac mac;
   private final @Nullable Tokens alternate;
 
-  /** Direct-mapped. All reads of a partition in one epoch share a version. */
+  /** Direct-mapped by partition. All reads between two writes share a version. */
   private final @Nullable CachedVersion[] versionCache = new CachedVersion[VERSION_CACHE_SIZE];
 
   public Tokens(byte[] clusterSecret) {
@@ -78,24 +79,30 @@ public final class Tokens {
     return new ByteReader(token, 1, signedLength - 1);
   }
 
-  /** Returns the version of {@code vector}, which the caller must not modify. */
-  public byte[] signVersion(VersionVector vector) {
-    int slot = vector.hashCode() & (VERSION_CACHE_SIZE - 1);
+  /** Returns the token of {@code version}, which the caller must not modify. */
+  public byte[] signVersion(Version version) {
+    int slot = version.partition() & (VERSION_CACHE_SIZE - 1);
     CachedVersion cached = versionCache[slot];
-    if (cached == null || !cached.vector().equals(vector)) {
-      var payload = new ByteWriter().writeLong(vector.getSum());
-      vector.encode(payload);
-      cached = new CachedVersion(vector, sign(VERSION_SCOPE, payload));
+    if (cached == null || !cached.version().equals(version)) {
+      var payload = new ByteWriter().writeLong(version.epochs().getSum());
+      version.epochs().encode(payload);
+      if (version.tip() != null) {
+BranchTipCodec.encode(version.tip(), payload.writeVarInt(version.partition()));
+      }
+      cached = new CachedVersion(version, sign(VERSION_SCOPE, payload));
       versionCache[slot] = cached;
     }
     return cached.token();
   }
 
-  public VersionVector verifyVersion(byte[] version) {
+  public Version verifyVersion(byte[] version) {
     ByteReader payload =
         verify(VERSION_SCOPE, version, "version is malformed or belongs to another cluster");
     payload.skip(Long.BYTES);
-    return VersionVector.decode(payload);
+    VersionVector epochs = VersionVector.decode(payload);
+    return payload.hasRemaining()
+      ? new Version(epochs, payload.readVarInt(), BranchTipCodec.decode(payload))
+      : new Version(epochs, 0, null);
   }
 
   /** Returns the MAC of the first {@code length} of {@code bytes}. */

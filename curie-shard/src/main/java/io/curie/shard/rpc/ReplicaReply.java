@@ -112,7 +112,7 @@ public interface ReplicaReply {
   @Tag(39)
   record WritesHeld() implements ReplicaReply {}
 
-  /** Whether all of the checked records are unchanged. */
+  /** Whether the checked records, or the deltas up to the checked tip, are unchanged. */
   @Tag(9)
   record Checked(boolean isUnchanged) implements ReplicaReply {}
 

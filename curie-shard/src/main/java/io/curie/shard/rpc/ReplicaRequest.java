@@ -1,5 +1,6 @@
 package io.curie.shard.rpc;
 
+import io.curie.partition.stream.BranchTip;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
@@ -53,6 +54,10 @@ public sealed interface ReplicaRequest {
   @Tag(3)
   record CheckRecords(List<PartitionKey> keys, List<RecordStamp> stamps)
       implements ReplicaRequest {}
+
+  /** Asks whether the partition has applied {@code tip}; {@link ReplicaReply.Checked}. */
+  @Tag(18)
+  record CheckTip(int partition, BranchTip tip) implements ReplicaRequest {}
 
   /**
    * Lists up to {@code limit} hits that follow {@code after}; {@link ReplicaReply.Page}.
