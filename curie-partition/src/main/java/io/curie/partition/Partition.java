@@ -1,6 +1,5 @@
 package io.curie.partition;
 
-import io.curie.partition.stream.BranchTip;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -8,6 +7,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.WriteCommand;
+import io.curie.partition.stream.BranchTip;
 import io.curie.records.RecordBatch;
 import java.util.List;
 import java.util.function.Consumer;

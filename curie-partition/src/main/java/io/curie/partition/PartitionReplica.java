@@ -1,6 +1,5 @@
 package io.curie.partition;
 
-import io.curie.partition.stream.BranchTip;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
@@ -24,6 +23,7 @@ import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.WriteCommand;
+import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.ErrorCode;
 import io.curie.records.RecordBatch;
 import io.curie.runtime.Address;

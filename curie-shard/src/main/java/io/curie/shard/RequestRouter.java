@@ -1,10 +1,8 @@
 package io.curie.shard;
 
-import io.curie.shard.replica.Version;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
-import io.curie.crdt.VersionVector;
 import io.curie.partition.Maintenance;
 import io.curie.partition.Partitions;
 import io.curie.protocol.CurieException;
@@ -39,6 +37,7 @@ import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.RefusalClassifier;
 import io.curie.shard.replica.ReplicaMonitor;
 import io.curie.shard.replica.Tokens;
+import io.curie.shard.replica.Version;
 import io.curie.shard.routing.TermDirectory;
 import io.curie.shard.routing.TermExecutor;
 import io.curie.shard.rpc.CallClient;
@@ -112,7 +111,6 @@ public final class RequestRouter {
     admission = new AdmissionControl(memory.getRequestLimit());
     ClusterSecrets secrets = cluster.secrets();
     tokens = new Tokens(secrets.current(), secrets.getAlternate());
-    
 
     ReplyLimits limits = ReplyLimits.of(environment);
     var calls = new CallClient(environment, this::execute);
@@ -272,9 +270,9 @@ public final class RequestRouter {
       return;
     }
     List<Version> required;
- try {
- required = versions.stream().map(tokens::verifyVersion).toList();
- } catch (CurieException e) {
+    try {
+      required = versions.stream().map(tokens::verifyVersion).toList();
+    } catch (CurieException e) {
       callback.accept(Failure.of(e));
       return;
     }

@@ -1,11 +1,5 @@
 package io.curie.shard;
 
-import io.curie.shard.rpc.ReplicaRequest;
-import io.curie.shard.rpc.ReplicaReply;
-import io.curie.shard.rpc.SiteClient;
-import io.curie.shard.rpc.Scatter;
-import io.curie.shard.replica.Version;
-import java.util.Iterator;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.crdt.VersionVector;
@@ -13,7 +7,13 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Scheduler;
+import io.curie.shard.replica.Version;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.Scatter;
+import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,9 @@ final class VersionWaiter {
       new Failure(ErrorCode.NO_QUORUM, "no majority of the control group answered");
 
   private static final Failure OTHER_BRANCH =
-      new Failure(ErrorCode.SITE_BEHIND, "the version is from another branch of a rolled-back site; read the record again");
+      new Failure(
+          ErrorCode.SITE_BEHIND,
+          "the version is from another branch of a rolled-back site; read the record again");
 
   private record Waiter(
       long id, VersionVector version, Runnable onCovered, Consumer<Response> onFailure) {}
@@ -43,24 +45,32 @@ final class VersionWaiter {
   private long waiterCount;
 
   VersionWaiter(SiteClient siteClient, EpochService epochs) {
- this.siteClient = siteClient;
- scheduler = siteClient.environment().scheduler();
+    this.siteClient = siteClient;
+    scheduler = siteClient.environment().scheduler();
     this.epochs = epochs;
     epochs.addListener(this::onEpoch);
   }
 
-  /** Runs {@code onCovered} once the site has all that {@code versions} saw, or else {@code onFailure}. */
+  /**
+   * Runs {@code onCovered} once the site has all that {@code versions} saw, or else {@code
+   * onFailure}.
+   */
   void awaitVersions(List<Version> versions, Runnable onCovered, Consumer<Response> onFailure) {
-    VersionVector required = versions.stream().map(Version::epochs).reduce(VersionVector.EMPTY, VersionVector::max);
+    VersionVector required =
+        versions.stream().map(Version::epochs).reduce(VersionVector.EMPTY, VersionVector::max);
     awaitEpochs(required, () -> checkTips(versions.iterator(), onCovered, onFailure), onFailure);
   }
 
   /** With the epochs of a version admitted, only a rollback can make its tip absent. */
-  private void checkTips(Iterator<Version> versions, Runnable onCovered, Consumer<Response> onFailure) {
+  private void checkTips(
+      Iterator<Version> versions, Runnable onCovered, Consumer<Response> onFailure) {
     while (versions.hasNext()) {
       Version version = versions.next();
       if (version.tip() != null) {
-        Scatter.start(siteClient, version.partition(), ReplicaReply.Checked.class,
+        Scatter.start(
+            siteClient,
+            version.partition(),
+            ReplicaReply.Checked.class,
             new ReplicaRequest.CheckTip(version.partition(), version.tip()),
             reply -> {
               if (reply.isUnchanged()) {
@@ -77,7 +87,8 @@ final class VersionWaiter {
   }
 
   /** Runs {@code onCovered} once a published epoch covers {@code version}, or fails on timeout. */
-  private void awaitEpochs(VersionVector version, Runnable onCovered, Consumer<Response> onFailure) {
+  private void awaitEpochs(
+      VersionVector version, Runnable onCovered, Consumer<Response> onFailure) {
     Epoch latest = epochs.getLatestEpoch();
     if (latest != null && latest.vector().covers(version)) {
       onCovered.run();

@@ -1,6 +1,5 @@
 package io.curie.shard;
 
-import io.curie.partition.stream.BranchTip;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -10,6 +9,7 @@ import io.curie.partition.Partition;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.WriteCommand;
+import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.records.RecordBatch;

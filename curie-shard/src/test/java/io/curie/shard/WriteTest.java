@@ -1,6 +1,5 @@
 package io.curie.shard;
 
-import io.curie.shard.replica.Version;
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import io.curie.protocol.Value;
 import io.curie.shard.admission.AdmissionControl;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.replica.Tokens;
+import io.curie.shard.replica.Version;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -217,7 +217,7 @@ final class WriteTest {
     site.update("key", Update.builder().set("a", 1));
     VersionVector remote = VersionVector.EMPTY.with(1 << 27, 7);
     var version = new Version(remote, 0, null);
-var get = new Request.Get(TABLE, "key", null);
+    var get = new Request.Get(TABLE, "key", null);
     var after =
         new Request.After(
             List.of(new Tokens(site.cluster.secrets().current()).signVersion(version)), get);

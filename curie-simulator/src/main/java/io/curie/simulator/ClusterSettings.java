@@ -40,10 +40,19 @@ record ClusterSettings(
         40_000_000,
         1_500_000,
         CostModel.FREE,
-        /* hasUncachedData= */ false);
+        /* hasUncachedData= */ true);
   }
 
   ClusterSettings withCosts(CostModel newCosts) {
+    return withHardware(newCosts, hasUncachedData);
+  }
+
+  /** Returns settings with which no request waits for a read from the disk. */
+  ClusterSettings withCachedData() {
+    return withHardware(costs, /* isUncached= */ false);
+  }
+
+  private ClusterSettings withHardware(CostModel newCosts, boolean isUncached) {
     return new ClusterSettings(
         siteCount,
         nodeCount,
@@ -54,7 +63,7 @@ record ClusterSettings(
         remoteDelayNanos,
         syncNanos,
         newCosts,
-        hasUncachedData);
+        isUncached);
   }
 
   /** Returns random settings. Small clusters are likelier, because they are cheaper to run. */

@@ -198,8 +198,7 @@ final class SiteOperations {
 
   private void rollBack(int site, Runnable startFaults) {
     runForRandomTime();
-    // With more sites, it would depend on the faults which of them have to rejoin.
-    boolean isShort = cluster.getSiteCount() == 2 && random.nextBoolean(0.7);
+    boolean isShort = random.nextBoolean(0.7);
     faults.suspendFaults(site);
     if (isShort) {
       startFaults.run();
@@ -229,7 +228,42 @@ final class SiteOperations {
     } else {
       waitUntilRolledBack(site);
     }
-    salvageAndRejoin(List.of(site), endOutage);
+    if (isShort && cluster.getSiteCount() > 2) {
+      rejoinWithDivergedSites(site, endOutage);
+    } else {
+      salvageAndRejoin(List.of(site), endOutage);
+    }
+  }
+
+  /** The faults decide which sites follow which branch, so their links are read once those end. */
+  private void rejoinWithDivergedSites(int site, Runnable endOutage) {
+    List<Integer> rejoining = new ArrayList<>(List.of(site));
+    List<Backups.Salvage> salvages = new ArrayList<>(List.of(backups.createSalvage(site)));
+    List<Runnable> outageEnds = new ArrayList<>(List.of(endOutage));
+    events.runUntil(faults::hasEnded, Duration.ofMinutes(1));
+    events.runFor(ADMISSION_TIME.multipliedBy(2));
+    List<String> keptNames = new ArrayList<>();
+    for (int other = 0; other < cluster.getSiteCount(); other++) {
+      if (other == site) {
+        continue;
+      }
+      if (Collections.disjoint(keptNames, listDivergedPeers(other))) {
+        keptNames.add("site" + other);
+      } else {
+        outageEnds.add(faults.startOutage(other));
+        rejoining.add(other);
+        salvages.add(backups.createSalvage(other));
+      }
+    }
+    rejoin(rejoining, salvages, () -> outageEnds.forEach(Runnable::run));
+  }
+
+  private List<String> listDivergedPeers(int site) {
+    return getMember(admin.call(site, "status", Map.of()), "peers").asList().stream()
+        .map(Value::asMap)
+        .filter(peer -> getMember(peer, "link").asString().equals("diverged"))
+        .map(peer -> getMember(peer, "site").asString())
+        .toList();
   }
 
   private void diverge(int site, int follower, Runnable startFaults) {

@@ -41,8 +41,6 @@ final class Workload {
   private final boolean hasSafeWrites;
   private long endNanos;
 
-  
-
   Workload(SimulatedCluster cluster, History history, FaultInjector faults) {
     this.cluster = cluster;
     this.history = history;
@@ -64,8 +62,6 @@ final class Workload {
   List<String> getKeys() {
     return keys;
   }
-
-  
 
   /** Starts requests for {@code duration}, whether or not earlier ones have completed. */
   void start(Duration duration) {
@@ -129,7 +125,7 @@ final class Workload {
   }
 
   private void startGet(SiteClient client, String key) {
-    Acknowledgment after = drawAcknowledgment(client);
+    Acknowledgment after = drawAcknowledgment();
     History.Read read = history.startRead(client.getSite(), after == null ? null : after.write());
     client.submit(
         addVersion(new Request.Get(Schema.TABLE, key, null), after),
@@ -163,7 +159,7 @@ final class Workload {
   }
 
   private void startWrite(SiteClient client, String key) {
-    Acknowledgment after = drawAcknowledgment(client);
+    Acknowledgment after = drawAcknowledgment();
     Write.Content content = drawContent(key);
     Write write =
         history.startWrite(
@@ -194,10 +190,9 @@ final class Workload {
                   || code == ErrorCode.ERASED;
           if (isLost
               || (code != null && (code.isOutcomeUnknown() || (mayBeApplied && !isPermanent)))) {
-            
-            if (retryCount > 0
-                
-                && cluster.getEvents().getNowNanos() < endNanos) {
+
+            if (retryCount > 0 && cluster.getEvents().getNowNanos() < endNanos) {
+
               startAttempt(client, write, request, retryCount - 1, true);
             }
             return;
@@ -206,7 +201,7 @@ final class Workload {
             history.recordRejection(write, code);
           } else {
             history.recordSuccess(write);
-            if (write.kind == Write.Kind.UPDATE ) {
+            if (write.kind == Write.Kind.UPDATE) {
               addRecent(
                   acknowledgments,
                   new Acknowledgment(write, ((Response.Written) response).version()));
@@ -253,10 +248,8 @@ final class Workload {
     return keys.get((int) random.nextLogUniform(1, keys.size()) - 1);
   }
 
-  private @Nullable Acknowledgment drawAcknowledgment(SiteClient client) {
-    return acknowledgments.isEmpty()
-            
-            || random.nextBoolean(0.9)
+  private @Nullable Acknowledgment drawAcknowledgment() {
+    return acknowledgments.isEmpty() || random.nextBoolean(0.9)
         ? null
         : random.chooseElement(acknowledgments);
   }

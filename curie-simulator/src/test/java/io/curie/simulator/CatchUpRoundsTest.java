@@ -80,7 +80,7 @@ final class CatchUpRoundsTest {
   @CsvSource({"0.45, 1, 35", "0.8, 1, 75", "0.45, 2, 35", "0.8, 2, 75"})
   void connectedSitesSeeEachOtherThroughoutUnequalRounds(
       double lossProbability, int clientCount, int minSeconds) {
-    RowObserver rows = splitAndWrite(3, 600);
+    RowObserver rows = splitAndWrite(3, 700);
     ConcurrentClients clients = startClients(clientCount);
     sites.heal();
     sites

@@ -226,7 +226,9 @@ final class EpochGrantTest {
         new Request.UpdateRecord(Schema.TABLE, key, INCREMENT, null),
         response -> {
           VersionVector version =
-              new Tokens(new byte[32]).verifyVersion(((Response.Written) response).version()).epochs();
+              new Tokens(new byte[32])
+                  .verifyVersion(((Response.Written) response).version())
+                  .epochs();
           assertThat(version.getCounter(0)).isGreaterThanOrEqualTo(minEpoch);
           startWriteChain(keys, gateway);
         });

@@ -176,7 +176,10 @@ final class HealQueryTest {
             2000,
             128 << 20,
             /* scrubPeriod= */ Duration.ofSeconds(2));
-    sites = new ScriptedCluster(1, ClusterSettings.of(2, nodeCount, partitionCount, 1, tuning));
+    // The slow disk must delay the write-back, but not the reads that are to overlap it.
+    sites =
+        new ScriptedCluster(
+            1, ClusterSettings.of(2, nodeCount, partitionCount, 1, tuning).withCachedData());
     operator = new SiteOperator(sites, 0);
     probe = new ExactnessProbe(sites, 0);
     for (int number = 0; number < KEY_COUNT; number++) {

@@ -125,7 +125,7 @@ final class OverloadTest {
 
   private void startCluster(int siteCount) {
     ClusterSettings settings = ClusterSettings.of(siteCount, 3, 6, 1, BOUNDS);
-    sites = new ScriptedCluster(1, settings.withCosts(CostModel.of(10)));
+    sites = new ScriptedCluster(1, settings.withCosts(CostModel.of(10)).withCachedData());
     runClosedLoop(
         0,
         KEY_COUNT,

@@ -1,6 +1,5 @@
 package io.curie.simulator;
 
-import java.util.stream.Stream;
 import static io.curie.simulator.ScriptedCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import io.curie.shard.catalog.Credential;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,8 +98,14 @@ final class RollbackTest {
     byte[] reusedVersion = setStatus("closed");
     sites.runSeconds(10);
 
-    assertThat(Stream.of(commonVersion, lostVersion, reusedVersion).map(version -> acceptsVersion(1, version))).containsExactly(true, false, true);
-    assertThat(Stream.of(commonVersion, lostVersion, reusedVersion).map(version -> acceptsVersion(0, version))).containsExactly(true, isReplicated, !isReplicated);
+    assertThat(
+            Stream.of(commonVersion, lostVersion, reusedVersion)
+                .map(version -> acceptsVersion(1, version)))
+        .containsExactly(true, false, true);
+    assertThat(
+            Stream.of(commonVersion, lostVersion, reusedVersion)
+                .map(version -> acceptsVersion(0, version)))
+        .containsExactly(true, isReplicated, !isReplicated);
   }
 
   @Test
@@ -112,7 +118,6 @@ final class RollbackTest {
     cluster.restoreSite(1, image);
     assertThat(cluster.startNodes()).isTrue();
     operator.waitUntil(site -> site.getStatus("state").equals(Value.of("rolled_back")));
-    sites.runSeconds(1);
     assertThat(operator.listTokenStates())
         .containsExactly("enabled=suspended", "kept=suspended", "revoked=suspended");
 
@@ -141,11 +146,13 @@ final class RollbackTest {
 
   private byte[] setStatus(String status) {
     Update update = Update.builder().set("status", status).build();
-    return ((Response.Written) sites.call(1, new Request.UpdateRecord(TABLE, KEY, update, null))).version();
+    return ((Response.Written) sites.call(1, new Request.UpdateRecord(TABLE, KEY, update, null)))
+        .version();
   }
 
   private boolean acceptsVersion(int site, byte[] version) {
-    if (sites.call(site, new Request.After(List.of(version), new Request.ListTables())) instanceof Response.Failure failure) {
+    if (sites.call(site, new Request.After(List.of(version), new Request.ListTables()))
+        instanceof Response.Failure failure) {
       assertThat(failure.code()).isEqualTo(ErrorCode.SITE_BEHIND);
       assertThat(failure.message()).contains("another branch");
       return false;

@@ -168,8 +168,10 @@ final class SiteRecoveryTest {
     waitUntilRolledBack(2);
   }
 
-  @Test
-  void relayDoesNotExtendAStagedBranchWithAnother() {
+  /** With a delay, the coordinators exchange summaries before the partitions can compare deltas. */
+  @ParameterizedTest(name = "streamDelaySeconds={0}")
+  @ValueSource(ints = {0, 3})
+  void relayDoesNotExtendAStagedBranchWithAnother(int streamDelaySeconds) {
     increment(2, "counted", 1);
     sites.awaitQuiescence();
     sites.isolate(1);
@@ -180,6 +182,10 @@ final class SiteRecoveryTest {
     IntStream.range(0, 3).forEach(_ -> increment(2, "counted", 100));
     sites.runSeconds(10);
 
+    sites.heal();
+    sites.isolate(2);
+    cluster.getNodes(0).forEach(this::dropStreams);
+    sites.runSeconds(streamDelaySeconds);
     sites.heal();
     sites.isolate(2);
     sites.runSeconds(10);

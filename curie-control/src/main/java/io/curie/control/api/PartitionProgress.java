@@ -5,6 +5,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Biased;
+import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Signed;
 import io.curie.protocol.Encoded.With;
 import java.util.List;
@@ -35,6 +36,7 @@ import java.util.List;
  *     the local one if this site was rolled back
  * @param matchedActors the actors of the sites that this leader has found to hold no lost local
  *     branch
+ * @param peerMatches the unadmitted epochs that are known to have the same deltas in another site
  */
 @Encoded
 public record PartitionProgress(
@@ -55,7 +57,15 @@ public record PartitionProgress(
     int requestRate,
     FullSyncStatus fullSync,
     List<@Signed Integer> divergedActors,
-    List<@Signed Integer> matchedActors) {
+    List<@Signed Integer> matchedActors,
+    List<PeerMatch> peerMatches) {
+
+  /**
+   * Per actor, the partition has the same deltas up to {@code epochs} as in the site of {@code
+   * peerActor}.
+   */
+  public record PeerMatch(@Fixed int peerActor, VersionVector epochs) {}
+
   /**
    * {@code admissibleEpochs} exceeds the last applied epoch by more than this only if the epochs in
    * between hold few deltas.

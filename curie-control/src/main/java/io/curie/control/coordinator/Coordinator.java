@@ -90,7 +90,7 @@ public final class Coordinator {
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
     loadHistory = new LoadHistory(environment.clock(), environment.cluster().partitionCount());
     nodes = new NodeTracker(environment, services.directory());
-    exchange = new HistoryExchange(environment, state, received, links);
+    exchange = new HistoryExchange(environment, state, progress, received, links);
     backups = new BackupOperations(environment, state, progress);
     catchUpPlanner =
         new CatchUpPlanner(environment, state, progress, exchange, backups, links, inSyncSites);
@@ -334,6 +334,9 @@ public final class Coordinator {
       progress.recordProgress(partitionProgress);
       isAnnouncementDue |= progress.updateMatches(partitionProgress);
       hasWork |= partitionProgress.hasWork();
+      if (partitionProgress.divergedActors().contains(layout.actor())) {
+        markRolledBack();
+      }
     }
     layoutManager.finishMoves(report);
     if (hasWork || !wasReleased) {
@@ -347,14 +350,7 @@ public final class Coordinator {
     }
     if (!state.isRolledBack()
         && (exchange.provesRollback(update) || progress.hasDiverged(state.getEpoch().actor()))) {
-      // A deposed coordinator also lacks epochs that others have seen, but it cannot commit.
-      group.propose(
-          new MarkRolledBack().toBytes(),
-          term.createListener(
-              () ->
-                  LOG.error(
-                      "Site {} has retired this incarnation, or has seen epochs that it lost in a rollback; merging has stopped",
-                      link.getSite())));
+      markRolledBack();
       return;
     }
 
@@ -392,6 +388,28 @@ public final class Coordinator {
     if (hasLongSegment || hasConnected || exchange.hasUnservedRequest(previous, update)) {
       peerUpdateTrigger.run();
     }
+  }
+
+  /**
+   * A deposed coordinator also lacks epochs that others have seen, but it cannot commit. The layout
+   * suspends the site's tokens, so the shards get it without waiting for their next reports.
+   */
+  private void markRolledBack() {
+    if (layoutManager.getProposedLayout().isRolledBack()) {
+      return;
+    }
+    group.propose(new MarkRolledBack().toBytes(), null);
+    layoutManager.commitEdit(
+        LayoutEditor::markRolledBack,
+        term.createListener(
+            () -> {
+              LOG.error(
+                  "Another site has retired this incarnation, or has seen writes that it lost in a rollback; merging has stopped");
+              var update = new LayoutReply(0, state.getLayout());
+              nodes
+                  .listShards(update.layout())
+                  .forEach(shard -> environment.network().send(shard, update));
+            }));
   }
 
   private StatusReport createStatusReport() {

@@ -89,7 +89,9 @@ final class EpochPlanner {
       staged = staged.with(actor, 0);
     }
     return received.getClosedVector(
-        current.vector(), inSyncSites.limitReplay(current, staged), current.actor());
+        current.vector(),
+        inSyncSites.limitReplay(current, staged).min(exchange.getConfirmedVector()),
+        current.actor());
   }
 
   private List<Pin> planPins(Epoch current) {

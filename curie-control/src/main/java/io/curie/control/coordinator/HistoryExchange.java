@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,26 +31,57 @@ final class HistoryExchange {
 
   private final Environment environment;
   private final ControlState state;
+  private final ProgressTable progress;
   private final ReceivedHistory received;
   private final List<SiteLink> links;
   private final Map<Transfer, SentSegment> longSegments = new HashMap<>();
 
   HistoryExchange(
-      Environment environment, ControlState state, ReceivedHistory received, List<SiteLink> links) {
+      Environment environment,
+      ControlState state,
+      ProgressTable progress,
+      ReceivedHistory received,
+      List<SiteLink> links) {
     this.environment = environment;
     this.state = state;
+    this.progress = progress;
     this.received = received;
     this.links = links;
   }
 
   /** Stores the segments of {@code update}; returns whether the sender waits for a new request. */
   boolean receiveSegments(PeerUpdate update) {
+    if (!update.isRolledBack()) {
+      listActorsWithOtherSummaries(update).forEach(received::dropActor);
+    }
     boolean hasLongSegment = false;
     for (HistorySegment segment : update.history().segments()) {
       received.addSegment(segment, state.getEpoch().vector().get(segment.actor()));
       hasLongSegment |= segment.summaries().size() > MAX_REPEATED_EPOCH_COUNT;
     }
     return hasLongSegment;
+  }
+
+  /**
+   * Returns, per actor, the last epoch up to which one other site has the summaries and, in every
+   * partition, the deltas that are staged here. Sources are chosen per partition, so after a
+   * rollback an epoch beyond that could consist of both branches.
+   */
+  VersionVector getConfirmedVector() {
+    VersionVector confirmed = VersionVector.EMPTY;
+    for (SiteLink link : links) {
+      PeerUpdate update = link.findMergeableUpdate();
+      // Until a restarted site has matched this one, the reported matches may be with its lost
+      // branch.
+      if (update != null && update.history().isMatched()) {
+        VersionVector matched = progress.getMatchedVector(update.actor()).min(update.vector());
+        for (int actor : listActorsWithOtherSummaries(update)) {
+          matched = matched.with(actor, 0);
+        }
+        confirmed = confirmed.max(matched);
+      }
+    }
+    return confirmed;
   }
 
   /** Returns whether {@code update} asks for epochs that the next periodic update would delay. */
@@ -84,7 +116,10 @@ final class HistoryExchange {
   List<Integer> listDivergedActors(PeerUpdate update) {
     return state
         .getTerms()
-        .listMismatches(state.getEpoch().vector(), update.vector(), update.history().termIds());
+        .listMismatches(
+            state.getEpoch().vector(),
+            update.vector(),
+            update.history().terms().getTermIds(update.vector()));
   }
 
   /** Returns, per site index, the first epoch of each actor to request from that site. */
@@ -138,8 +173,13 @@ final class HistoryExchange {
         }
       }
     }
+    PeerUpdate last = link.findLastUpdate();
     return new PeerUpdate.History(
-        state.getFloors(), state.getTerms().getTermIds(vector), requests, segments);
+        state.getFloors(),
+        state.getTerms().dropBefore(last == null ? vector : last.vector()),
+        last != null && progress.isMatched(last.actor()),
+        requests,
+        segments);
   }
 
   /** Returns, per actor, the last summary to drop once {@code vector} is admitted. */
@@ -159,6 +199,15 @@ final class HistoryExchange {
       floors = floors.with(actor, Math.max(0, Math.max(overflow, admittedEverywhere.get(actor))));
     }
     return floors;
+  }
+
+  private List<Integer> listActorsWithOtherSummaries(PeerUpdate update) {
+    VersionVector vector = update.vector();
+    return IntStream.range(0, vector.size())
+        .mapToObj(vector::getActor)
+        .filter(
+            actor -> received.hasOtherBranch(actor, vector.get(actor), update.history().terms()))
+        .toList();
   }
 
   private boolean addRequest(Map<Integer, VersionVector> requests, int actor, long baseEpoch) {

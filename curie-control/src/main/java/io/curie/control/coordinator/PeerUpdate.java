@@ -48,12 +48,15 @@ public record PeerUpdate(
    * The exchange of epoch summaries.
    *
    * @param floors per actor, the last epoch whose summary the sender cannot supply
-   * @param termIds per actor, the term id of the epoch in the sender's vector, if it is known
+   * @param terms the terms of the sender's epochs, from the last that the recipient has admitted
+   * @param isMatched whether each of the sender's partitions has compared its deltas with the
+   *     recipient's since the sender's coordinator started
    * @param requests per actor, the first epoch that the sender asks the recipient for
    */
   public record History(
       VersionVector floors,
-      VersionVector termIds,
+      TermHistory terms,
+      boolean isMatched,
       VersionVector requests,
       List<HistorySegment> segments) {}
 

@@ -1,13 +1,16 @@
 package io.curie.control.coordinator;
 
 import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.PartitionProgress.PeerMatch;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,9 @@ final class ProgressTable {
    */
   private final VersionVector[] admissibleEpochs;
 
+  /** By peer actor, the maximum of each partition's {@link PeerMatch}es. */
+  private final Map<Integer, VersionVector[]> matchedEpochs = new HashMap<>();
+
   private final Set<Integer> matchedActors = new HashSet<>();
 
   ProgressTable(Clock clock, int partitionCount) {
@@ -37,8 +43,7 @@ final class ProgressTable {
     reportNanos = new long[partitionCount];
     terms = new long[partitionCount];
     releasedEpochs = new long[partitionCount];
-    admissibleEpochs = new VersionVector[partitionCount];
-    Arrays.fill(admissibleEpochs, VersionVector.EMPTY);
+    admissibleEpochs = createEmptyVectors();
   }
 
   void recordProgress(PartitionProgress progress) {
@@ -54,6 +59,11 @@ final class ProgressTable {
     releasedEpochs[partition] = Math.max(releasedEpochs[partition], progress.releasedEpoch());
     reportNanos[partition] = clock.getMonotonicNanos();
     admissibleEpochs[partition] = admissibleEpochs[partition].max(progress.admissibleEpochs());
+    for (PeerMatch match : progress.peerMatches()) {
+      VersionVector[] vectors =
+          matchedEpochs.computeIfAbsent(match.peerActor(), _ -> createEmptyVectors());
+      vectors[partition] = vectors[partition].max(match.epochs());
+    }
   }
 
   /**
@@ -75,6 +85,14 @@ final class ProgressTable {
   /** Returns, per actor, the last epoch that some partition has staged. */
   VersionVector getPartlyStagedVector() {
     return Arrays.stream(admissibleEpochs).reduce(VersionVector.EMPTY, VersionVector::max);
+  }
+
+  /** Returns, per actor, the last epoch up to which every partition matches {@code peerActor}'s. */
+  VersionVector getMatchedVector(int peerActor) {
+    VersionVector[] vectors = matchedEpochs.get(peerActor);
+    return vectors == null
+        ? VersionVector.EMPTY
+        : Arrays.stream(vectors).reduce(VersionVector::min).orElseThrow();
   }
 
   /** Returns whether every partition has reported, and each last report matches. */
@@ -126,5 +144,11 @@ final class ProgressTable {
 
   boolean hasWork() {
     return listCurrent().stream().anyMatch(PartitionProgress::hasWork);
+  }
+
+  private VersionVector[] createEmptyVectors() {
+    var vectors = new VersionVector[reports.length];
+    Arrays.fill(vectors, VersionVector.EMPTY);
+    return vectors;
   }
 }

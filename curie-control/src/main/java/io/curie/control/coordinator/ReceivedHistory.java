@@ -53,6 +53,15 @@ final class ReceivedHistory {
     return run.getValue().get((int) (epoch - run.getKey()));
   }
 
+  /** Returns whether a summary up to {@code lastEpoch} has another term than in {@code terms}. */
+  boolean hasOtherBranch(int actor, long lastEpoch, TermHistory terms) {
+    TreeMap<Long, List<EpochSummary>> runs = runsByActor.get(actor);
+    return runs != null
+        && runs.headMap(lastEpoch, true).keySet().stream()
+            .mapToLong(firstEpoch -> Math.min(lastEpoch, getContiguousEnd(actor, firstEpoch)))
+            .anyMatch(epoch -> terms.hasOtherTerm(actor, epoch, getSummary(actor, epoch).termId()));
+  }
+
   void dropActor(int actor) {
     runsByActor.remove(actor);
   }

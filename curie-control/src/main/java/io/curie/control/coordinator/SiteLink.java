@@ -76,14 +76,16 @@ final class SiteLink {
 
   /** Returns the last update if the link works in both directions and the site can be merged. */
   @Nullable PeerUpdate findLiveUpdate() {
+    PeerUpdate update = findMergeableUpdate();
+    return update != null && isInboundLinkUp() && update.isInboundLinkUp() ? update : null;
+  }
+
+  /** Returns the last update, however old, if the site could be merged when it arrived. */
+  @Nullable PeerUpdate findMergeableUpdate() {
     PeerUpdate update = lastUpdate;
-    return update != null
-            && isInboundLinkUp()
-            && update.isInboundLinkUp()
-            && !update.isRolledBack()
-            && !hasDiverged()
-        ? update
-        : null;
+    return update == null || update.isRolledBack() || update.seesDivergence() || seesDivergence
+        ? null
+        : update;
   }
 
   /** Only the site that has more of an actor can compare its terms, so it tells the other. */

@@ -33,20 +33,34 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
     return termIds;
   }
 
+  /** Returns whether {@code epoch} is known to have another term than {@code termId}. */
+  boolean hasOtherTerm(int actor, long epoch, long termId) {
+    int knownId = getTermId(actor, epoch);
+    return knownId != termId && knownId != UNKNOWN && termId != UNKNOWN;
+  }
+
+  /** Returns this history without the terms that ended before the epochs of {@code vector}. */
+  TermHistory dropBefore(VersionVector vector) {
+    SortedMap<Integer, List<Term>> kept = new TreeMap<>(termsByActor);
+    kept.replaceAll(
+        (actor, terms) -> {
+          int start = terms.size() - 1;
+          while (start > 0 && terms.get(start).firstEpoch() > vector.get(actor)) {
+            start--;
+          }
+          return terms.subList(start, terms.size());
+        });
+    return new TermHistory(kept);
+  }
+
   /** Returns the actors whose epoch in {@code vector} is {@code admitted} with another term id. */
   List<Integer> listMismatches(
       VersionVector admitted, VersionVector vector, VersionVector termIds) {
     return termsByActor.keySet().stream()
         .filter(
-            actor -> {
-              int termId =
-                  vector.get(actor) > admitted.get(actor)
-                      ? UNKNOWN
-                      : getTermId(actor, vector.get(actor));
-              return termId != UNKNOWN
-                  && termIds.get(actor) != UNKNOWN
-                  && termIds.get(actor) != termId;
-            })
+            actor ->
+                vector.get(actor) <= admitted.get(actor)
+                    && hasOtherTerm(actor, vector.get(actor), termIds.get(actor)))
         .toList();
   }
 

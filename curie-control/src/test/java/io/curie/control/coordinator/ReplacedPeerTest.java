@@ -31,7 +31,13 @@ final class ReplacedPeerTest implements Clock {
     state.apply(
         new ControlCommand.StartEpoch(
             createEpoch(VersionVector.EMPTY.with(LOCAL, 1)), List.of(), VersionVector.EMPTY, null));
-    var exchange = new HistoryExchange(environment, state, new ReceivedHistory(), links);
+    var exchange =
+        new HistoryExchange(
+            environment,
+            state,
+            new ProgressTable(environment.clock(), 1),
+            new ReceivedHistory(),
+            links);
     var selector = new SourceSelector(environment, state, exchange, links);
 
     for (int actor : List.of(OLD_PEER, NEW_PEER, NEW_PEER)) {
@@ -69,7 +75,7 @@ final class ReplacedPeerTest implements Clock {
     nowNanos += 1_000_000_000;
     VersionVector vector = createVector(actor);
     var history =
-        new PeerUpdate.History(vector, VersionVector.EMPTY, VersionVector.EMPTY, List.of());
+        new PeerUpdate.History(vector, TermHistory.EMPTY, true, VersionVector.EMPTY, List.of());
     link.recordUpdate(
         new PeerUpdate(
             actor,

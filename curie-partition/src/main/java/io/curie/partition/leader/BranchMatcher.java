@@ -138,7 +138,8 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   }
 
   private boolean isOtherBranch(BranchTip tip) {
-    return BranchTip.areDifferent(branches.findBranchId(tip.actor(), tip.sequence()), tip.branchId());
+    return BranchTip.areDifferent(
+        branches.findBranchId(tip.actor(), tip.sequence()), tip.branchId());
   }
 
   /**

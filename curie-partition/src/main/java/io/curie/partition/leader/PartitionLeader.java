@@ -387,6 +387,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
         requestMeter.getRate(),
         state.getFullSyncStatus(),
         branchMatcher.listDivergedActors(),
-        branchMatcher.listMatchedActors());
+        branchMatcher.listMatchedActors(),
+        streams.listPeerMatches(latestEpoch.vector()));
   }
 }

@@ -1,12 +1,10 @@
 package io.curie.partition.state;
 
-import io.curie.partition.stream.BranchTip;
-import static io.curie.partition.stream.BranchTip.UNKNOWN_BRANCH;
-
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
+import io.curie.partition.stream.BranchTip;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -42,7 +40,10 @@ final class AppliedBranches {
   /** Reads the history only for a newer dot than in any earlier call. */
   long findBranchId(Dot dot) {
     CachedHistory cached = historiesByActor.get(dot.actor());
-    BranchHistory history = cached != null && dot.sequence() <= cached.validSequence ? cached.history : readHistory(dot);
+    BranchHistory history =
+        cached != null && dot.sequence() <= cached.validSequence
+            ? cached.history
+            : readHistory(dot);
     return history.findBranchId(dot.sequence());
   }
 
@@ -57,11 +58,15 @@ final class AppliedBranches {
 
   /** Returns whether a dot of {@code context}, all of which are applied, names another write. */
   boolean hasDivergedFrom(ReadContext context) {
-    return context.listBranches().stream().anyMatch(observed -> isOtherBranch(observed.dot(), observed.id()));
+    return context.listBranches().stream()
+        .anyMatch(observed -> isOtherBranch(observed.dot(), observed.id()));
   }
 
   private BranchHistory readHistory(Dot dot) {
-    CachedHistory cached = historiesByActor.computeIfAbsent(dot.actor(), actor -> new CachedHistory(BranchHistory.getKey(actor, partition, partitionCount)));
+    CachedHistory cached =
+        historiesByActor.computeIfAbsent(
+            dot.actor(),
+            actor -> new CachedHistory(BranchHistory.getKey(actor, partition, partitionCount)));
     CrdtRecord record = recordReader.apply(cached.key);
     long sequence = record.getFrontier().get(dot.actor());
     if (cached.historySequence != sequence) {

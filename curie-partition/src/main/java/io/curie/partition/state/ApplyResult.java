@@ -1,6 +1,5 @@
 package io.curie.partition.state;
 
-import io.curie.crdt.VersionVector;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 

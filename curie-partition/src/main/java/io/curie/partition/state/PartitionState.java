@@ -1,6 +1,5 @@
 package io.curie.partition.state;
 
-import io.curie.partition.stream.BranchTip;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochCodec;
@@ -18,6 +17,7 @@ import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.catchup.StagedRowsView;
 import io.curie.partition.state.OutcomeGroup.Outcome;
+import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.DeltaLogView;
 import io.curie.partition.stream.DeltaRun;
@@ -228,12 +228,15 @@ public final class PartitionState implements PartitionView {
 
   public @Nullable BranchTip findLocalTip() {
     long sequence = getLocalSequence();
-    return epoch == null || sequence == 0 ? null : new BranchTip(epoch.actor(), sequence, findBranchId(new Dot(epoch.actor(), sequence)));
+    return epoch == null || sequence == 0
+        ? null
+        : new BranchTip(epoch.actor(), sequence, findBranchId(new Dot(epoch.actor(), sequence)));
   }
 
   public boolean containsTip(BranchTip tip) {
     var dot = new Dot(tip.actor(), tip.sequence());
-    return dot.isCoveredBy(deltas.getAppliedSequences()) && !branches.isOtherBranch(dot, tip.branchId());
+    return dot.isCoveredBy(deltas.getAppliedSequences())
+        && !branches.isOtherBranch(dot, tip.branchId());
   }
 
   public boolean hasIdempotencyRecords() {

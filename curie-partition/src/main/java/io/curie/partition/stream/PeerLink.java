@@ -1,6 +1,7 @@
 package io.curie.partition.stream;
 
 import io.curie.control.api.SiteDirectory;
+import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
@@ -23,6 +24,7 @@ public final class PeerLink {
   private final SiteDirectory directory;
   private final int site;
   private @Nullable Status status;
+  private VersionVector comparedEpochs = VersionVector.EMPTY;
   private long lastHeardNanos;
   private int lookupCount;
 
@@ -62,12 +64,24 @@ public final class PeerLink {
   }
 
   /** Returns whether the sender does not know this leader yet, so that it needs a prompt reply. */
-  boolean recordStatus(Status newStatus) {
+  boolean recordStatus(Status newStatus, VersionVector newComparedEpochs) {
     boolean isNew =
         !isInboundLinkUp() || status == null || !status.sender().equals(newStatus.sender());
     status = newStatus;
+    comparedEpochs = newComparedEpochs;
     lastHeardNanos = environment.clock().getMonotonicNanos();
     return isNew;
+  }
+
+  VersionVector getComparedEpochs() {
+    return comparedEpochs;
+  }
+
+  /** Returns the epochs that either side has compared. Only the one with more deltas can. */
+  VersionVector getMatchedEpochs() {
+    return status != null && status.isInboundLinkUp()
+        ? comparedEpochs.max(status.comparedEpochs())
+        : comparedEpochs;
   }
 
   void recordMessage(Address sender) {

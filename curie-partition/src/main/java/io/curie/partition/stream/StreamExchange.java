@@ -1,6 +1,8 @@
 package io.curie.partition.stream;
 
 import io.curie.control.api.Epoch;
+import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.PartitionProgress.PeerMatch;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.StreamMessage.Batch;
@@ -149,6 +151,28 @@ public final class StreamExchange {
     return collect(receiver -> receiver.getAdmissibleEpoch(backgroundShare));
   }
 
+  /** Returns {@link PartitionProgress#peerMatches}, without those that {@code admitted} covers. */
+  public List<PeerMatch> listPeerMatches(VersionVector admitted) {
+    List<PeerMatch> matches = new ArrayList<>();
+    for (PeerLink link : links) {
+      Status status = link.getStatus();
+      if (status != null) {
+        VersionVector epochs =
+            admitted.covers(link.getMatchedEpochs())
+                ? VersionVector.EMPTY
+                : link.getMatchedEpochs();
+        StreamReceiver receiver = receivers.get(status.actor());
+        if (receiver != null && receiver.getOriginEpoch() > epochs.get(status.actor())) {
+          epochs = epochs.with(status.actor(), receiver.getOriginEpoch());
+        }
+        if (!admitted.covers(epochs)) {
+          matches.add(new PeerMatch(status.actor(), epochs));
+        }
+      }
+    }
+    return matches;
+  }
+
   /** Returns whether a new epoch is likely to admit staged deltas. */
   public boolean isAwaitingAdmission() {
     for (StreamReceiver receiver : receivers.values()) {
@@ -215,12 +239,23 @@ public final class StreamExchange {
 
   private void receiveStatus(Status status) {
     int index = getLinkIndex(status.sender().site());
-    boolean needsReply = links.get(index).recordStatus(status);
+    boolean needsReply = links.get(index).recordStatus(status, getComparedEpochs(status));
     senders.get(index).receiveStatus(status);
     addReceivers(status.sealedEpochs());
     if (selectSources() || needsReply) {
       sendStatus(links.get(index));
     }
+  }
+
+  /** Returns the epochs that both sides have sealed, of the actors whose tip was verified here. */
+  private VersionVector getComparedEpochs(Status status) {
+    VersionVector epochs = getSealedEpochs().min(status.sealedEpochs());
+    for (BranchTip tip : status.tips()) {
+      if (tip.sequence() > deltas.getStagedSequence(tip.actor())) {
+        epochs = epochs.with(tip.actor(), 0);
+      }
+    }
+    return epochs;
   }
 
   private boolean selectSources() {
@@ -250,6 +285,7 @@ public final class StreamExchange {
             getSealedEpochs(),
             collect(receiver -> receiver.getGeneration(link)),
             verifier.getAdmittedEpochs(),
+            link.getComparedEpochs(),
             verifier.listTips()));
   }
 

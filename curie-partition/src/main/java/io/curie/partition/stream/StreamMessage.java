@@ -22,6 +22,8 @@ public sealed interface StreamMessage extends PartitionMessage {
    * @param sealedEpochs per actor, the last epoch whose deltas the sender holds completely
    * @param subscriptions for each actor whose deltas the destination shall send, a generation. A
    *     new generation restarts the stream after {@code receivedSequences}.
+   * @param comparedEpochs per actor, the last epoch up to which the sender has found the same
+   *     deltas in the destination's last status
    */
   @Tag(0)
   record Status(
@@ -37,6 +39,7 @@ public sealed interface StreamMessage extends PartitionMessage {
       VersionVector sealedEpochs,
       VersionVector subscriptions,
       VersionVector admittedEpochs,
+      VersionVector comparedEpochs,
       List<BranchTip> tips)
       implements StreamMessage {
 
@@ -55,6 +58,7 @@ public sealed interface StreamMessage extends PartitionMessage {
           sealedEpochs,
           subscriptions,
           admittedEpochs,
+          comparedEpochs,
           tips);
     }
   }

@@ -45,6 +45,9 @@ final class StreamReceiver {
 
   private long pendingSequence;
 
+  /** The newest seal from the actor's own site, which had verified the subscription's status. */
+  private long originEpoch;
+
   /** The first delta that could be admitted, or 0 if there is none. */
   private long waitingSequence;
 
@@ -89,6 +92,11 @@ final class StreamReceiver {
       sealedEpoch = Math.max(sealedEpoch, deltas.getEpoch(actor, stagedSequence) - 1);
     }
     return sealedEpoch;
+  }
+
+  /** Returns the last sealed epoch that has the same deltas as in the actor's own site. */
+  long getOriginEpoch() {
+    return Math.min(originEpoch, getSealedEpoch());
   }
 
   /**
@@ -166,6 +174,7 @@ final class StreamReceiver {
     if (selected != null) {
       // After a rollback, the new source may fill the pending seal's sequences with other deltas.
       pendingEpoch = getSealedEpoch();
+      originEpoch = getOriginEpoch();
     }
     source = selected;
     unavailableSequence = 0;
@@ -203,6 +212,9 @@ final class StreamReceiver {
     if (batch.sealedEpoch() > getSealedEpoch()) {
       pendingEpoch = batch.sealedEpoch();
       pendingSequence = batch.sealedSequence();
+      if (batch.generation() == generation && source != null && source.isStreamActive(actor)) {
+        originEpoch = pendingEpoch;
+      }
     }
     return false;
   }

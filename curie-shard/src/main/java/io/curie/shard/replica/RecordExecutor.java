@@ -169,7 +169,11 @@ public final class RecordExecutor {
     }
     var required = new BitSet();
     required.set(request.partition());
-    readBatcher.read(required, callback, replicas -> new ReplicaReply.Checked(replicas.get(request.partition()).containsTip(request.tip())));
+    readBatcher.read(
+        required,
+        callback,
+        replicas ->
+            new ReplicaReply.Checked(replicas.get(request.partition()).containsTip(request.tip())));
   }
 
   private static boolean areUnchanged(

@@ -32,6 +32,7 @@ public record RecordRenderer(
 
   /** Returns the version of the present state of {@code partition}. */
   byte[] signVersion(Partition partition) {
-    return tokens.signVersion(new Version(partition.getVersion(), partition.getId(), partition.findLocalTip()));
+    return tokens.signVersion(
+        new Version(partition.getVersion(), partition.getId(), partition.findLocalTip()));
   }
 }

@@ -1,7 +1,7 @@
 package io.curie.shard.replica;
 
-import io.curie.partition.stream.BranchTipCodec;
 import io.curie.crdt.VersionVector;
+import io.curie.partition.stream.BranchTipCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
@@ -87,7 +87,7 @@ public final class Tokens {
       var payload = new ByteWriter().writeLong(version.epochs().getSum());
       version.epochs().encode(payload);
       if (version.tip() != null) {
-BranchTipCodec.encode(version.tip(), payload.writeVarInt(version.partition()));
+        BranchTipCodec.encode(version.tip(), payload.writeVarInt(version.partition()));
       }
       cached = new CachedVersion(version, sign(VERSION_SCOPE, payload));
       versionCache[slot] = cached;
@@ -101,8 +101,8 @@ BranchTipCodec.encode(version.tip(), payload.writeVarInt(version.partition()));
     payload.skip(Long.BYTES);
     VersionVector epochs = VersionVector.decode(payload);
     return payload.hasRemaining()
-      ? new Version(epochs, payload.readVarInt(), BranchTipCodec.decode(payload))
-      : new Version(epochs, 0, null);
+        ? new Version(epochs, payload.readVarInt(), BranchTipCodec.decode(payload))
+        : new Version(epochs, 0, null);
   }
 
   /** Returns the MAC of the first {@code length} of {@code bytes}. */

@@ -1,10 +1,10 @@
 package io.curie.shard.rpc;
 
-import io.curie.partition.stream.BranchTip;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.state.WriteCommand;
+import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
