@@ -42,7 +42,9 @@ because "base + both differences" cannot be told from "already imported".
 | `No. of contacts` | Nested | `no_of_contacts` | A literal dot would need an escape in every query. |
 | No key column | Refused | A prefix and the row's number | A hash of the row merges equal rows of a de-identified list, and a random key duplicates rows on a resume. |
 
-With generated keys and no typed column, a second header row of units is imported as a record. Nothing tells it from data.
+With generated keys and no typed column, a second header row of units became a record. The first row is now rejected if most of its cells look like
+units and none starts with a digit. Comparing it with the later rows' types would need no list of units, but would reject a first patient whose age is `unknown`.
+It is rejected and not skipped, so a wrong guess loses nothing.
 
 ## Cost
 

@@ -82,6 +82,9 @@ In 9,000 random histories, two resolutions left exactly the kept values, and del
 
 An id ends with a checksum of the value, and a discard gets 412 if every remaining value is named or equals a named one.
 
+An id first hashed the value's dot. A rejoin renames that, so an older id named nothing, or the value to which the other branch had given the same dot.
+It now hashes the timestamp too, and treats an actor and its salvage actor alike. An id whose value was written again before the context's read gets 412.
+
 `keep` in one site and a delete in another left only an existence entry, which looked like a record that was created empty. The entry
 of a `keep` now records that it confirmed fields, so the record is listed as deleted concurrently again.
 
@@ -116,4 +119,7 @@ no other site would recognize.
 
 The random runs at first used only a table without safe writes. Now half of them have safe writes. There, 70% of the writes without a
 context send `overwrite`, and the checker lets the others remove nothing but an equal value. 104 seeds found no fault. With the check for
-`context_required` removed, 5 of 10 seeds fail. `curie check` still uses no table with safe writes.
+`context_required` removed, 5 of 10 seeds fail.
+
+A refusal must in turn be explained by a value that the site may have held: one that no certainly applied write had removed. `curie check` sends stale
+forms, discards and writes without a context to a table with the default settings, and translates each into the edits that it must make.

@@ -209,7 +209,7 @@ final class FieldChecker {
     };
   }
 
-  private static @Nullable Value findWrittenValue(Write write, FieldPath path) {
+  static @Nullable Value findWrittenValue(Write write, FieldPath path) {
     for (FieldEdit edit : write.edits) {
       if (edit.path().equals(path)) {
         return switch (edit) {

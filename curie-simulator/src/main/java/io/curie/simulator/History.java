@@ -58,7 +58,6 @@ final class History {
   /** What former incarnations had shown before they were salvaged. */
   private final Facts salvagedFacts = new Facts();
 
-  private boolean hasSalvage;
 
   History(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -79,7 +78,6 @@ final class History {
 
   /** Requires all that {@code site} has shown to be in every site once they converge. */
   void recordSalvage(int site) {
-    hasSalvage = true;
     salvagedFacts.addAll(siteFacts.get(site));
   }
 
@@ -171,8 +169,9 @@ final class History {
     if (code == ErrorCode.PRECONDITION_FAILED && write.requirement == Requirement.EXISTS) {
       checkTrace(new Read(write.site, write.causes.copy(), write.startNanos), write.key, Set.of());
     }
-    if (code == ErrorCode.CONTEXT_REQUIRED && write.mayReplace()) {
-      throw new Violation("availability", write + " needs no context, but failed with " + code);
+    if (code == ErrorCode.CONTEXT_REQUIRED) {
+      new RefusalChecker(write, getKey(write.key).updates, getKey(write.key).deletes)
+          .checkContextWasRequired(cluster.getNetwork().getHeardNanos(write.site));
     }
     if (code == ErrorCode.ERASED
         && getKey(write.key).deletes.stream().noneMatch(other -> other.kind == Write.Kind.ERASE)) {
@@ -287,23 +286,9 @@ final class History {
       }
       FieldChecker.checkFields(body, trace, !key.deletes.isEmpty());
     } else if (!first.fields().equals(body.fields())
-        || !listConflicts(first).equals(listConflicts(body))) {
+        || !first.conflicts().equals(body.conflicts())) {
       throw new Violation("divergence", "trace=" + trace + " gave " + first + " and " + body);
     }
-  }
-
-  /**
-   * After a salvage, omits the ids of the values, which change when a rejoin renames their dots.
-   */
-  private Map<FieldPath, ?> listConflicts(RecordBody body) {
-    if (!hasSalvage) {
-      return body.conflicts();
-    }
-    return Maps.transformValues(
-        body.conflicts(),
-        candidates ->
-            Lists.transform(
-                candidates, each -> List.of(each.value(), each.site(), each.timeMillis())));
   }
 
   /** Of a site's updates that require the same unchanged record, at most one succeeds. */

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * elements and register values, written {@code field:value}.
  *
  * <p>A write that replaces something follows a read by the same client, and removes the items of
- * that read in the fields that it names. Without a context it may also remove any other item that
+ * that read in the fields that it names. Without a context, it removes nothing in a table with safe writes, and otherwise may also remove any other item that
  * can have reached its site.
  */
 final class EditChecker {
@@ -32,12 +32,21 @@ final class EditChecker {
     /** Per site, the first read to end that lacked the item after a sighting. */
     final Map<Integer, Operation> disappearances = new HashMap<>();
 
+    /** The discards in its field that do not name it, and so undo a concurrent one that does. */
+    final List<Operation> keepingDiscards = new ArrayList<>();
+
     Item(String name, Operation addition) {
       this.name = name;
       this.addition = addition;
       if (addition.isOk()) {
         sightings.put(addition.site(), addition);
       }
+    }
+
+    boolean mayUndo(Operation removal) {
+      return keepingDiscards.stream()
+              .anyMatch(other -> !other.precedes(removal) && !removal.precedes(other))
+          && removal.parseRequest().has("discard");
     }
   }
 
@@ -53,49 +62,55 @@ final class EditChecker {
   }
 
   static void check(History history, Findings findings) {
-    history
-        .groupByKey(Table.INSERTS)
-        .forEach(
-            operations ->
-                new EditChecker(history, findings, Guarantee.DURABILITY).checkKey(operations));
-    history
-        .groupByKey(Table.MERGES)
-        .forEach(
-            operations ->
-                new EditChecker(history, findings, Guarantee.NO_LOST_EDIT).checkKey(operations));
+    for (Table table : List.of(Table.INSERTS, Table.MERGES, Table.FORMS)) {
+      Guarantee guarantee = table == Table.INSERTS ? Guarantee.DURABILITY : Guarantee.NO_LOST_EDIT;
+      for (List<Operation> operations : history.groupByKey(table)) {
+        new EditChecker(history, findings, guarantee).checkKey(operations);
+      }
+    }
   }
 
   private void checkKey(List<Operation> operations) {
-    for (Operation write : operations) {
-      JsonNode request = write.parseRequest();
-      for (String member : List.of("add", "set")) {
-        listItems(request.path(member)).forEach(name -> items.put(name, new Item(name, write)));
-      }
-    }
     Map<Integer, Operation> lastReadByClient = new HashMap<>();
+    Map<Operation, Operation> lastReadByWrite = new LinkedHashMap<>();
     for (Operation operation : operations) {
       Operation lastRead = lastReadByClient.get(operation.client());
       if (operation.kind() == Call.Kind.GET) {
         lastReadByClient.put(operation.client(), operation);
-      } else if (lastRead != null) {
-        addRemovals(operation, lastRead);
+      } else if (lastRead == null) {
+        addItems(operation, operation.parseRequest());
+      } else {
+        addItems(operation, FormWorkload.expandRequest(operation, lastRead));
+        lastReadByWrite.put(operation, lastRead);
       }
     }
+    lastReadByWrite.forEach(this::addRemovals);
+    items.values().forEach(item -> item.certainRemovals.removeIf(item::mayUndo));
     operations.stream()
         .filter(read -> read.kind() == Call.Kind.GET && read.isOk())
         .forEach(this::checkRead);
   }
 
+  private void addItems(Operation write, JsonNode request) {
+    for (String member : List.of("add", "set")) {
+      listItems(request.path(member)).forEach(name -> items.put(name, new Item(name, write)));
+    }
+  }
+
   private void addRemovals(Operation write, Operation lastRead) {
-    JsonNode request = write.parseRequest();
+    JsonNode request = FormWorkload.expandRequest(write, lastRead);
+    if (write.table().hasSafeWrites() && !request.has("context")) {
+      return;
+    }
     Set<String> removedElements = listItems(request.path("remove"));
     Set<String> replacedFields = new HashSet<>(Json.listTexts(request.path("unset")));
     request.path("set").fieldNames().forEachRemaining(replacedFields::add);
     Set<String> observedItems = listRecordItems(lastRead);
     for (Item item : items.values()) {
+      String field = item.name.substring(0, item.name.indexOf(':'));
       boolean isReplaced =
           write.kind() == Call.Kind.DELETE
-              || replacedFields.contains(item.name.substring(0, item.name.indexOf(':')));
+              || replacedFields.contains(field);
       if (removedElements.contains(item.name)
           || (isReplaced && observedItems.contains(item.name))) {
         item.certainRemovals.add(write);
@@ -105,6 +120,10 @@ final class EditChecker {
           && !write.equals(item.addition)
           && history.mayObserve(write, item.addition)) {
         item.possibleRemovals.add(write);
+      } else if (request.path("discard").has(field)
+          && write.outcome() != Outcome.REFUSED
+          && history.mayObserve(write, item.addition)) {
+        item.keepingDiscards.add(write);
       }
     }
   }
@@ -151,7 +170,9 @@ final class EditChecker {
       boolean mayBeRemoved =
           item.possibleRemovals.stream().anyMatch(write -> write.mayAffect(read));
       if (mayBeRemoved) {
-        item.disappearances.merge(read.site(), read, EditChecker::selectFirstToEnd);
+        if (item.possibleRemovals.stream().noneMatch(item::mayUndo)) {
+          item.disappearances.merge(read.site(), read, EditChecker::selectFirstToEnd);
+        }
         findings.countPass(Guarantee.NO_RESURRECTION);
       } else {
         findings.check(

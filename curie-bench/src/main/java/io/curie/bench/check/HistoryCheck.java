@@ -189,9 +189,8 @@ public final class HistoryCheck {
     List<Call> readinessProbes =
         new ArrayList<>(List.of(CaseWorkload.createQuery(CaseWorkload.INDEX, "open")));
     for (Table table : Table.values()) {
-      first
-          .sendUnrecorded(Call.of(Call.Kind.PUT_TABLE, table, "").with("/require_context", false))
-          .requireBody();
+      Call declaration = Call.of(Call.Kind.PUT_TABLE, table, "");
+      first.sendUnrecorded(table.hasSafeWrites() ? declaration : declaration.with("/require_context", false)).requireBody();
       readinessProbes.add(Call.of(Call.Kind.GET, table, "absent"));
     }
     first.sendUnrecorded(CaseWorkload.createIndexDefinition(CaseWorkload.INDEX)).requireBody();
@@ -272,6 +271,7 @@ public final class HistoryCheck {
     for (int site = 0; site < siteCount; site++) {
       for (int index = 0; index < MODES.size(); index++) {
         clients.add(repeatStep(createSession(site, index), lookups::runStep));
+        clients.add(repeatStep(createSession(site, index), FormWorkload::runStep));
       }
       clients.add(repeatStep(createSession(site, site), contexts::runStep));
       feedSessions.add(createSession(site, site));

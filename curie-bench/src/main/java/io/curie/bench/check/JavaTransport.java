@@ -1,4 +1,5 @@
 package io.curie.bench.check;
+import java.util.Map;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -117,6 +118,10 @@ final class JavaTransport implements Transport, AutoCloseable {
     body.path("set")
         .forEachEntry(
             (field, value) -> update.set(field, Json.MAPPER.convertValue(value, Object.class)));
+    body.path("form")
+        .forEachEntry((field, input) -> update.form(Map.of(field, Json.MAPPER.convertValue(input, Object.class))));
+    body.path("discard")
+        .forEachEntry((field, ids) -> update.discard(FieldPath.parse(field), Json.listTexts(ids)));
     body.path("unset").forEach(field -> update.unset(field.asText()));
     body.path("add")
         .forEachEntry((field, elements) -> update.add(field, Json.listTexts(elements).toArray()));
@@ -197,6 +202,7 @@ final class JavaTransport implements Transport, AutoCloseable {
                         conflicts
                             .withArray(path.segments().getFirst())
                             .addObject()
+                            .put("id", candidate.id())
                             .set("value", toJson(candidate.value()))));
     return json.put("deleted_concurrently", body.deletedConcurrently())
         .put("context", encodeToken(record.context()))

@@ -12,7 +12,12 @@ enum Table {
   CASES,
   LOOKUPS,
   CONTEXTS,
+  FORMS,
   BACKLOG;
+
+  boolean hasSafeWrites() {
+    return this == FORMS || this == INSERTS || this == CONTEXTS;
+  }
 
   String getName(String prefix) {
     return prefix + name().toLowerCase(Locale.ROOT);
