@@ -52,7 +52,7 @@ backup that is being copied in, or that lost only its manifest. The writer now l
 
 `restore-table` writes through the ordinary API, which refused a record that a merge had grown past 4 MiB. Exempting all concurrent writes from the
 limit would let any `write` token grow a record without bound, so the exemption is a flag that needs role `admin`. One update is still limited, and
-the command halves an update, or a set, until it fits. One object of a conflict cannot be split, so above 4 MiB it is rejected as `too_large`.
+the command halves an update, or a set, until it fits. One object of a conflict cannot be split, so such an update may be as large as a request, 16 MiB.
 
 ## Measurements of 0.1.0
 

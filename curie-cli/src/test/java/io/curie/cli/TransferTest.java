@@ -390,6 +390,10 @@ final class TransferTest {
             .assertSuccess();
         execute("update grown conflict -s %d --set text=%s".formatted(site, padding.repeat(250)))
             .assertSuccess();
+        execute("update grown object -s %d {\"set\":{\"note\":{\"site\":%1$d}}}".formatted(site))
+            .assertSuccess();
+        execute("update grown object -s %d --set note.text%1$d=%s".formatted(site, padding.repeat(250)))
+            .assertSuccess();
         execute(
                 "update grown set -s %d {\"add\":{\"tags\":[%s]}}"
                     .formatted(site, String.join(",", elements)))
@@ -404,7 +408,7 @@ final class TransferTest {
 
     for (int attempt = 0; attempt < 2; attempt++) {
       execute("backup restore-table " + backups + " grown grown-copy").assertSuccess();
-      for (String key : List.of("fields", "conflict", "set")) {
+      for (String key : List.of("fields", "conflict", "object", "set")) {
         assertThat(readRecord("grown-copy", key).equals(readRecord("grown", key))).as(key).isTrue();
       }
     }

@@ -63,7 +63,7 @@ final class DeltaBuilder {
     return suppressed;
   }
 
-  /** The size of one delta stays limited. */
+  /** One delta may then be as large as a request, since an object in conflict needs one dot. */
   void allowOversizedRecord() {
     mayExceedSizeLimit = true;
   }
@@ -263,7 +263,7 @@ final class DeltaBuilder {
     added.add(entry);
     addedSize += entry.getDataSize();
     // Each entry repeats its path, so a small update could otherwise expand without bound.
-    if (addedSize > Math.max(Limits.MAX_RECORD_BYTES, record.getSizeBytes())) {
+    if (addedSize > Math.max(getMaxAddedBytes(), record.getSizeBytes())) {
       throw createSizeError();
     }
   }
@@ -292,8 +292,12 @@ final class DeltaBuilder {
     return entries;
   }
 
-  private static CurieException createSizeError() {
+  private int getMaxAddedBytes() {
+    return mayExceedSizeLimit ? Limits.MAX_BODY_BYTES : Limits.MAX_RECORD_BYTES;
+  }
+
+  private CurieException createSizeError() {
     return CurieException.tooLarge(
-        "update would grow the record past " + Limits.MAX_RECORD_BYTES + " bytes");
+        "update would grow the record past " + getMaxAddedBytes() + " bytes");
   }
 }
