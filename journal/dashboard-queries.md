@@ -19,7 +19,8 @@ Only the chosen options were built; the others were compared by reasoning.
 
 The ordinary postings supply the records that match as displayed, and the conflict postings add only what they lack: a key, or a further group. So nothing is
 counted twice, and no set of keys is held. A page reads them from its cursor to its last hit, and the term directory now routes these queries too.
-An upgrade adds them from the conflict list, so the rebuild that we had feared is not needed. The times below are from before that change.
+An upgrade adds them from the conflict list, so the rebuild that we had feared is not needed. With 10,000 matching conflicts that 0.1.0 had stored, one site of three nodes
+answered a page of 100 in 6.5 ms, and the count in 29 ms (medians of 41 on a busy machine). The times below are from before that change, under another load.
 
 The gauge of unresolved conflicts is a counter per partition, recounted from the list's keys at the start and reported by the leader.
 

@@ -21,11 +21,10 @@ These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No f
   passes if both branches gave the record exactly the same dots.
 - A version names no branch either. If no lost write had left a rolled-back site, its reused epochs satisfy the versions of those writes.
   The simulator's clients therefore discard their versions at a rollback, and retry no write that carries one; retrying failed 1 of 4,800 seeds.
-- A `discard` whose ids are from before a rejoin, with a context from after it, succeeds with no effect.
-- The simulator does not detect a needless `context_required` for a write without a context.
 - A site that has only staged a lost branch may admit it on a third site's summaries, before their link is reported `diverged`. So
   `relayDoesNotExtendAStagedBranchWithAnother` failed with 2 of 110 other seeds. Random runs have short rollbacks only with two sites.
-- A rejoin [can merge a retried write twice](ending-incarnations.md#reading-a-site-without-a-quorum) if the partition also holds a second dead site's writes.
+- If a deposed leader's replaced write and a second dead site [changed one record](ending-incarnations.md#reading-a-site-without-a-quorum), a rejoin applies that write's removals.
+  From the code, two salvages that hold different unreplicated branches of one actor would also get the same dots. No test covers that.
   Floors that version 0.1.0 pruned after a retirement are not archived, so the later increments of those counters are still lost.
 - A rolled-back site accepts the tokens whose revocation it lost until another site tells it of the rollback.
 
@@ -50,8 +49,6 @@ These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No f
 
 ## Dashboard queries
 
-- Each page with `include_conflicts` [reads all conflicts](dashboard-queries.md#conflicting-values) of its table, whatever their field.
-- A count with a `filter` reads every record that its `where` matches. It runs in slices, but has no limit.
 - Two conditions cannot be tied to one object of an array, and date buckets take no time zone.
 
 ## Speed
@@ -97,9 +94,7 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 
 ## Import, backups and tokens
 
-- A re-import rejects a row whose counter changed in both the file and the table. `restore-table` rejects one conflicting object of over 4 MiB.
-- With generated keys and no typed column, a row of units is imported as a record.
-- A token that a rotation issued outlives a concurrent revocation of its name. It is listed, and can be revoked again.
+- `restore-table` rejects one conflicting object of over 16 MiB. Beyond 4 MiB of members that conflicting objects share, it copies them only to the displayed one.
 
 ## Not built
 
@@ -122,4 +117,3 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 - A node that is short of CPU keeps its leaderships and slows its site's epochs. That caused a lag of 31 s and failed requests.
 - The cause of 70 coordinator changes at 5 x 40 is unknown, though they did not recur in smaller clusters.
 - With several processes, `curie bench` has no split, and checks the 256 hottest cases only weakly.
-- `curie verify TABLE` makes the nodes check all tables.

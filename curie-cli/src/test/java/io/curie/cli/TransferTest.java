@@ -392,7 +392,9 @@ final class TransferTest {
             .assertSuccess();
         execute("update grown object -s %d {\"set\":{\"note\":{\"site\":%1$d}}}".formatted(site))
             .assertSuccess();
-        execute("update grown object -s %d --set note.text%1$d=%s".formatted(site, padding.repeat(250)))
+        execute(
+                "update grown object -s %d --set note.text%1$d=%s"
+                    .formatted(site, padding.repeat(250)))
             .assertSuccess();
         execute(
                 "update grown set -s %d {\"add\":{\"tags\":[%s]}}"

@@ -80,6 +80,8 @@ final class IndexTermsTest {
       List<byte[]> terms = index.extract(replica.record);
       if (!index.mayDiffer(before, replica.record)) {
         assertThat(terms).containsExactlyElementsOf(index.extract(before));
+        assertThat(index.extractConflicting(replica.record))
+            .containsExactlyElementsOf(index.extractConflicting(before));
       }
       Where where = Where.ALL;
       int conditionCount = history.random.nextInt(3);

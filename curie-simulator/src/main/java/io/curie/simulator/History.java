@@ -2,8 +2,6 @@ package io.curie.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
@@ -57,7 +55,6 @@ final class History {
 
   /** What former incarnations had shown before they were salvaged. */
   private final Facts salvagedFacts = new Facts();
-
 
   History(SimulatedCluster cluster) {
     this.cluster = cluster;

@@ -17,7 +17,10 @@ record RefusalChecker(Write refused, List<Write> updates, List<Write> deletes) {
     if (refused.mayReplace()
         || updates.stream()
             .filter(update -> !update.isRejected && update.isKnownTo(heardNanos))
-            .filter(update -> deletes.stream().noneMatch(delete -> delete.mayReplace() && hasObserved(delete, update)))
+            .filter(
+                update ->
+                    deletes.stream()
+                        .noneMatch(delete -> delete.mayReplace() && hasObserved(delete, update)))
             .noneMatch(this::mayLoseValue)) {
       throw new Violation("availability", refused + " needs no context, but got context_required");
     }
@@ -46,10 +49,13 @@ record RefusalChecker(Write refused, List<Write> updates, List<Write> deletes) {
     return updates.stream()
         .filter(later -> hasObserved(later, update))
         .anyMatch(
-            later -> listEdits(later, path).stream().anyMatch(edit -> mustRemove(later, edit, value)));
+            later ->
+                listEdits(later, path).stream().anyMatch(edit -> mustRemove(later, edit, value)));
   }
 
-  /** Returns whether the site had certainly applied {@code later}, which observed {@code update}. */
+  /**
+   * Returns whether the site had certainly applied {@code later}, which observed {@code update}.
+   */
   private boolean hasObserved(Write later, Write update) {
     return !refused.mayBeLost && refused.causes.isDurable(later) && later.mustObserve(update);
   }

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  * elements and register values, written {@code field:value}.
  *
  * <p>A write that replaces something follows a read by the same client, and removes the items of
- * that read in the fields that it names. Without a context, it removes nothing in a table with safe writes, and otherwise may also remove any other item that
- * can have reached its site.
+ * that read in the fields that it names. Without a context, it removes nothing in a table with safe
+ * writes, and otherwise may also remove any other item that can have reached its site.
  */
 final class EditChecker {
   private static final class Item {
@@ -108,9 +108,7 @@ final class EditChecker {
     Set<String> observedItems = listRecordItems(lastRead);
     for (Item item : items.values()) {
       String field = item.name.substring(0, item.name.indexOf(':'));
-      boolean isReplaced =
-          write.kind() == Call.Kind.DELETE
-              || replacedFields.contains(field);
+      boolean isReplaced = write.kind() == Call.Kind.DELETE || replacedFields.contains(field);
       if (removedElements.contains(item.name)
           || (isReplaced && observedItems.contains(item.name))) {
         item.certainRemovals.add(write);

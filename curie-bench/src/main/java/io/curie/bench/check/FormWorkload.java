@@ -73,7 +73,9 @@ final class FormWorkload {
       write = Call.of(Call.Kind.DELETE, Table.FORMS, update.target());
     } else if (choice <= 20 && !ids.isEmpty()) {
       String keptId = session.drawElement(ids);
-      write = update.with("/discard/" + register, ids.stream().filter(id -> !id.equals(keptId)).toList());
+      write =
+          update.with(
+              "/discard/" + register, ids.stream().filter(id -> !id.equals(keptId)).toList());
     } else {
       write = fillForm(session, update.with("/form", read.body().path("fields")), register);
     }

@@ -190,7 +190,10 @@ public final class HistoryCheck {
         new ArrayList<>(List.of(CaseWorkload.createQuery(CaseWorkload.INDEX, "open")));
     for (Table table : Table.values()) {
       Call declaration = Call.of(Call.Kind.PUT_TABLE, table, "");
-      first.sendUnrecorded(table.hasSafeWrites() ? declaration : declaration.with("/require_context", false)).requireBody();
+      first
+          .sendUnrecorded(
+              table.hasSafeWrites() ? declaration : declaration.with("/require_context", false))
+          .requireBody();
       readinessProbes.add(Call.of(Call.Kind.GET, table, "absent"));
     }
     first.sendUnrecorded(CaseWorkload.createIndexDefinition(CaseWorkload.INDEX)).requireBody();

@@ -1,5 +1,4 @@
 package io.curie.bench.check;
-import java.util.Map;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Sends calls through one Java client per site, with its default timeouts and retries. */
@@ -119,7 +119,9 @@ final class JavaTransport implements Transport, AutoCloseable {
         .forEachEntry(
             (field, value) -> update.set(field, Json.MAPPER.convertValue(value, Object.class)));
     body.path("form")
-        .forEachEntry((field, input) -> update.form(Map.of(field, Json.MAPPER.convertValue(input, Object.class))));
+        .forEachEntry(
+            (field, input) ->
+                update.form(Map.of(field, Json.MAPPER.convertValue(input, Object.class))));
     body.path("discard")
         .forEachEntry((field, ids) -> update.discard(FieldPath.parse(field), Json.listTexts(ids)));
     body.path("unset").forEach(field -> update.unset(field.asText()));

@@ -1,4 +1,5 @@
 package io.curie.bench.check;
+
 import com.fasterxml.jackson.databind.JsonNode;
 
 /** Checks which requests succeeded and which failed, against the faults in effect. */
@@ -57,7 +58,8 @@ final class OutcomeChecker {
     JsonNode request = operation.parseRequest();
     return switch (operation.error()) {
       case "precondition_failed" -> request.has("require") || request.has("discard");
-      case "context_required" -> operation.table() == Table.FORMS && !request.has("context") && !request.has("add");
+      case "context_required" ->
+          operation.table() == Table.FORMS && !request.has("context") && !request.has("add");
       case "erased" -> operation.table() == Table.ERASURES;
       case "cursor_expired" -> operation.kind() == Call.Kind.CHANGES;
       default -> false;
