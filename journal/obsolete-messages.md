@@ -9,7 +9,7 @@ the new chunks, of index 3, under the old offer's index 6. Only Raft batches nam
 
 The proposal was to add it to the snapshot messages. A review found it missing from credit grants, administrative requests, scrub digests and all calls
 too. The last gave a wrong answer with no delay at all: a node that survived the rebuild had an open layout, read from replicas that had had no first sync,
-and answered `not_found`. Now `Shard` wraps every message within a site in an envelope of 5 bytes, so a new protocol cannot forget the check.
+and answered `unknown_table` for a table that existed. Now `Shard` wraps every message within a site in an envelope of 5 bytes, so a new protocol cannot forget the check.
 
 ## Duplicated administrative requests
 

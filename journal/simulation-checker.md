@@ -163,6 +163,8 @@ A wiped site loses the writes that no other site has shown. A salvaged one, whos
 | A node is added during a heal; a wiped node takes a write; one and two full disks; nodes join and leave under writes and paged queries; a retry after a lost reply and a crash; a clock 8 hours ahead; queries while keys move and nodes crash | `NodeScenarioTest` |
 | Seven clients rewrite a field with contexts; a type change or an unset concurrent with an increment; records of the largest size | `MergeScenarioTest` (12 large records; `-DlargeRecordCount=200` needs about 12 GB of heap) |
 | Both branches of a rollback, also in different sites; counters after a lost majority; a retired site returns; retirement ends a purge | `SiteRecoveryTest` |
+| A cut-off site is restored from a backup that precedes a write and a delete | `RecoveryTest` |
+| Delayed messages and layouts; a store that is slower than the writes | `StaleInputTest`, `SlowStoreTest` |
 | An origin is unreachable and another site relays | `HealingTest` |
 | A delete survives compaction; a term of a million keys shrinks to two | `RocksStorageTest` |
 

@@ -193,8 +193,12 @@ final class StaleInputTest {
     List<Runnable> delayed =
         recordMessages(
             message -> message instanceof GroupMessage || message instanceof AdminRequest);
+    List<Runnable> offers = recordMessages(GroupMessage.SnapshotOffer.class::isInstance);
+    operator.getNode(1).wipe();
+    operator.getNode(1).start();
     membership.addNode(0, () -> {});
     awaitMoves();
+    assertThat(offers).isNotEmpty();
     List<Runnable> previous = List.copyOf(delayed);
     sites.cluster.wipeSite(0);
     assertThat(sites.cluster.startNodes()).isTrue();
