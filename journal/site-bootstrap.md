@@ -51,3 +51,4 @@ A shard learns of an index from its next read of the catalog, so a site that ope
 now reports the last epoch that it knew before a read of the catalog whose indexes are all built. A plain flag would not do, since it
 is also true of the empty catalog before the sync. The site opens when all shards that are neither down nor full have reached the sync's epoch.
 A restore stays listed until then, because a later coordinator has no other evidence of it. A new cluster has no index, and does not wait.
+The simulator had allowed `index_building` and `unknown_index` in any site that was ever wiped, and no longer does.

@@ -68,8 +68,7 @@ final class SiteClient {
                   || hasForeignContext
                   || incarnation.mayAwaitFirstSync(startNanos, isHealthy);
           case UNKNOWN_TABLE -> false;
-          case UNKNOWN_INDEX, INDEX_BUILDING ->
-              request instanceof Request.DropIndex || cluster.getWipeCount(site) > 0 || !isHealthy;
+          case UNKNOWN_INDEX, INDEX_BUILDING -> request instanceof Request.DropIndex || !isHealthy;
           // An attempt went to a node that exited, and site_behind of the next does not rule it
           // out.
           case OUTCOME_UNKNOWN ->
