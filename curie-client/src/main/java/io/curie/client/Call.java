@@ -18,6 +18,7 @@ final class Call {
   private final long deadlineNanos;
   private final Consumer<Response> listener;
   private final ByteWriter frame = new ByteWriter(INITIAL_FRAME_CAPACITY);
+  private long sentAtNanos;
 
   /**
    * Encodes {@code request} on the calling thread, which keeps that work off the event loop.
@@ -48,7 +49,12 @@ final class Call {
     return nowNanos - deadlineNanos >= 0;
   }
 
-  void writeFrame(ByteWriter writer) {
+  long getSentAtNanos() {
+    return sentAtNanos;
+  }
+
+  void writeFrame(ByteWriter writer, long nowNanos) {
+    sentAtNanos = nowNanos;
     writer.writeRaw(frame.array(), 0, frame.size());
   }
 

@@ -130,7 +130,7 @@ final class Connection {
    * request may be slow; so after a quarter of the node timeout a probe gets the rest to return.
    */
   void checkTimeouts(long nowNanos) {
-    long probeDelayNanos = options.nodeTimeoutNanos() / 4;
+    long probeDelayNanos = getProbeDelayNanos();
     long silenceNanos = nowNanos - silentSinceNanos;
     // The first TLS handshake of a JVM is slow.
     long timeoutNanos = options.nodeTimeoutNanos() * (isEstablished ? 1 : 2);
@@ -146,6 +146,15 @@ final class Connection {
       scheduleFlush();
     }
     endCalls(call -> call.isExpired(nowNanos), "request timed out on node " + node);
+  }
+
+  /** Returns whether a request for one record has waited as long as it takes to send a probe. */
+  boolean hasLateCall(long nowNanos) {
+    return sentCalls.values().stream()
+        .anyMatch(
+            call ->
+                call.getRequest() instanceof Request.RecordRequest
+                    && nowNanos - call.getSentAtNanos() > getProbeDelayNanos());
   }
 
   void close(String reason) {
@@ -235,9 +244,10 @@ final class Connection {
       isProbeDue = false;
       Frames.writeRequest(PROBE_REQUEST_ID, new Request.GetTopology(), batch);
     }
+    long nowNanos = System.nanoTime();
     while (batch.size() < MAX_BATCH_BYTES && !unsentCalls.isEmpty()) {
       Call call = unsentCalls.remove();
-      call.writeFrame(batch);
+      call.writeFrame(batch, nowNanos);
       sentCalls.put(call.getRequestId(), call);
     }
     return ByteBuffer.wrap(batch.array(), 0, batch.size());
@@ -264,6 +274,10 @@ final class Connection {
   private void recordActivity() {
     silentSinceNanos = System.nanoTime();
     isProbing = !isEstablished;
+  }
+
+  private long getProbeDelayNanos() {
+    return options.nodeTimeoutNanos() / 4;
   }
 
   private boolean hasSentBulk() {

@@ -15,6 +15,7 @@ final class Node {
   private @Nullable Connection[] connectionsByShard = new Connection[1];
   private @Nullable String failureReason;
   private long reconnectAtNanos;
+  private boolean hasLateCall;
 
   Node(EventLoop loop, ClientOptions options, InetSocketAddress address) {
     this.loop = loop;
@@ -33,6 +34,11 @@ final class Node {
 
   @Nullable String getFailureReason() {
     return failureReason;
+  }
+
+  /** Returns whether the last {@link #checkTimeouts} found a {@link Connection#hasLateCall}. */
+  boolean hasLateCall() {
+    return hasLateCall;
   }
 
   void markUp() {
@@ -58,6 +64,7 @@ final class Node {
 
   /** Checks each connection and, while the node is down, reopens those that failed. */
   void checkTimeouts(long nowNanos) {
+    hasLateCall = false;
     for (int shardIndex = 0; shardIndex < connectionsByShard.length; shardIndex++) {
       Connection connection = connectionsByShard[shardIndex];
       if (connection == null) {
@@ -65,6 +72,7 @@ final class Node {
       }
       if (!connection.isClosed()) {
         connection.checkTimeouts(nowNanos);
+        hasLateCall |= connection.hasLateCall(nowNanos);
       } else if (!isUp() && nowNanos - reconnectAtNanos >= 0) {
         connectionsByShard[shardIndex] = new Connection(loop, options, this, shardIndex);
       }

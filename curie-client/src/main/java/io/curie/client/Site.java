@@ -1,5 +1,8 @@
 package io.curie.client;
 
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.Arrays;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
@@ -28,12 +31,24 @@ final class Site {
   private final List<Node> seeds = new ArrayList<>();
 
   private List<Node> members = List.of();
+
+  /** The members that lead a partition. A slow or cold node leads none. */
+  private List<Node> leaders = List.of();
   private @Nullable Node[] leadersByPartition = new Node[1];
+  /**
+   * The partitions whose leaders take the calls without a key. No node has more than an even share
+   * of them, so the site steers such calls away from a node by taking its leaderships.
+   */
+  private int[] unkeyedPartitions = {0};
+
   private int shardCount = 1;
   private int rotation = ThreadLocalRandom.current().nextInt();
   private boolean isRefreshing;
   private boolean isTopologyStale = true;
   private long refreshedAtNanos = System.nanoTime() - REFRESH_INTERVAL_NANOS;
+
+  /** When the topology in use was requested. */
+  private long topologyNanos = refreshedAtNanos;
 
   Site(EventLoop loop, ClientOptions options, List<InetSocketAddress> seedAddresses) {
     this.loop = loop;
@@ -48,21 +63,16 @@ final class Site {
    * @return the chosen node, or null if none is up, in which case the call is not sent
    */
   @Nullable Node send(Call call, @Nullable Node avoidedNode) {
-    Node node = null;
-    int shardIndex;
-    if (call.getRequest() instanceof Request.RecordRequest request) {
-      int partition =
-          Partitioner.getPartition(request.table(), request.key(), leadersByPartition.length);
-      node = leadersByPartition[partition];
-      shardIndex = partition % shardCount;
-    } else {
-      shardIndex = Math.floorMod(rotation / Math.max(members.size(), 1), shardCount);
-    }
+    int partition =
+        call.getRequest() instanceof Request.RecordRequest request
+            ? Partitioner.getPartition(request.table(), request.key(), leadersByPartition.length)
+            : unkeyedPartitions[ThreadLocalRandom.current().nextInt(unkeyedPartitions.length)];
+    Node node = leadersByPartition[partition];
     if (node == null || !node.isUp() || node.equals(avoidedNode)) {
       node = chooseNode(avoidedNode);
     }
     if (node != null) {
-      node.getConnection(shardIndex).send(call);
+      node.getConnection(partition % shardCount).send(call);
     }
     return node;
   }
@@ -78,28 +88,35 @@ final class Site {
 
   void refreshTopologyIfDue(long nowNanos) {
     long intervalNanos = isTopologyStale ? MIN_REFRESH_INTERVAL_NANOS : REFRESH_INTERVAL_NANOS;
-    if (!isRefreshing && nowNanos - refreshedAtNanos >= intervalNanos) {
+    // The running refresh may be waiting for the node that made the topology stale.
+    if ((!isRefreshing || isTopologyStale) && nowNanos - refreshedAtNanos >= intervalNanos) {
       refreshedAtNanos = nowNanos;
       isTopologyStale = false;
       var call =
           new Call(
               new Request.GetTopology(),
               nowNanos + options.requestTimeoutNanos(),
-              this::handleTopology);
+              response -> handleTopology(response, nowNanos));
       isRefreshing = send(call, null) != null;
     }
   }
 
   void checkTimeouts(long nowNanos) {
-    nodesByAddress.values().forEach(node -> node.checkTimeouts(nowNanos));
+    for (Node node : nodesByAddress.values()) {
+      node.checkTimeouts(nowNanos);
+      isTopologyStale |= node.hasLateCall();
+    }
   }
 
   void close(String reason) {
     nodesByAddress.values().forEach(node -> node.close(reason));
   }
 
-  private void handleTopology(Response response) {
+  private void handleTopology(Response response, long requestedAtNanos) {
     isRefreshing = false;
+    if (requestedAtNanos - topologyNanos < 0) {
+      return;
+    }
     if (!(response instanceof Topology topology)) {
       // Asking again sooner cannot fix a rejected token.
       isTopologyStale |=
@@ -107,6 +124,7 @@ final class Site {
               && failure.code() != ErrorCode.UNAUTHENTICATED;
       return;
     }
+    topologyNanos = requestedAtNanos;
     Map<Integer, Node> nodesById = new TreeMap<>();
     for (Topology.Node member : topology.nodes()) {
       InetSocketAddress address = parseEndpoint(member.clientEndpoint());
@@ -120,6 +138,8 @@ final class Site {
     for (int partition = 0; partition < leadersByPartition.length; partition++) {
       leadersByPartition[partition] = nodesById.get(topology.leaderNodeIds()[partition]);
     }
+    updateLeaders();
+    updateUnkeyedPartitions();
     // A removed node finishes its calls; it is forgotten once its connections fail.
     for (Node node : List.copyOf(nodesByAddress.values())) {
       if (!node.isUp() && !members.contains(node) && !seeds.contains(node)) {
@@ -129,8 +149,29 @@ final class Site {
     }
   }
 
+  /** Also moves the calls that wait for a node whose leaderships the site has taken away. */
+  private void updateLeaders() {
+    List<Node> previousLeaders = leaders;
+    leaders = Arrays.stream(leadersByPartition).filter(Objects::nonNull).distinct().toList();
+    for (Node node : previousLeaders) {
+      if (node.hasLateCall() && !leaders.contains(node)) {
+        node.close("node " + node + " is slow and has lost its leaderships");
+      }
+    }
+  }
+
+  private void updateUnkeyedPartitions() {
+    int maxCount = Math.max(1, leadersByPartition.length / Math.max(1, members.size()));
+    Map<@Nullable Node, Integer> counts = new HashMap<>();
+    unkeyedPartitions =
+        IntStream.range(0, leadersByPartition.length)
+            .filter(partition -> counts.merge(leadersByPartition[partition], 1, Integer::sum) <= maxCount)
+            .toArray();
+  }
+
   private @Nullable Node chooseNode(@Nullable Node avoidedNode) {
-    Node node = findNextNode(members, avoidedNode);
+    Node node = findNextNode(leaders, avoidedNode);
+    node = node != null ? node : findNextNode(members, avoidedNode);
     node = node != null ? node : findNextNode(seeds, avoidedNode);
     return node == null && avoidedNode != null && avoidedNode.isUp() ? avoidedNode : node;
   }

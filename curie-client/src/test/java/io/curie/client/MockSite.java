@@ -39,6 +39,9 @@ final class MockSite implements AutoCloseable {
   volatile Consumer<Exchange> handler = exchange -> exchange.respond(createWritten(1));
   volatile int leaderOffset;
 
+  /** A node whose partitions the next one leads. */
+  volatile MockNode unloadedNode;
+
   MockSite(int nodeCount) throws IOException {
     this(nodeCount, ServerSocketFactory.getDefault());
   }
@@ -90,7 +93,8 @@ final class MockSite implements AutoCloseable {
   }
 
   private int getLeaderIndex(int partition) {
-    return (partition + leaderOffset) % nodes.size();
+    int index = (partition + leaderOffset) % nodes.size();
+ return nodes.get(index) == unloadedNode ? (index + 1) % nodes.size() : index;
   }
 
   private void handleExchange(Exchange exchange) {

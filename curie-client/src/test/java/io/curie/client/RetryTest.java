@@ -167,6 +167,29 @@ final class RetryTest {
   }
 
   @Test
+  void leavesASlowNodeOnceItHasLostItsLeaderships() throws InterruptedException {
+    site.waitUntilTopologyIsApplied();
+    MockNode slowNode = site.getLeader("cases", "a");
+    site.handler =
+        exchange -> {
+          if (exchange.node() == slowNode) {
+            site.unloadedNode = slowNode;
+          } else {
+            exchange.respond(MockSite.createWritten(3));
+          }
+        };
+    assertThat(table.update("a", UPDATE)).containsExactly(3);
+    assertOneIdempotencyKey();
+
+    site.exchanges.clear();
+    site.handler = exchange -> exchange.respond(new Response.Tables(List.of()));
+    for (int index = 0; index < 30; index++) {
+      assertThat(client.listTables()).isEmpty();
+    }
+    assertThat(site.exchanges).map(MockSite.Exchange::node).doesNotContain(slowNode);
+  }
+
+  @Test
   void waitsForSlowRequestWhileNodeAnswersProbes() throws InterruptedException {
     site.handler = exchange -> {};
     CompletableFuture<byte[]> version = table.updateAsync("a", UPDATE);

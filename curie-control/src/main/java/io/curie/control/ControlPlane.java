@@ -1,5 +1,7 @@
 package io.curie.control;
 
+import io.curie.control.api.ShardWeight;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.control.api.ControlMessage;
@@ -101,7 +103,7 @@ public final class ControlPlane implements EpochService {
   public void start(GroupHost host) {
     var reconciler =
         new ReplicaReconciler(environment, store, host, adminClient::readLayoutVersion);
-    groups = new GroupServices(host, reconciler, new LeaderBalancer(environment, host));
+    groups = new GroupServices(host, reconciler, new LeaderBalancer(environment, host, directory));
     reconciler.start();
     if (!reconciler.hasReconciled()) {
       bootstrap =
@@ -122,6 +124,12 @@ public final class ControlPlane implements EpochService {
   /** Returns whether this shard has its replicas and an epoch, and its site is open. */
   public boolean isReady() {
     return directory.hasLayout() && directory.getLayout().isOpen() && getLatestEpoch() != null;
+  }
+
+  /** Returns whether the coordinator has moved all load away from this shard because it is slow. */
+  public boolean isSlow() {
+    Address address = environment.address();
+    return directory.listReducedWeights().contains(new ShardWeight(address.node(), address.shard(), 0, /* isSlow= */ true));
   }
 
   /**
@@ -212,6 +220,7 @@ public final class ControlPlane implements EpochService {
     if (latest == null || epoch.number() + 1 >= latest.number()) {
       coordinatorClient.setCoordinatorNode(source.node());
       directory.setHints(announcement.leaderHints(), announcement.downNodeIds());
+      applyWeights(announcement.reducedWeights());
     }
     announcementDeadlineNanos =
         environment.clock().getMonotonicNanos() + ANNOUNCEMENT_TIMEOUT_NANOS;
@@ -220,6 +229,13 @@ public final class ControlPlane implements EpochService {
       coordinatorClient.scheduleReport();
     }
     registerClient.learnEpoch(epoch);
+  }
+
+  private void applyWeights(List<ShardWeight> reducedWeights) {
+    directory.setReducedWeights(reducedWeights);
+    registerClient.setAvoidedNodes(
+        reducedWeights.stream().filter(weight -> weight.shard() == 0).map(ShardWeight::node).toList());
+    getGroups().leaderBalancer().shedLeaderships();
   }
 
   private void receiveLayoutMessage(Address source, LayoutMessage message) {
@@ -232,7 +248,7 @@ public final class ControlPlane implements EpochService {
     } else if (message instanceof LeadershipRequest request && !hasPins()) {
       getGroups()
           .leaderBalancer()
-          .grantLeadership(directory.getLayout(), request.partition(), source.node());
+          .grantLeadership( request.partition(), source.node());
     }
   }
 
@@ -286,13 +302,14 @@ public final class ControlPlane implements EpochService {
       readCurrentEpoch(_ -> {});
     }
     pollLayout();
+    coordinatorClient.reportDelay(services.host().pollDelay());
     coordinatorClient.reportGroups(
         services.reconciler().advanceMoves(),
         services.reconciler().listLaggingNodes(),
         services.host().hasDiskSpace(),
         services.reconciler().hasRecoveringReplica());
     if (!hasPins()) {
-      services.leaderBalancer().requestLeaderships(directory.getLayout());
+      services.leaderBalancer().requestLeaderships();
     }
   }
 

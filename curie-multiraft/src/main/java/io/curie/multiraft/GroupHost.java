@@ -38,8 +38,6 @@ public final class GroupHost {
   public static final int CONTROL_GROUP = 0xFFFF;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
-  private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(5);
-  private static final int MAX_STOP_POLL_COUNT = 100;
   private static final int BACKLOG_BYTES = 256 << 10;
   private static final int BACKLOG_ENTRY_COUNT = 256;
   private static final int SPACE_CHECK_TICKS = 4;
@@ -56,6 +54,7 @@ public final class GroupHost {
   private final ShardLog log;
   private final Peers peers;
   private final ReplicaDriver driver;
+  private final DelayProbe delayProbe;
   private final SnapshotSenders snapshotSenders;
   private final SnapshotReceivers snapshotReceivers;
   private final Map<Integer, GroupReplica<?>> replicasById = new HashMap<>();
@@ -87,6 +86,7 @@ public final class GroupHost {
     this.log = new ShardLog(environment, log, store);
     peers = new Peers(environment, this.log);
     driver = new ReplicaDriver(environment, work, this.log, this::flush);
+    delayProbe = new DelayProbe(environment.clock(), this.log);
     snapshotSenders = new SnapshotSenders(environment, store, work);
     snapshotReceivers = new SnapshotReceivers(environment, this.log, driver);
   }
@@ -245,29 +245,18 @@ public final class GroupHost {
 
   /**
    * Logs each observed mark at once from now on, so that a planned stop does not hide a peer's
-   * rollback. Runs {@code onDone} when the present marks are durable, or after about half a second.
+   * rollback. Runs {@code onDone} when the present marks are durable.
    */
   public void prepareStop(Runnable onDone) {
     isStopping = true;
     persistMarksIfStopping();
-    awaitDurability(log.getEndPosition(), MAX_STOP_POLL_COUNT, onDone);
+    log.awaitDurability(onDone);
   }
 
   private void persistMarksIfStopping() {
     if (isStopping && log.hasSpace()) {
       peers.persistMarks();
       driver.requestRun();
-    }
-  }
-
-  private void awaitDurability(long position, int remainingPollCount, Runnable onDone) {
-    if (log.getDurablePosition() >= position || remainingPollCount == 0) {
-      onDone.run();
-    } else {
-      environment
-          .scheduler()
-          .schedule(
-              STOP_POLL_INTERVAL, () -> awaitDurability(position, remainingPollCount - 1, onDone));
     }
   }
 
@@ -314,6 +303,11 @@ public final class GroupHost {
   /** Returns the number of entries that are committed, but not applied yet. */
   public long countApplicableEntries() {
     return replicas.stream().mapToLong(GroupReplica::getApplicableCount).sum();
+  }
+
+  /** Returns how long this shard has typically kept work waiting since the last call. */
+  public Duration pollDelay() {
+    return Duration.ofNanos(delayProbe.pollDelayNanos());
   }
 
   /** Returns how often a replica has stopped leading, up to the last tick. */
@@ -434,6 +428,7 @@ public final class GroupHost {
       return;
     }
     tickCount++;
+    delayProbe.tick(replicas);
     if (tickCount % SPACE_CHECK_TICKS == 0) {
       log.checkSpace();
     }
@@ -500,6 +495,7 @@ public final class GroupHost {
     }
     log.flush();
     peers.flush();
+    delayProbe.checkProgress();
     // A checkpoint must first finish each entry in progress, in one step.
     if (log.isCheckpointDue()
         && (log.isStoreBehind() || replicas.stream().noneMatch(GroupReplica::isInsideEntry))) {

@@ -56,6 +56,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   private final BackgroundCredit<R> credit = new BackgroundCredit<>();
   private final CreditGrantor grantor;
   private final ReadBarriers barriers = new ReadBarriers();
+  private final ElectionWaiters electionWaiters = new ElectionWaiters();
   private @Nullable StateMachine<R> stateMachine;
 
   /** The leadership that the state machine was told about. */
@@ -106,6 +107,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   void tick(long tickCount, int windowEntryCount) {
     raft.tick(tickCount);
     barriers.tick();
+    electionWaiters.tick();
     updateLeadership();
     credit.tick(windowEntryCount);
     appendBackgroundCommands();
@@ -192,6 +194,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   }
 
   void completeBarriers() {
+    electionWaiters.complete(getLeaderNode() != Raft.NO_NODE);
     barriers.complete(getReadableIndex());
   }
 
@@ -268,6 +271,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     isDestroyed = true;
     snapshotReceiver = null;
     barriers.expireAll();
+    electionWaiters.expire();
   }
 
   @Override
@@ -365,6 +369,13 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     } else {
       barriers.add(raft.requestRead(), listener);
       changeListener.accept(this);
+    }
+  }
+
+  @Override
+  public void awaitElection(Runnable callback) {
+    if (getLeaderNode() != Raft.NO_NODE || !electionWaiters.tryAdd(callback)) {
+      callback.run();
     }
   }
 

@@ -1,5 +1,7 @@
 package io.curie.multiraft;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.curie.raft.LogUpdate;
 import io.curie.runtime.Environment;
 import io.curie.storage.Store;
@@ -16,6 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps the {@link ShardState} durable, through log records and periodic checkpoints. */
 final class ShardLog {
+  private record Waiter(long position, Runnable callback) {}
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardLog.class);
   private static final long CHECKPOINT_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -31,6 +35,7 @@ final class ShardLog {
   private final WriteAheadLog log;
   private final Store store;
   private final List<Runnable> checkpointCallbacks = new ArrayList<>();
+  private final Queue<Waiter> durabilityWaiters = new ArrayDeque<>();
   private long structurePosition;
   private long checkpointNanos;
   private boolean isCheckpointRunning;
@@ -45,7 +50,7 @@ final class ShardLog {
 
   /** Replays the log onto the last checkpoint, and returns false if synced records are lost. */
   boolean recover(Runnable durabilityListener) {
-    log.setDurabilityListener(durabilityListener);
+    log.setDurabilityListener(() -> { durabilityListener.run(); completeWaiters(); });
     checkpointNanos = environment.clock().getMonotonicNanos();
     return log.recover(
         state.checkpointPosition, reader -> state.apply(ShardRecordCodec.decode(reader)));
@@ -105,6 +110,18 @@ final class ShardLog {
 
   long getDurablePosition() {
     return log.getDurablePosition();
+  }
+
+  /** Runs {@code callback} once all records so far are durable, which may be during this call. */
+  void awaitDurability(Runnable callback) {
+    durabilityWaiters.add(new Waiter(log.getEndPosition(), callback));
+    completeWaiters();
+  }
+
+  private void completeWaiters() {
+    while (!durabilityWaiters.isEmpty() && durabilityWaiters.element().position <= log.getDurablePosition()) {
+      durabilityWaiters.remove().callback.run();
+    }
   }
 
   boolean hasSpace() {

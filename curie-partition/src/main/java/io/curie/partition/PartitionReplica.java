@@ -291,6 +291,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void write(WriteCommand command, Consumer<ApplyResult> callback) {
+group.awaitElection(() -> writeIfLeader(command, callback));
+}
+
+private void writeIfLeader(WriteCommand command, Consumer<ApplyResult> callback) {
     if (group.isBlockedByFullDisk()) {
       callback.accept(
           ApplyResult.reject(
@@ -305,9 +309,6 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void awaitReadable(RecordKey key, Consumer<Boolean> callback) {
-    if (leader != null) {
-      leader.recordRead();
-    }
     Consumer<Freshness> onReadable =
         measureDelay(freshness -> callback.accept(freshness == Freshness.CURRENT));
     services

@@ -107,12 +107,15 @@ final class ReadGate {
 
   /**
    * A read that waits for its barrier and, if a change to its key may be staged, for the current
-   * epoch. The leader's grant names that epoch; without one, the register does.
+   * epoch. The leader's grant names that epoch; without one, the register does. A barrier that
+   * an election interrupts is repeated once.
    */
   private final class Read implements BarrierListener {
     private final @Nullable RecordKey key;
     private final long minEpoch;
     private final Consumer<Freshness> callback;
+    private final long term = group.getTerm();
+    private boolean hasRetried;
     private boolean isEpochRequested;
     private boolean hasEpochFailed;
     private boolean isAwaitingEpoch;
@@ -144,7 +147,13 @@ final class ReadGate {
 
     @Override
     public void onFailed() {
-      callback.accept(Freshness.UNREADABLE);
+      boolean mayRetry = !isClosed && !hasRetried;
+      hasRetried = true;
+      if (mayRetry && (group.getTerm() != term || group.getLeaderNode() < 0)) {
+        group.awaitElection(() -> group.awaitReadBarrier(this));
+      } else {
+        callback.accept(Freshness.UNREADABLE);
+      }
     }
 
     private void onEpoch(@Nullable Epoch result) {

@@ -1,5 +1,7 @@
 package io.curie.raft;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.curie.raft.RaftMessage.Vote;
 import io.curie.raft.RaftMessage.VoteReply;
 import io.curie.raft.RaftMessage.VoteRequest;
@@ -11,6 +13,7 @@ final class Candidate implements Role {
   private final LocalReplica local;
   private final VoteRequest request;
   private final Map<Integer, Vote> votes = new HashMap<>();
+  private final Set<Integer> repeatedVoters = new HashSet<>();
   private final int timeoutTicks;
   private int elapsedTicks;
   private boolean isSent;
@@ -29,10 +32,18 @@ final class Candidate implements Role {
 
   /**
    * Returns whether this pre-vote takes precedence over the equally good {@code other}. If both
-   * went on or both yielded, the failover would take a second election timeout.
+   * went on or both yielded, the failover would take a second election timeout. The order
+   * varies between groups, so that a failed node's leaderships spread evenly.
    */
   boolean precedes(int otherNode, VoteRequest other) {
-    return local.node < otherNode && request.equals(other);
+    return request.equals(other) && (local.node < otherNode) == (request.lastIndex() % 2 == 0);
+  }
+
+  /** Asks a rival once more, which may have refused while it still heard the old leader. */
+  void repeatRequest(int rival) {
+    if (repeatedVoters.add(rival)) {
+      local.send(rival, request);
+    }
   }
 
   void onVoteReply(int voter, VoteReply reply) {

@@ -255,8 +255,12 @@ public final class Raft {
                   && candidate.precedes(sender, request);
         };
     boolean isGranted = !isContested && request.term() > getTerm() && canSupport(request);
-    if (isGranted && role instanceof Candidate candidate && candidate.isPreVote()) {
-      becomeFollower(NO_NODE);
+    if (role instanceof Candidate candidate && candidate.isPreVote()) {
+      if (isGranted) {
+        becomeFollower(NO_NODE);
+      } else {
+        candidate.repeatRequest(sender);
+      }
     } else if (!isContested && !canSupport(request) && isEligibleLearner()) {
       // The sender holds an uncommitted promotion of this learner, whose log is newer. If one more
       // voter is down, neither the sender nor any other voter can win.

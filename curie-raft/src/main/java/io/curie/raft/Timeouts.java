@@ -14,7 +14,7 @@ final class Timeouts {
 
   static final int PRE_VOTE_RETRY_TICKS = 2;
 
-  /** For this long, the lower node id wins between two equal pre-votes. */
+  /** For this long, {@link Candidate#precedes} decides between two equal pre-votes. */
   static final int PRECEDENCE_TICKS = MIN_ELECTION_TICKS;
 
   /** The extra time that the preferred leader of a new group gets to start. */

@@ -283,6 +283,17 @@ final class RaftTest implements RaftHost {
   }
 
   @Test
+  void preCandidateAsksARefusedRivalAgainOnce() {
+    while (getSent(2, VoteRequest.class).isEmpty()) {
+      runHeartbeat();
+    }
+    VoteRequest equalRequest = getSent(2, VoteRequest.class).getFirst();
+    receive(2, equalRequest);
+    receive(2, equalRequest);
+    assertThat(getSent(2, VoteRequest.class)).containsExactly(equalRequest, equalRequest);
+  }
+
+  @Test
   void lowerNodeKeepsPrecedenceInDelayedPreVoteButNotForever() {
     while (getSent(2, VoteRequest.class).isEmpty()) {
       runHeartbeat();

@@ -100,7 +100,9 @@ final class ShardHost implements Backend {
   }
 
   @Override
-  public boolean isReady() {
+ public boolean isSlow() { return shard.isSlow(); }
+
+@Override public boolean isReady() {
     return shard.isReady();
   }
 }

@@ -133,7 +133,9 @@ final class FakeNode implements AutoCloseable {
     }
 
     @Override
-    public boolean isReady() {
+ public boolean isSlow() { return false; }
+
+@Override public boolean isReady() {
       return isReady;
     }
   }

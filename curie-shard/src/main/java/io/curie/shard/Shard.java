@@ -149,6 +149,11 @@ public final class Shard {
     return control.isReady();
   }
 
+  /** Returns whether clients should use other nodes, because this shard is slower than its peers. */
+  public boolean isSlow() {
+    return control.isSlow();
+  }
+
   /** Returns the credential of {@code tokenHash}, unless it is suspended or has expired. */
   public @Nullable Credential findCredential(String tokenHash, long nowMillis) {
     SiteDirectory directory = control.getDirectory();
@@ -170,7 +175,7 @@ public final class Shard {
     router.refreshCatalog(callback);
   }
 
-  /** Gives up this shard's leaderships before a stop, and runs {@code onDone} within about 2 s. */
+  /** Gives up this shard's leaderships before a stop, for at most 2 s, syncs the log, and runs {@code onDone}. */
   public void handOffLeaderships(Runnable onDone) {
     control.handOffLeaderships(() -> groups.prepareStop(onDone));
   }

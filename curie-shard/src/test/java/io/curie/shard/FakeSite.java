@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import io.curie.control.api.ShardWeight;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.EndedActors;
@@ -295,6 +296,11 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   @Override
   public int getLeaderNode(int partition) {
     return layout.getReplicas(partition).getFirst();
+  }
+
+  @Override
+  public List<ShardWeight> listReducedWeights() {
+    return List.of();
   }
 
   @Override

@@ -32,6 +32,7 @@ final class SimulatedNode {
   private List<ShardDisk> disks = List.of();
   private long clockOffsetMillis;
   private long syncNanos;
+  private int cpuSlowdown = 1;
   private boolean isPaused;
   private boolean isDiskFailing;
   private boolean isDiskFull;
@@ -129,10 +130,7 @@ final class SimulatedNode {
   void restartGracefully(Duration downtime) {
     EventQueue events = cluster.getEvents();
     isRestarting = true;
-    for (ShardProcess process : processes) {
-      pendingCallCount++;
-      process.handOffLeaderships(() -> pendingCallCount--);
-    }
+    handOffLeaderships();
     events.runUntil(() -> pendingCallCount == 0, RESTART_STEP_TIMEOUT);
     crash();
     cluster.getIncarnation(site).recordGracefulStop(events.getNowNanos());
@@ -140,6 +138,13 @@ final class SimulatedNode {
     start();
     events.runUntil(this::isReady, RESTART_STEP_TIMEOUT);
     isRestarting = false;
+  }
+
+  void handOffLeaderships() {
+    for (ShardProcess process : processes) {
+      pendingCallCount++;
+      process.handOffLeaderships(() -> pendingCallCount--);
+    }
   }
 
   /** A decommissioned node receives no requests, and ignores {@link #start}. */
@@ -203,6 +208,15 @@ final class SimulatedNode {
 
   void setSyncNanos(long nanos) {
     syncNanos = nanos;
+  }
+
+  int getCpuSlowdown() {
+    return cpuSlowdown;
+  }
+
+  /** Multiplies the times of the {@link CostModel} by {@code factor}. */
+  void setCpuSlowdown(int factor) {
+    cpuSlowdown = factor;
   }
 
   long getWallMillis() {

@@ -26,15 +26,32 @@ final class FailoverScenarioTest {
     verifyFailover(nodeId, SimulatedNode::kill, Duration.ofMillis(150));
   }
 
-  /** Sends requests for {@code sendingTime} after the fault; all must succeed 200 ms later. */
-  private static void verifyFailover(
-      int nodeId, Consumer<SimulatedNode> fault, Duration sendingTime) {
-    var cluster =
-        new SimulatedCluster(nodeId, ClusterSettings.of(1, 7, 28, 1, ScriptedCluster.SMALL_BOUNDS));
+  @ParameterizedTest(name = "nodeId={0}")
+  @ValueSource(ints = {0, 3})
+  void requestsWaitForATransferOfLeadershipInsteadOfARetryDelay(int nodeId) {
+    SimulatedCluster cluster = startCluster(nodeId);
+    List<Response> responses = new ArrayList<>();
+    cluster.getNodes(0).get(nodeId).handOffLeaderships();
+    int requestCount = sendRequests(cluster, Duration.ofMillis(5), responses);
+    cluster.getEvents().runFor(Duration.ofMillis(14));
+
+    assertThat(responses.size()).isEqualTo(requestCount);
+    assertThat(responses).noneMatch(Response.Failure.class::isInstance);
+  }
+
+  private static SimulatedCluster startCluster(long seed) {
+    var cluster = new SimulatedCluster(seed, ClusterSettings.of(1, 7, 28, 1, ScriptedCluster.SMALL_BOUNDS));
     assertThat(cluster.startNodes()).isTrue();
     cluster.call(0, new Request.PutTable(Schema.TABLE, false));
     sendRequests(cluster, Duration.ofSeconds(1), new ArrayList<>());
     cluster.awaitResponses();
+    return cluster;
+  }
+
+  /** Sends requests for {@code sendingTime} after the fault; all must succeed 200 ms later. */
+  private static void verifyFailover(
+      int nodeId, Consumer<SimulatedNode> fault, Duration sendingTime) {
+    SimulatedCluster cluster = startCluster(nodeId);
 
     fault.accept(cluster.getNodes(0).get(nodeId));
     List<Response> responses = new ArrayList<>();

@@ -30,7 +30,6 @@ import java.util.List;
  * @param transferSize that of the current catch-up
  * @param catchUpFraction estimated part of the current catch-up that is staged or, once it is
  *     admitted, applied; in [0, 1]
- * @param requestRate writes and reads of single keys per second that the leader served lately
  * @param fullSync whether a full sync runs or approaches
  * @param divergedActors the actors of the sites that hold another branch of some actor's deltas;
  *     the local one if this site was rolled back
@@ -54,7 +53,7 @@ public record PartitionProgress(
     long backlogBytes,
     TransferSize transferSize,
     @With(FractionCodec.class) double catchUpFraction,
-    int requestRate,
+    
     FullSyncStatus fullSync,
     List<@Signed Integer> divergedActors,
     List<@Signed Integer> matchedActors,

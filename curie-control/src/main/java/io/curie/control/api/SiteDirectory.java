@@ -1,5 +1,6 @@
 package io.curie.control.api;
 
+import io.curie.runtime.Address;
 import java.util.List;
 
 /** Where partitions and nodes are. */
@@ -16,6 +17,19 @@ public interface SiteDirectory {
 
   /** Returns the likeliest leader of {@code partition}, which is always one of its replicas. */
   int getLeaderNode(int partition);
+
+  /** Returns the announced weights that are not full. */
+  List<ShardWeight> listReducedWeights();
+
+  /** Returns the {@link ShardWeight#percent} of the local site's {@code shard}. */
+  default int getWeightPercent(Address shard) {
+    for (ShardWeight weight : listReducedWeights()) {
+      if (weight.node() == shard.node() && weight.shard() == shard.shard()) {
+        return weight.percent();
+      }
+    }
+    return ShardWeight.FULL;
+  }
 
   /**
    * Returns whether streams may flow to and from {@code actor}. They start only while the two

@@ -52,8 +52,8 @@ public final class Coordinator {
   private final List<SiteLink> links = new ArrayList<>();
   private final InSyncSites inSyncSites;
   private final ProgressTable progress;
-  private final LoadHistory loadHistory;
   private final NodeTracker nodes;
+  private final WeightController weights;
   private final HistoryExchange exchange;
   private final CatchUpPlanner catchUpPlanner;
   private final CatchUpLogger catchUpLogger;
@@ -73,6 +73,7 @@ public final class Coordinator {
   private boolean isAnnouncementDue;
   private long nextIdleEpochNanos = Long.MIN_VALUE;
   private long announcementNanos;
+  private long weightRound;
   private long tickCount;
 
   Coordinator(Services services, Group<Boolean> group, ControlState state) {
@@ -88,8 +89,8 @@ public final class Coordinator {
     inSyncSites = new InSyncSites(environment.clock(), links);
     var received = new ReceivedHistory();
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
-    loadHistory = new LoadHistory(environment.clock(), environment.cluster().partitionCount());
     nodes = new NodeTracker(environment, services.directory());
+weights = new WeightController(environment.cluster(), environment.address().site(), services.directory().listReducedWeights());
     exchange = new HistoryExchange(environment, state, progress, received, links);
     backups = new BackupOperations(environment, state, progress);
     catchUpPlanner =
@@ -189,15 +190,13 @@ public final class Coordinator {
       return;
     }
     tickCount++;
+    updateWeightsIfDue();
     inSyncSites.updateLags(state.getEpoch());
     if (catchUpPlanner.updateRequest() || peerUpdateSender.isDue()) {
       peerUpdateTrigger.run();
     }
     if (tickCount % TICKS_PER_REBALANCE == 0) {
       layoutManager.rebalance();
-      if (loadHistory.recordSample(progress.listCurrent())) {
-        layoutManager.balanceLoad(loadHistory.listWindows());
-      }
       sendLayoutToDownShards();
       catchUpLogger.recordFullSyncs(FullSyncStatus.sum(progress.listCurrent()));
     }
@@ -211,6 +210,15 @@ public final class Coordinator {
             && !progress.isReleased(state.getEpoch().number());
     if (!isEpochInFlight && (isAnnouncementDue || isReleaseLate)) {
       announceEpoch(services.registerClient().getLatestEpoch());
+    }
+  }
+
+  /** A slow coordinator skips ticks, and must still find itself slow in time. */
+  private void updateWeightsIfDue() {
+    long round = getNowNanos() / WeightController.ROUND.toNanos();
+    if (round != weightRound) {
+      weightRound = round;
+      isAnnouncementDue |= weights.updateWeights(state.getLayout());
     }
   }
 
@@ -304,6 +312,7 @@ public final class Coordinator {
             layout.version(),
             nodes.getLeaderHints(layout),
             List.copyOf(nodes.listDownNodes(layout)),
+            weights.listReducedWeights(),
             listSites(this::mayStartStreams),
             listSites(SiteLink::hasDiverged));
     nodes.listShards(layout).forEach(shard -> environment.network().send(shard, announcement));
@@ -327,6 +336,7 @@ public final class Coordinator {
       environment.network().send(source, new LayoutReply(0, layout));
     }
     isAnnouncementDue |= nodes.recordReport(source, report);
+    weights.recordReport(source, report.delayMicros(), report.laggingNodeIds());
     long epochNumber = state.getEpoch().number();
     boolean wasReleased = progress.isReleased(epochNumber);
     boolean hasWork = false;
@@ -415,8 +425,7 @@ public final class Coordinator {
   private StatusReport createStatusReport() {
     var view =
         new StatusReport.CoordinatorView(
-            nodes,
-            progress.listCurrent(),
+            nodes, weights.listReducedWeights(), progress.listCurrent(),
             links,
             state.isRolledBack(),
             catchUpLogger.getStepNanos());

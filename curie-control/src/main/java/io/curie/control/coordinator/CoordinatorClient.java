@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import java.util.concurrent.TimeUnit;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
@@ -31,6 +32,7 @@ public final class CoordinatorClient {
   private boolean isRecovering = true;
 
   private long indexedEpoch;
+  private long delayMicros;
   private ScrubStatus scrub = ScrubStatus.EMPTY;
   private int coordinatorNode = -1;
   private long reportNanos = -HEARTBEAT_INTERVAL_NANOS;
@@ -82,6 +84,11 @@ public final class CoordinatorClient {
       indexedEpoch = epoch;
       scheduleReport();
     }
+}
+
+/** Sets the shard's {@link ShardReport#delayMicros} for the following reports. */
+  public void reportDelay(Duration delay) {
+    delayMicros = TimeUnit.MICROSECONDS.convert(delay);
   }
 
   /** Sets the state of the groups that this shard leads, and sends a heartbeat if one is due. */
@@ -146,7 +153,7 @@ public final class CoordinatorClient {
               isDiskFull,
               isRecovering,
               indexedEpoch,
-              scrub));
+              delayMicros, scrub));
       unsentProgress.clear();
     }
   }

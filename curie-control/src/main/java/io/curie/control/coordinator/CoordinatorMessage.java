@@ -4,6 +4,7 @@ import io.curie.control.api.ControlMessage;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
+import io.curie.control.api.ShardWeight;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Signed;
@@ -19,6 +20,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * Tells every shard a published epoch, and that the sender is the coordinator.
    *
    * @param leaderHints the leader's node of each partition that the preferred replica does not lead
+   * @param reducedWeights the weights that are not full
    * @param connectedSites the sites with which this one can merge, in both directions
    * @param divergedSites the sites that hold another branch of some rolled-back site
    */
@@ -28,6 +30,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       long layoutVersion,
       Map<Integer, Integer> leaderHints,
       List<@Signed Integer> downNodeIds,
+ List<ShardWeight> reducedWeights,
       List<@Signed Integer> connectedSites,
       List<@Signed Integer> divergedSites)
       implements CoordinatorMessage {}
@@ -39,6 +42,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * @param laggingNodeIds the voters that do not keep up in some group that the shard leads
    * @param isRecovering whether a replica is being refilled, other than the new one of a move
    * @param indexedEpoch until the site opens, the last epoch whose indexes the shard has all built
+   * @param delayMicros how long its thread, its log and its unapplied entries have lately kept work waiting
    */
   @Tag(8)
   record ShardReport(
@@ -50,6 +54,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       boolean isDiskFull,
       boolean isRecovering,
       long indexedEpoch,
+      long delayMicros,
       ScrubStatus scrub)
       implements CoordinatorMessage {}
 

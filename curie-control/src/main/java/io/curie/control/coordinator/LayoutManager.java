@@ -93,13 +93,6 @@ final class LayoutManager {
     advanceRegister(nodes.listUnconfirmedNodes(proposedLayout));
   }
 
-  /** Relieves the nodes that {@code rateWindows} show to be overloaded. */
-  void balanceLoad(List<double[]> rateWindows) {
-    if (mayBalance()) {
-      editLayout(editor -> createRebalancer(editor).balanceLoad(rateWindows));
-    }
-  }
-
   /** Pinned states exist only on the present replicas, so pins pause balancing. */
   private boolean mayBalance() {
     return state.getEpoch().pins().isEmpty();

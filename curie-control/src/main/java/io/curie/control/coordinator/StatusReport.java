@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.api.ShardWeight;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.FullSyncStatus;
@@ -30,7 +31,7 @@ final class StatusReport {
    * @param catchUpNanos how long this coordinator has seen the catch-up in its current state
    */
   record CoordinatorView(
-      NodeTracker nodes,
+      NodeTracker nodes, List<ShardWeight> reducedWeights,
       List<PartitionProgress> progress,
       List<SiteLink> links,
       boolean isRolledBack,
@@ -122,9 +123,14 @@ final class StatusReport {
           "replica_count",
           layout == null ? 0 : NodeOperations.listGroups(layout, node.id()).size());
       description.put("leader_count", view == null ? null : countLeaders(view, node.id()));
-      descriptions.add(description);
+      description.put("weight_percent", view == null ? null : findLeastWeight(view, node.id()));
+ descriptions.add(description);
     }
     return descriptions;
+  }
+
+  private static int findLeastWeight(CoordinatorView view, int nodeId) {
+    return view.reducedWeights().stream().filter(weight -> weight.node() == nodeId).mapToInt(ShardWeight::percent).min().orElse(ShardWeight.FULL);
   }
 
   private static long countLeaders(CoordinatorView view, int nodeId) {

@@ -158,10 +158,6 @@ public final class LayoutEditor {
     return nodeIds;
   }
 
-  boolean hasMoves() {
-    return !moves.isEmpty();
-  }
-
   int getPartitionCount() {
     return replicas.size();
   }

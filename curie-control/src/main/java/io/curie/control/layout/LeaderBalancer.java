@@ -1,5 +1,10 @@
 package io.curie.control.layout;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import io.curie.control.api.SiteDirectory;
+import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.layout.LayoutMessage.LeadershipRequest;
 import io.curie.multiraft.Group;
@@ -9,8 +14,9 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Moves leadership to the preferred replicas, and away from a shard that is about to stop. The
- * preferred replica asks for it, so one that is stopping or cut off is never given leadership.
+ * Moves leadership to the preferred replicas, as far as their {@link ShardWeight} allows, and away
+ * from a shard that is about to stop. The preferred replica asks for it, so one that is stopping or
+ * cut off is never given leadership.
  */
 public final class LeaderBalancer {
   /** A transfer pauses a partition's writes, so few of them run at once. */
@@ -21,26 +27,27 @@ public final class LeaderBalancer {
 
   private final Environment environment;
   private final GroupHost host;
+  private final SiteDirectory directory;
+  private final int localNode;
   private boolean isStopping;
 
-  public LeaderBalancer(Environment environment, GroupHost host) {
+  public LeaderBalancer(Environment environment, GroupHost host, SiteDirectory directory) {
     this.environment = environment;
     this.host = host;
+    this.directory = directory;
+    localNode = environment.address().node();
   }
 
-  /** Asks for the leadership of some partitions that prefer this node. */
-  public void requestLeaderships(SiteLayout layout) {
+  /** Asks for the leadership of some partitions that this shard should lead. */
+  public void requestLeaderships() {
     // A new leader serves nothing until it has applied its log.
     if (isStopping || host.hasApplyBacklog()) {
       return;
     }
-    int localNode = environment.address().node();
     int requestCount = 0;
-    for (Group<?> group : host.getGroups()) {
+    for (Group<?> group : listAssignedGroups()) {
       int leaderNode = group.getLeaderNode();
-      if (group.getId() != GroupHost.CONTROL_GROUP
-          && layout.getReplicas(group.getId()).getFirst() == localNode
-          && leaderNode >= 0
+      if (leaderNode >= 0
           && leaderNode != localNode
           && !group.isRecovering()
           && group.getMembership().isVoter(localNode)
@@ -53,10 +60,23 @@ public final class LeaderBalancer {
   }
 
   /** Transfers {@code partition} to {@code nodeId} if that is its preferred, caught-up replica. */
-  public void grantLeadership(SiteLayout layout, int partition, int nodeId) {
+  public void grantLeadership(int partition, int nodeId) {
     Group<?> group = host.getGroup(partition);
-    if (group != null && group.isLeader() && layout.getReplicas(partition).getFirst() == nodeId) {
+    if (group != null && group.isLeader() && getPreferredNode(partition) == nodeId) {
       group.transferLeadership(nodeId);
+    }
+  }
+
+  /** Gives the leaderships beyond a reduced weight, the control group's too, to fitter voters. */
+  public void shedLeaderships() {
+    int weightPercent = getWeightPercent(localNode);
+    if (weightPercent < ShardWeight.FULL) {
+      Set<Group<?>> assignedGroups = new HashSet<>(listAssignedGroups());
+      for (Group<?> group : host.getGroups()) {
+        if (group.isLeader() && !assignedGroups.contains(group)) {
+          transferToAny(group, listOtherVoters(group, weightPercent + 1));
+        }
+      }
     }
   }
 
@@ -72,11 +92,8 @@ public final class LeaderBalancer {
     boolean isDone = true;
     for (Group<?> group : host.getGroups()) {
       if (group.isLeader()) {
-        transferToAny(
-            group,
-            group.getMembership().voters().stream()
-                .filter(id -> id != environment.address().node())
-                .toList());
+        transferToAny(group, listOtherVoters(group, ShardWeight.FULL));
+        transferToAny(group, listOtherVoters(group, 0));
         isDone = false;
       } else if (group.getLeaderNode() < 0 && ledGroupIds.contains(group.getId())) {
         isDone = false;
@@ -90,6 +107,29 @@ public final class LeaderBalancer {
           .schedule(
               HANDOFF_INTERVAL, () -> attemptHandoff(ledGroupIds, remainingAttempts - 1, onDone));
     }
+  }
+
+  /** Returns as many of the partitions that prefer this node as its weight allows. */
+  private List<Group<?>> listAssignedGroups() {
+    List<Group<?>> groups = new ArrayList<>(host.getGroups());
+    groups.removeIf(
+        group ->
+            group.getId() == GroupHost.CONTROL_GROUP || getPreferredNode(group.getId()) != localNode);
+    return groups.subList(0, groups.size() * getWeightPercent(localNode) / ShardWeight.FULL);
+  }
+
+  private List<Integer> listOtherVoters(Group<?> group, int minWeightPercent) {
+    return group.getMembership().voters().stream()
+        .filter(id -> id != localNode && getWeightPercent(id) >= minWeightPercent)
+        .toList();
+  }
+
+  private int getPreferredNode(int partition) {
+    return directory.getLayout().getReplicas(partition).getFirst();
+  }
+
+  private int getWeightPercent(int nodeId) {
+    return directory.getWeightPercent(environment.address().withNode(nodeId));
   }
 
   /** Starts a transfer to one of {@code nodeIds}; different groups try them in different orders. */

@@ -1,5 +1,6 @@
 package io.curie.control.layout;
 
+import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
 import io.curie.crdt.Actor;
@@ -24,6 +25,7 @@ public final class LocalDirectory implements SiteDirectory {
   private @Nullable SiteLayout layout;
   private Map<Integer, Integer> leaderHints = Map.of();
   private List<Integer> downNodeIds = List.of();
+  private List<ShardWeight> reducedWeights = List.of();
 
   /** {@code localGroups} returns this shard's replica of a partition, if it has one. */
   public LocalDirectory(Environment environment, IntFunction<@Nullable Group<?>> localGroups) {
@@ -68,6 +70,15 @@ public final class LocalDirectory implements SiteDirectory {
       }
     }
     return replicas.getFirst();
+  }
+
+  @Override
+  public List<ShardWeight> listReducedWeights() {
+    return reducedWeights;
+  }
+
+  public void setReducedWeights(List<ShardWeight> weights) {
+    reducedWeights = weights;
   }
 
   @Override

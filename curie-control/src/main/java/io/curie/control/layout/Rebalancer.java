@@ -25,9 +25,6 @@ public final class Rebalancer {
   /** Each move sends a snapshot, so this bounds a node's incoming rebalancing traffic. */
   private static final int MAX_MOVES_PER_NODE = 2;
 
-  /** The preferred leaders of two partitions trade them, which relieves a node by {@code gain}. */
-  private record Exchange(int hotPartition, int coldPartition, double gain) {}
-
   private final LayoutEditor editor;
   private final Set<Integer> downNodeIds;
   private final List<Node> activeNodes;
@@ -79,70 +76,6 @@ public final class Rebalancer {
         }
       }
       balanceLeaders();
-    }
-  }
-
-  /**
-   * Lets each overloaded node exchange one partition that it leads for a less busy one. An exchange
-   * keeps every node's replica count and leader count, so {@link #planMoves} never undoes it.
-   *
-   * @param rateWindows per recent time window and partition, the requests per second
-   */
-  public void balanceLoad(List<double[]> rateWindows) {
-    if (editor.hasMoves() || !Collections.disjoint(eligibleNodeIds, downNodeIds)) {
-      return;
-    }
-    for (Node node : eligibleNodes) {
-      var loads = new LeaderLoads(editor, rateWindows, eligibleNodes.size());
-      if (loads.isOverloaded(node.id())) {
-        findExchange(node.id(), loads, this::canExchangeLeaders)
-            .or(() -> findExchange(node.id(), loads, this::canExchangeReplicas))
-            .ifPresent(this::applyExchange);
-      }
-    }
-  }
-
-  private Optional<Exchange> findExchange(
-      int sourceId, LeaderLoads loads, BiPredicate<Integer, Integer> isPossible) {
-    Exchange best = null;
-    for (int hot : getPartitions(sourceId)) {
-      if (getLeader(hot) == sourceId) {
-        for (int cold = 0; cold < editor.getPartitionCount(); cold++) {
-          double gain = loads.getGain(sourceId, hot, getLeader(cold), cold);
-          if (gain > (best == null ? 0 : best.gain())
-              && eligibleNodeIds.contains(getLeader(cold))
-              && !editor.isMoving(hot)
-              && !editor.isMoving(cold)
-              && isPossible.test(hot, cold)) {
-            best = new Exchange(hot, cold, gain);
-          }
-        }
-      }
-    }
-    return Optional.ofNullable(best);
-  }
-
-  private boolean canExchangeLeaders(int first, int second) {
-    return editor.getReplicas(first).contains(getLeader(second))
-        && editor.getReplicas(second).contains(getLeader(first));
-  }
-
-  private boolean canExchangeReplicas(int first, int second) {
-    return canMove(first, getLeader(first), getLeader(second))
-        && canMove(second, getLeader(second), getLeader(first))
-        && hasCapacity(getLeader(first))
-        && hasCapacity(getLeader(second));
-  }
-
-  private void applyExchange(Exchange exchange) {
-    int sourceId = getLeader(exchange.hotPartition());
-    int targetId = getLeader(exchange.coldPartition());
-    if (canExchangeLeaders(exchange.hotPartition(), exchange.coldPartition())) {
-      replaceLeader(exchange.hotPartition(), targetId);
-      replaceLeader(exchange.coldPartition(), sourceId);
-    } else {
-      moveReplica(exchange.hotPartition(), sourceId, targetId);
-      moveReplica(exchange.coldPartition(), targetId, sourceId);
     }
   }
 

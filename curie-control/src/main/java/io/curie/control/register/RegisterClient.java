@@ -1,5 +1,7 @@
 package io.curie.control.register;
 
+import java.util.Comparator;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.control.api.Epoch;
@@ -86,6 +88,7 @@ public final class RegisterClient {
   private @Nullable Epoch lastCommitted;
   private @Nullable Batch waitingBatch;
   private @Nullable Round round;
+  private List<Integer> avoidedNodeIds = List.of();
   private int actor;
   private int preferredMembers;
   private int lastRoundId;
@@ -148,20 +151,31 @@ public final class RegisterClient {
       return;
     }
     config = committed;
-    Address address = environment.address();
-    int memberCount = committed.members().size();
-    int firstIndex = committed.members().indexOf(address.node());
-    if (firstIndex < 0) {
-      firstIndex = (address.node() + address.shard()) % memberCount;
-    }
-    preferredMembers = 0;
-    for (int offset = 0; offset < committed.getMajoritySize(); offset++) {
-      preferredMembers |= 1 << ((firstIndex + offset) % memberCount);
-    }
+    choosePreferredMembers(committed);
     if (round != null) {
       startRound(committed, round.batch);
     }
     startTrigger.run();
+  }
+
+  /** Makes later rounds ask the members on {@code nodeIds} only if others are missing or late. */
+  public void setAvoidedNodes(List<Integer> nodeIds) {
+    if (!nodeIds.equals(avoidedNodeIds) && config != null) {
+      avoidedNodeIds = nodeIds;
+      choosePreferredMembers(config);
+    }
+  }
+
+  private void choosePreferredMembers(RegisterConfig current) {
+    Address address = environment.address();
+    List<Integer> members = new ArrayList<>(current.members());
+    int localIndex = members.indexOf(address.node());
+    Collections.rotate(members, -(localIndex < 0 ? address.node() + address.shard() : localIndex));
+    members.sort(Comparator.comparing(avoidedNodeIds::contains));
+    preferredMembers = 0;
+    for (int node : members.subList(0, current.getMajoritySize())) {
+      preferredMembers |= 1 << current.members().indexOf(node);
+    }
   }
 
   public void receive(Address source, RegisterResponse response) {

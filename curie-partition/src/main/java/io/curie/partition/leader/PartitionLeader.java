@@ -47,7 +47,6 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
   private final Sealer sealer;
   private final EpochGrant grant;
   private final FloorPruner floorPruner;
-  private final RequestMeter requestMeter;
   private final StepProposer stepProposer;
   private final Runnable update;
   private final WriteHolds writeHolds;
@@ -78,7 +77,6 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     backpressure = new WriteBackpressure(services.environment().clock(), group);
     grant = new EpochGrant(services.epochs(), latestEpoch, update);
     sealer = new Sealer(group, update);
-    requestMeter = new RequestMeter(services.environment().clock());
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);
     branchStarter = new BranchStarter(group, restartDetector, services.environment().random());
     var floorArchive = new FloorArchive(services.environment(), group.getId(), this::write);
@@ -111,12 +109,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
     writeHolds.releaseAll();
   }
 
-  public void recordRead() {
-    requestMeter.recordRequest();
-  }
-
   public void write(WriteCommand command, Consumer<ApplyResult> callback) {
-    requestMeter.recordRequest();
     if (!group.hasDiskSpace()) {
       callback.accept(
           ApplyResult.reject(
@@ -211,7 +204,6 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
       propose(new Command.PruneBacklog(acknowledged, delivered));
     }
     floorPruner.poll(latestEpoch.actor(), streams);
-    requestMeter.updateRate();
     reportedProgress = null;
     update.run();
   }
@@ -384,7 +376,7 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
         state.getDeltas().getByteCount(),
         catchUp == null ? TransferSize.NONE : catchUp.getSize(),
         catchUp == null ? 0 : catchUp.getCompletedFraction(),
-        requestMeter.getRate(),
+        
         state.getFullSyncStatus(),
         branchMatcher.listDivergedActors(),
         branchMatcher.listMatchedActors(),

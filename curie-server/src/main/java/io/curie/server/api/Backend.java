@@ -21,4 +21,7 @@ public interface Backend {
   void refreshCatalog(Consumer<Boolean> callback);
 
   boolean isReady();
+
+  /** Returns whether clients should use other nodes, although this one still serves. */
+  boolean isSlow();
 }

@@ -139,7 +139,7 @@ public final class Gateway {
   }
 
   public boolean isReady() {
-    return !isStopping && backend.isReady() && backend.isCatalogFresh();
+    return !isStopping && backend.isReady() && backend.isCatalogFresh() && !backend.isSlow();
   }
 
   /** Refuses further requests, and returns whether all earlier ones have their response. */

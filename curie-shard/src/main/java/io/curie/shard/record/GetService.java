@@ -24,7 +24,7 @@ public final class GetService {
     var read =
         new ReplicaRequest.GetRecord(
             siteClient.getPartitionKey(request.table(), request.key()), request.fields());
-    if (!siteClient.selector().isLocal(read.key().partition())) {
+    if (!siteClient.selector().prefersLocalRead(read.key().partition())) {
       readFromAnyReplica(read, callback);
       return;
     }

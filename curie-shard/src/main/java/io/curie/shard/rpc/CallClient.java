@@ -31,6 +31,9 @@ public final class CallClient {
   /** A server that has calls sends something within two ticks. */
   private static final int MAX_PEER_SILENT_TICK_COUNT = 3;
 
+  /** A server confirms a channel at once, and a call that has not left can move at no cost. */
+  private static final int MAX_OPENING_TICK_COUNT = 1;
+
   /** A write first confirms a channel that was idle for longer, since its server may be down. */
   private static final long MAX_IDLE_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -254,7 +257,9 @@ public final class CallClient {
       peer.lastCountedTick = tickCount;
     }
     boolean isPeerSilent =
-        peer.silentTickCount > MAX_PEER_SILENT_TICK_COUNT || (peer.isSuspected && !call.isSent);
+        call.isSent
+            ? peer.silentTickCount > MAX_PEER_SILENT_TICK_COUNT
+            : peer.silentTickCount > MAX_OPENING_TICK_COUNT || peer.isSuspected;
     return ++call.silentTickCount > MAX_SILENT_TICK_COUNT || (call.isReroutable && isPeerSilent);
   }
 

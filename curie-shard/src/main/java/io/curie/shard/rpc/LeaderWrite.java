@@ -17,6 +17,8 @@ public final class LeaderWrite {
   private final RetryDeadline deadline;
   private final long callDeadlineNanos;
   private int attemptCount;
+  private int delayCount;
+  private int lastNamedLeaderNode = -1;
   private boolean mayBeApplied;
 
   public LeaderWrite(
@@ -55,13 +57,22 @@ public final class LeaderWrite {
         deadline.recordReply(reply);
         if (deadline.hasPassed()) {
           fail(deadline.createFailure(request.partition()));
-        } else if (attemptCount == 1) {
+        } else if (namesNewLeader(reply) || attemptCount == 1) {
           startAttempt();
         } else {
-          siteClient.scheduleRetry(attemptCount - 1, this::startAttempt);
+          siteClient.scheduleRetry(++delayCount, this::startAttempt);
         }
       }
     }
+  }
+
+  /** Records the leader that {@code reply} names, and returns whether the last one differs. */
+  private boolean namesNewLeader(ReplicaReply reply) {
+    int previousNode = lastNamedLeaderNode;
+    if (reply instanceof ReplicaReply.NotLeader(int leaderNode) && leaderNode >= 0) {
+      lastNamedLeaderNode = leaderNode;
+    }
+    return lastNamedLeaderNode != previousNode;
   }
 
   /**

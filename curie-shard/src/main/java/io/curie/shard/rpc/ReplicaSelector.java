@@ -1,5 +1,6 @@
 package io.curie.shard.rpc;
 
+import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.layout.Placement;
@@ -91,16 +92,27 @@ public final class ReplicaSelector {
 
   /**
    * Covers {@code requested} with few shards, this shard first. The result leaves partitions out if
-   * it has {@code maxShardCount} elements, or if all of their replicas are excluded.
+   * it has {@code maxShardCount} elements, or if all of their replicas are excluded. A shard
+   * with a reduced weight is only the last resort of a corresponding part of the selections.
    *
    * @param excluded the partitions that each shard must not be asked about
    */
   public List<Assignment> selectReplicas(
       BitSet requested, Map<Address, BitSet> excluded, int maxShardCount) {
     indexLayout();
+    int minWeightPercent =
+        directory.listReducedWeights().isEmpty() ? 0 : 1 + environment.random().nextInt(ShardWeight.FULL);
+    return selectReplicas(requested, excluded, maxShardCount, minWeightPercent);
+  }
+
+  private List<Assignment> selectReplicas(
+      BitSet requested, Map<Address, BitSet> excluded, int maxShardCount, int minWeightPercent) {
     List<Assignment> assignments = new ArrayList<>();
     BitSet uncovered = (BitSet) requested.clone();
+    // Clients have already applied this shard's weight.
+    if (!isAvoided(environment.address(), Math.min(minWeightPercent, 1))) {
     addAssignment(assign(environment.address(), uncovered, excluded), assignments, uncovered);
+    }
     // A random start spreads the reads that need only a part of the cover.
     int start =
         uncovered.isEmpty() || cover.isEmpty() ? 0 : environment.random().nextInt(cover.size());
@@ -108,7 +120,7 @@ public final class ReplicaSelector {
         offset < cover.size() && !uncovered.isEmpty() && assignments.size() < maxShardCount;
         offset++) {
       Assignment member = cover.get((start + offset) % cover.size());
-      if (member.partitions().intersects(uncovered) && !calls.isSuspected(member.shard())) {
+      if (member.partitions().intersects(uncovered) && !isAvoided(member.shard(), minWeightPercent)) {
         var subset = (BitSet) member.partitions().clone();
         subset.and(uncovered);
         addAssignment(assign(member.shard(), subset, excluded), assignments, uncovered);
@@ -116,13 +128,22 @@ public final class ReplicaSelector {
     }
     while (!uncovered.isEmpty() && assignments.size() < maxShardCount) {
       int partition = uncovered.nextSetBit(environment.random().nextInt(uncovered.length()));
-      Assignment best = assignBestReplica(partition, uncovered, excluded);
+      Assignment best = assignBestReplica(partition, uncovered, excluded, minWeightPercent);
       uncovered.clear(partition);
       if (best != null) {
         addAssignment(best, assignments, uncovered);
       }
     }
     return assignments;
+  }
+
+  private boolean isAvoided(Address shard, int minWeightPercent) {
+    return getWeightPercent(shard) < minWeightPercent;
+  }
+
+  /** Returns -1 for a shard that does not answer. */
+  private int getWeightPercent(Address shard) {
+    return calls.isSuspected(shard) ? -1 : directory.getWeightPercent(shard);
   }
 
   private static void addAssignment(
@@ -150,8 +171,13 @@ public final class ReplicaSelector {
         leaderNodes);
   }
 
+  /** Returns whether a read of {@code partition} should try this shard first. */
+  public boolean prefersLocalRead(int partition) {
+    return isLocal(partition) && directory.getWeightPercent(environment.address()) > 0;
+  }
+
   /** Returns whether this shard has a replica of {@code partition} that is not moving away. */
-  public boolean isLocal(int partition) {
+  private boolean isLocal(int partition) {
     indexLayout();
     return localPartitions.get(partition);
   }
@@ -213,7 +239,7 @@ public final class ReplicaSelector {
   }
 
   private @Nullable Assignment assignBestReplica(
-      int partition, BitSet uncovered, Map<Address, BitSet> excluded) {
+      int partition, BitSet uncovered, Map<Address, BitSet> excluded, int minWeightPercent) {
     Assignment best = null;
     int bestScore = Integer.MIN_VALUE;
     int leaderNode = getPresumedLeaderNode(partition);
@@ -222,8 +248,8 @@ public final class ReplicaSelector {
       // Coverage decides. Ties go to this node, then to the leader, whose barrier is shorter.
       int preference = node == environment.address().node() ? 2 : node == leaderNode ? 1 : 0;
       int score =
-          calls.isSuspected(candidate.shard())
-              ? -1
+          isAvoided(candidate.shard(), minWeightPercent)
+              ? getWeightPercent(candidate.shard()) - ShardWeight.FULL
               : 3 * candidate.partitions().cardinality() + preference;
       if (candidate.partitions().get(partition) && score > bestScore) {
         best = candidate;
@@ -266,7 +292,7 @@ public final class ReplicaSelector {
     localPartitions.andNot(
         listLeavingPartitions().getOrDefault(environment.address(), new BitSet()));
     cover = List.of();
-    List<Assignment> greedyCover = selectReplicas(getAllPartitions(), Map.of(), Integer.MAX_VALUE);
+    List<Assignment> greedyCover = selectReplicas(getAllPartitions(), Map.of(), Integer.MAX_VALUE, /* minWeightPercent= */ 0);
     List<Assignment> rowCover = createRowCover(layout);
     // Many moves can scatter a row over most of the nodes.
     cover = rowCover.size() <= MAX_ROW_COVER_RATIO * greedyCover.size() ? rowCover : greedyCover;

@@ -1,0 +1,198 @@
+package io.curie.control.coordinator;
+
+import static io.curie.control.api.ShardWeight.FULL;
+
+import io.curie.control.api.ShardWeight;
+import io.curie.control.api.SiteLayout;
+import io.curie.runtime.Address;
+import io.curie.runtime.ClusterConfig;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sets each shard's {@link ShardWeight} from the delays that the shards report. A weight is 0 while
+ * its shard is silent, falls in proportion to a delay far above its peers', and rises gradually
+ * while the delay is normal, which lets a new process warm up. See journal/load-balance.md.
+ */
+final class WeightController {
+  /** The time between two calls of {@link #updateWeights}. */
+  static final Duration ROUND = Duration.ofMillis(250);
+
+  private static final Logger LOG = LoggerFactory.getLogger(WeightController.class);
+
+  /** A delay is normal up to this ratio to the peers' median, and always up to the floor. */
+  private static final int MAX_NORMAL_RATIO = 3;
+
+  private static final long NORMAL_DELAY_FLOOR_MICROS = 5000;
+
+  /** A delay is slow beyond this multiple of the normal limit. In between, the weight stays. */
+  private static final int SLOW_FACTOR = 2;
+
+  private static final int SLOW_ROUND_COUNT = 4;
+  private static final int MAX_SILENT_ROUND_COUNT = 4;
+  private static final int PERCENT_PER_ROUND = 3;
+  private static final int MIN_HOLD_ROUND_COUNT = 4;
+  private static final int MAX_HOLD_ROUND_COUNT = 1024;
+
+  private static final class Shard {
+    final Address address;
+
+    /** The other replicas of each of its partitions, which would take its load. */
+    final List<Shard> peers = new ArrayList<>();
+
+    int percent = FULL;
+    boolean isSlow;
+    long delayMicros;
+    List<Integer> laggingNodeIds = List.of();
+
+    /** Rounds are counted instead of time, so that a stalled coordinator suspects nobody. */
+    long silentRoundCount;
+
+    long consecutiveSlowRoundCount;
+
+    /** The rounds with a normal delay since the shard was last found slow. */
+    long normalRoundCount;
+
+    /**
+     * The normal rounds before the weight rises again. They double with each relapse, because a
+     * slow shard may look normal while it has no load.
+     */
+    int holdRoundCount;
+
+    Shard(Address address) {
+      this.address = address;
+    }
+
+    boolean isResponsive() {
+      return silentRoundCount <= MAX_SILENT_ROUND_COUNT;
+    }
+
+    boolean isLagging() {
+      return peers.stream().anyMatch(peer -> peer.isResponsive() && peer.laggingNodeIds.contains(address.node()));
+    }
+
+    /** The limit is relative, so an overload of all shards is normal. */
+    double computeNormalLimitMicros() {
+      long[] delays =
+          peers.stream().filter(Shard::isResponsive).mapToLong(peer -> peer.delayMicros).sorted().toArray();
+      double medianMicros = delays.length == 0 ? delayMicros : delays[delays.length / 2];
+      return Math.max((double) NORMAL_DELAY_FLOOR_MICROS, MAX_NORMAL_RATIO * medianMicros);
+    }
+
+    void recordNormalRound() {
+      if (++normalRoundCount > holdRoundCount && (percent > 0 || !isLagging())) {
+        percent = Math.min(FULL, percent + PERCENT_PER_ROUND);
+        isSlow = false;
+      }
+      if (normalRoundCount > holdRoundCount + MAX_HOLD_ROUND_COUNT) {
+        holdRoundCount = 0;
+      }
+    }
+
+    void lowerWeight(double factor) {
+      percent = (int) (percent * factor);
+      if (!isSlow) {
+        holdRoundCount = Math.clamp(2L * holdRoundCount, MIN_HOLD_ROUND_COUNT, MAX_HOLD_ROUND_COUNT);
+        LOG.warn("Shard {} of node {} is slower than its peers, with a delay of {} ms; its load moves to them",
+            address.shard(), address.node(), delayMicros / 1000);
+      }
+      isSlow = true;
+      consecutiveSlowRoundCount = 0;
+      normalRoundCount = 0;
+    }
+  }
+
+  private final ClusterConfig cluster;
+  private final int site;
+  private final Map<Address, Shard> shards = new LinkedHashMap<>();
+  private List<ShardWeight> reducedWeights;
+  private long layoutVersion = -1;
+
+  /** Continues from the {@code reducedWeights} of {@code site}'s previous coordinator. */
+  WeightController(ClusterConfig cluster, int site, List<ShardWeight> reducedWeights) {
+    this.cluster = cluster;
+    this.site = site;
+    this.reducedWeights = reducedWeights;
+    for (ShardWeight weight : reducedWeights) {
+      Shard shard = getShard(weight.node(), weight.shard());
+      shard.percent = weight.percent();
+      shard.isSlow = weight.isSlow();
+      shard.holdRoundCount = MIN_HOLD_ROUND_COUNT;
+    }
+  }
+
+  /** Returns the weights that are not full. */
+  List<ShardWeight> listReducedWeights() {
+    return reducedWeights;
+  }
+
+  /** Records the fields of a {@link CoordinatorMessage.ShardReport} from {@code source}. */
+  void recordReport(Address source, long delayMicros, List<Integer> laggingNodeIds) {
+    Shard shard = shards.get(source);
+    if (shard != null) {
+      shard.delayMicros = delayMicros;
+      shard.laggingNodeIds = laggingNodeIds;
+      shard.silentRoundCount = 0;
+    }
+  }
+
+  /** Runs one round, and returns whether a weight has changed. */
+  boolean updateWeights(SiteLayout layout) {
+    if (layout.version() != layoutVersion) {
+      indexLayout(layout);
+    }
+    shards.values().forEach(this::updateWeight);
+    List<ShardWeight> previous = reducedWeights;
+    reducedWeights =
+        shards.values().stream()
+            .filter(shard -> shard.percent < FULL)
+            .map(shard -> new ShardWeight(shard.address.node(), shard.address.shard(), shard.percent, shard.isSlow))
+            .toList();
+    return !reducedWeights.equals(previous);
+  }
+
+  private void updateWeight(Shard shard) {
+    shard.silentRoundCount++;
+    double excess = shard.delayMicros / shard.computeNormalLimitMicros();
+    shard.consecutiveSlowRoundCount = excess > SLOW_FACTOR ? shard.consecutiveSlowRoundCount + 1 : 0;
+    if (!shard.isResponsive()) {
+      shard.percent = 0;
+      shard.holdRoundCount = 0; // A restart may have removed the cause.
+    } else if (excess <= 1) {
+      shard.recordNormalRound();
+    } else if (shard.consecutiveSlowRoundCount >= SLOW_ROUND_COUNT && mayLowerWeight(shard)) {
+      shard.lowerWeight(1 / excess);
+    }
+  }
+
+  /** A majority keeps its full weight, so that moved load cannot slow one shard after another. */
+  private boolean mayLowerWeight(Shard shard) {
+    long fullCount = shards.values().stream().filter(other -> other.percent == FULL).count();
+    return shard.percent < FULL || 2 * (fullCount - 1) > shards.size();
+  }
+
+  private void indexLayout(SiteLayout layout) {
+    layoutVersion = layout.version();
+    shards.values().forEach(shard -> shard.peers.clear());
+    for (int partition = 0; partition < cluster.partitionCount(); partition++) {
+      int shardIndex = cluster.getShardIndex(partition);
+      List<Shard> replicas =
+          layout.getReplicas(partition).stream().map(node -> getShard(node, shardIndex)).toList();
+      for (Shard shard : replicas) {
+        replicas.stream().filter(peer -> peer != shard).forEach(shard.peers::add);
+      }
+    }
+    shards.values().removeIf(shard -> shard.peers.isEmpty());
+  }
+
+  private Shard getShard(int node, int shardIndex) {
+    return shards.computeIfAbsent(new Address(site, node, shardIndex), Shard::new);
+  }
+}

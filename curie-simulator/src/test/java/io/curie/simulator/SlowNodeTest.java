@@ -1,0 +1,106 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.multiraft.GroupMessage;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Value;
+import io.curie.raft.RaftMessage;
+import io.curie.runtime.Tuning;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One of six nodes is slow, or returns after an outage, under load. Node 0 is the coordinator. */
+final class SlowNodeTest {
+  /** About 60% of the capacity. */
+  private static final int REQUESTS_PER_SECOND = 2500;
+
+  /** Messages are cheap, because the model lacks a slow receiver's gain from larger batches. */
+  private static final CostModel COSTS = new CostModel(15_000, 5000, 600_000, 0);
+
+  private final ScriptedCluster sites =
+      new ScriptedCluster(1, ClusterSettings.of(1, 6, 24, 1, Tuning.DEFAULT).withCosts(COSTS));
+  private final List<Integer> initialLeaders = sites.listLeaders(0);
+  private int voteRequestCount;
+
+  @ParameterizedTest(name = "nodeId={0}")
+  @ValueSource(ints = {0, 3})
+  void loadLeavesANodeWithASlowCpuAndReturnsAfterward(int nodeId) {
+    var load = new RoutedLoad(sites.cluster, REQUESTS_PER_SECOND);
+    long normalNanos = runSeconds(2);
+    getNode(nodeId).setCpuSlowdown(10);
+    runSeconds(5);
+    long slowNanos = runSeconds(4);
+    assertThat(sites.listLeaders(0)).doesNotContain(nodeId);
+ load.stopLoad();
+    assertThat(load.computeP99Millis(slowNanos, 4)).isLessThan(2 * load.computeP99Millis(normalNanos, 2));
+    assertThat(new SiteOperator(sites, 0).execute("status", Map.of())).doesNotContainEntry("coordinator", Value.of(nodeId));
+
+    getNode(nodeId).setCpuSlowdown(1);
+    runSeconds(15);
+    assertThat(sites.listLeaders(0)).isEqualTo(initialLeaders);
+  }
+
+  @Test
+  void loadLeavesANodeWithASlowDisk() {
+    var load = new RoutedLoad(sites.cluster, REQUESTS_PER_SECOND);
+    long normalNanos = runSeconds(3);
+    getNode(1).setSyncNanos(30 * getNode(1).getSyncNanos());
+    runSeconds(5);
+    long slowNanos = runSeconds(4);
+    assertThat(load.stopLoad()).isEmpty();
+    assertThat(sites.listLeaders(0)).doesNotContain(1);
+    assertThat(load.computeP99Millis(slowNanos, 4)).isLessThan(2 * load.computeP99Millis(normalNanos, 3));
+  }
+
+  @Test
+  void restartedNodeGetsNoRequestsUntilItHasCaughtUp() {
+    var load = new RoutedLoad(sites.cluster, REQUESTS_PER_SECOND);
+    getNode(2).kill();
+    runSeconds(4);
+    long outageNanos = runSeconds(2);
+    getNode(2).setCpuSlowdown(3);
+    getNode(2).start();
+    long restartNanos = runSeconds(4);
+    getNode(2).setCpuSlowdown(1);
+    runSeconds(8);
+    assertThat(load.stopLoad()).isSubsetOf(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(load.computeP99Millis(restartNanos, 8)).isLessThan(2 * load.computeP99Millis(outageNanos, 2));
+    runSeconds(12);
+assertThat(sites.listLeaders(0)).isEqualTo(initialLeaders); }
+
+ @ParameterizedTest(name = "loadFactor={0}")
+  @ValueSource(doubles = {2, 4})
+  void uniformOverloadMovesNoLeadership(double loadFactor) {
+    countVoteRequests();
+    var load = new RoutedLoad(sites.cluster, loadFactor * REQUESTS_PER_SECOND);
+    long n=runSeconds(5);
+    assertThat(load.stopLoad()).isSubsetOf(ErrorCode.OVERLOADED);
+    assertThat(voteRequestCount).isZero();
+  }
+
+  private void countVoteRequests() {
+    sites.cluster.getNetwork().addObserver(
+            (_, _, message) -> {
+              if (message instanceof GroupMessage.Batch batch) {
+                for (GroupMessage.Envelope envelope : batch.envelopes()) {
+                  voteRequestCount += envelope.message() instanceof RaftMessage.VoteRequest ? 1 : 0;
+                }
+              }
+            });
+  }
+
+  private SimulatedNode getNode(int nodeId) {
+    return sites.cluster.getNodes(0).get(nodeId);
+  }
+
+  /** Runs the simulation, and returns the time at which this call began. */
+  private long runSeconds(double seconds) {
+    long startNanos = sites.cluster.getEvents().getNowNanos();
+    sites.runSeconds(seconds);
+    return startNanos;
+  }
+}
