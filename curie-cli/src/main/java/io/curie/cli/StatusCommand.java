@@ -80,7 +80,9 @@ final class StatusCommand extends SiteCommand {
           getText(node, "state")
               + (node.path("disk_full").asBoolean() ? " (disk full)" : "")
               + (node.path("recovering").asBoolean() ? " (recovering)" : "")
- + (getText(node, "state").equals("up") && node.path("weight_percent").asInt(100) < 100 ? " (reduced load)" : "")
+              + (getText(node, "state").equals("up") && node.path("weight_percent").asInt(100) < 100
+                  ? " (reduced load)"
+                  : "")
               + (node.path("drained").asBoolean() ? " (drained)" : ""),
           getText(node, "endpoint"),
           getText(node, "zone"),

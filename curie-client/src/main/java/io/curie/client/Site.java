@@ -1,8 +1,5 @@
 package io.curie.client;
 
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.Arrays;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
@@ -10,12 +7,15 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes of one site, and the choice of a node and shard for each call. */
@@ -34,7 +34,9 @@ final class Site {
 
   /** The members that lead a partition. A slow or cold node leads none. */
   private List<Node> leaders = List.of();
+
   private @Nullable Node[] leadersByPartition = new Node[1];
+
   /**
    * The partitions whose leaders take the calls without a key. No node has more than an even share
    * of them, so the site steers such calls away from a node by taking its leaderships.
@@ -165,7 +167,9 @@ final class Site {
     Map<@Nullable Node, Integer> counts = new HashMap<>();
     unkeyedPartitions =
         IntStream.range(0, leadersByPartition.length)
-            .filter(partition -> counts.merge(leadersByPartition[partition], 1, Integer::sum) <= maxCount)
+            .filter(
+                partition ->
+                    counts.merge(leadersByPartition[partition], 1, Integer::sum) <= maxCount)
             .toArray();
   }
 

@@ -94,7 +94,7 @@ final class MockSite implements AutoCloseable {
 
   private int getLeaderIndex(int partition) {
     int index = (partition + leaderOffset) % nodes.size();
- return nodes.get(index) == unloadedNode ? (index + 1) % nodes.size() : index;
+    return nodes.get(index) == unloadedNode ? (index + 1) % nodes.size() : index;
   }
 
   private void handleExchange(Exchange exchange) {

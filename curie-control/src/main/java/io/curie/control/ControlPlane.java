@@ -1,7 +1,5 @@
 package io.curie.control;
 
-import io.curie.control.api.ShardWeight;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.control.api.ControlMessage;
@@ -9,6 +7,7 @@ import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
+import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.AdminClient;
@@ -129,7 +128,9 @@ public final class ControlPlane implements EpochService {
   /** Returns whether the coordinator has moved all load away from this shard because it is slow. */
   public boolean isSlow() {
     Address address = environment.address();
-    return directory.listReducedWeights().contains(new ShardWeight(address.node(), address.shard(), 0, /* isSlow= */ true));
+    return directory
+        .listReducedWeights()
+        .contains(new ShardWeight(address.node(), address.shard(), 0, /* isSlow= */ true));
   }
 
   /**
@@ -234,7 +235,10 @@ public final class ControlPlane implements EpochService {
   private void applyWeights(List<ShardWeight> reducedWeights) {
     directory.setReducedWeights(reducedWeights);
     registerClient.setAvoidedNodes(
-        reducedWeights.stream().filter(weight -> weight.shard() == 0).map(ShardWeight::node).toList());
+        reducedWeights.stream()
+            .filter(weight -> weight.shard() == 0)
+            .map(ShardWeight::node)
+            .toList());
     getGroups().leaderBalancer().shedLeaderships();
   }
 
@@ -246,9 +250,7 @@ public final class ControlPlane implements EpochService {
     } else if (message instanceof LayoutReply reply) {
       updateLayout(reply.layout());
     } else if (message instanceof LeadershipRequest request && !hasPins()) {
-      getGroups()
-          .leaderBalancer()
-          .grantLeadership( request.partition(), source.node());
+      getGroups().leaderBalancer().grantLeadership(request.partition(), source.node());
     }
   }
 

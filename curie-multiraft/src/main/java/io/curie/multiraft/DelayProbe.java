@@ -44,7 +44,7 @@ final class DelayProbe {
       startNanos = Math.min(nextTickNanos, nowNanos);
       logPosition = log.getEndPosition();
       for (GroupReplica<?> replica : replicas) {
-        if (replica.hasUnappliedEntries()) {
+        if (replica.applier.getApplicableCount() > 0) {
           targets.add(new Target(replica, replica.raft.getCommitIndex()));
         }
       }

@@ -75,8 +75,8 @@ public interface Group<R> {
   void awaitReadBarrier(BarrierListener listener);
 
   /**
-   * Runs {@code callback} once {@link #getLeaderNode} is known, or has been unknown for 400 ms. That
-   * may be during this call.
+   * Runs {@code callback} once {@link #getLeaderNode} is known, or has been unknown for 400 ms.
+   * That may be during this call.
    */
   void awaitElection(Runnable callback);
 

@@ -302,7 +302,7 @@ public final class GroupHost {
 
   /** Returns the number of entries that are committed, but not applied yet. */
   public long countApplicableEntries() {
-    return replicas.stream().mapToLong(GroupReplica::getApplicableCount).sum();
+    return replicas.stream().mapToLong(replica -> replica.applier.getApplicableCount()).sum();
   }
 
   /** Returns how long this shard has typically kept work waiting since the last call. */
@@ -318,7 +318,7 @@ public final class GroupHost {
   private long sumApplicableBytes() {
     long sizeBytes = 0;
     for (GroupReplica<?> replica : replicas) {
-      sizeBytes += replica.getApplicableBytes();
+      sizeBytes += replica.applier.getApplicableBytes();
     }
     return sizeBytes;
   }
@@ -498,7 +498,8 @@ public final class GroupHost {
     delayProbe.checkProgress();
     // A checkpoint must first finish each entry in progress, in one step.
     if (log.isCheckpointDue()
-        && (log.isStoreBehind() || replicas.stream().noneMatch(GroupReplica::isInsideEntry))) {
+        && (log.isStoreBehind()
+            || replicas.stream().noneMatch(replica -> replica.applier.isInsideEntry()))) {
       checkpoint();
     }
   }

@@ -2,9 +2,7 @@ package io.curie.multiraft;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Sets;
 import io.curie.multiraft.ShardState.StoredReplica;
-import io.curie.raft.Entry;
 import io.curie.raft.Leader;
 import io.curie.raft.LogPrefix;
 import io.curie.raft.LogUpdate;
@@ -13,15 +11,9 @@ import io.curie.raft.Raft;
 import io.curie.raft.RaftHost;
 import io.curie.raft.RaftLog;
 import io.curie.raft.RaftMessage;
-import io.curie.runtime.Clock;
 import io.curie.runtime.Environment;
 import io.curie.runtime.memory.MemoryLimit;
-import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -30,9 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Connects one {@link Raft} replica to its state machine, proposers and readers. */
 final class GroupReplica<R> implements Group<R>, RaftHost {
 
-  private record Proposal<R>(long index, long term, ProposalListener<R> listener) {}
-
   final Raft raft;
+  final EntryApplier<R> applier;
 
   // Membership in the host's work queues.
   boolean isProgressQueued;
@@ -50,20 +41,13 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   private final MemoryLimit unappliedLimit;
   private final LongSupplier shardUnappliedBytes;
   private final Consumer<GroupReplica<?>> changeListener;
-  private final Deque<Proposal<R>> proposals = new ArrayDeque<>();
-  private final Set<Entry> loadingEntries = Sets.newIdentityHashSet();
-  private final Clock clock;
   private final BackgroundCredit<R> credit = new BackgroundCredit<>();
-  private final CreditGrantor grantor;
   private final ReadBarriers barriers = new ReadBarriers();
   private final ElectionWaiters electionWaiters = new ElectionWaiters();
   private @Nullable StateMachine<R> stateMachine;
 
   /** The leadership that the state machine was told about. */
   private @Nullable Leader leadership;
-
-  /** The class of the applied entry for which the state machine has work left. */
-  private @Nullable WorkClass unfinishedClass;
 
   private long lostLeadershipCount;
   private boolean isDestroyed;
@@ -86,9 +70,14 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     this.shardUnappliedBytes = shardUnappliedBytes;
     unappliedLimit = environment.tuning().getMemory().getUnappliedLimit();
     this.changeListener = changeListener;
-    clock = environment.clock();
-    grantor = new CreditGrantor(work, this::sendGrant);
     raft = new Raft(environment.address().node(), stored.raftState, this, environment.random());
+    applier =
+        new EntryApplier<>(
+            this,
+            stored,
+            environment.clock(),
+            new CreditGrantor(work, this::sendGrant),
+            () -> changeListener.accept(this));
   }
 
   @SuppressWarnings("unchecked") // The factory chooses R through Group.withResultType.
@@ -113,63 +102,6 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     appendBackgroundCommands();
   }
 
-  /** Applies one committed entry, or a part of a large one, and continues while {@code hasTime}. */
-  void applyEntries(BooleanSupplier hasTime) {
-    while (canApplyEntry()) {
-      long startNanos = clock.getMonotonicNanos();
-      WorkClass workClass = unfinishedClass;
-      if (workClass == null || mayNextEntryOvertake()) {
-        workClass = applyNextEntry();
-        if (unfinishedClass == null && getStateMachine().hasUnfinishedCommand()) {
-          unfinishedClass = workClass;
-        }
-      } else {
-        getStateMachine().continueCommand(() -> hasNextEntry() && hasTime.getAsBoolean());
-        unfinishedClass = getStateMachine().hasUnfinishedCommand() ? workClass : null;
-      }
-      grantor.chargeEntry(getAppliedIndex(), workClass, clock.getMonotonicNanos() - startNanos);
-      // Work that delays no entry gives way to the other groups after each part.
-      if (!hasNextEntry() || !hasTime.getAsBoolean()) {
-        break;
-      }
-    }
-  }
-
-  /** An entry that waits for the disk does not count, so that other groups do not wait too. */
-  private boolean hasNextEntry() {
-    return stored.appliedIndex < raft.getCommitIndex()
-        && (loadingEntries.isEmpty()
-            || !loadingEntries.contains(raft.getLog().getEntry(stored.appliedIndex + 1)));
-  }
-
-  private boolean mayNextEntryOvertake() {
-    if (!hasNextEntry()) {
-      return false;
-    }
-    Entry next = raft.getLog().getEntry(stored.appliedIndex + 1);
-    return next.type() == Entry.Type.COMMAND && getStateMachine().mayOvertake(next.data());
-  }
-
-  boolean isInsideEntry() {
-    return hasState() && unfinishedClass != null;
-  }
-
-  boolean canApplyEntry() {
-    return hasState() && (unfinishedClass != null || hasNextEntry());
-  }
-
-  boolean hasUnappliedEntries() {
-    return getApplicableCount() > 0;
-  }
-
-  /** Returns the number of entries that are committed, but not completely applied yet. */
-  long getApplicableCount() {
-    return hasState()
-        ? Math.max(0, raft.getCommitIndex() - stored.appliedIndex)
-            + (unfinishedClass == null ? 0 : 1)
-        : 0;
-  }
-
   /** Returns whether this leader has background entries that wait for credit. */
   boolean hasBackgroundEntries() {
     return credit.isActive();
@@ -189,7 +121,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   /** Writes the state as of {@link #getAppliedIndex} to the store. */
   void saveState() {
-    finishEntry();
+    applier.finishEntry();
     getStateMachine().saveState();
   }
 
@@ -214,7 +146,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     }
     if (leader == null) {
       // Proposals up to the commit index get their result when they are applied.
-      abandonProposalsAfter(hasState() ? raft.getCommitIndex() : 0);
+      applier.abandonProposalsAfter(hasState() ? raft.getCommitIndex() : 0);
     } else if (leadership == null && leader.isReady(getAppliedIndex())) {
       leadership = leader;
       getStateMachine().onLeadershipChanged(true);
@@ -228,8 +160,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   void restoreSnapshot(LogPrefix prefix) {
     raft.restoreSnapshot(prefix);
-    stored.appliedIndex = prefix.index();
-    unfinishedClass = null;
+    applier.skipTo(prefix.index());
     getStateMachine().finishInstall();
   }
 
@@ -251,19 +182,12 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
     if (!hadState) {
       return null;
     }
-    finishEntry();
-    applyThrough(raft.getCommitIndex());
+    applier.finishEntry();
+    applier.applyThrough(raft.getCommitIndex());
     long committedSequence = getStateMachine().getSequence();
-    applyThrough(getLastIndex());
+    applier.applyThrough(getLastIndex());
     long term = raft.getLog().getPrefix(getAppliedIndex()).term();
     return new StoppedReplica(id, term, getAppliedIndex(), committedSequence);
-  }
-
-  private void applyThrough(long lastIndex) {
-    while (stored.appliedIndex < lastIndex) {
-      applyNextEntry();
-      finishEntry();
-    }
   }
 
   /** Stops the replica for good. Only its state machine's clearing remains. */
@@ -322,11 +246,6 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   long getUnappliedBytes() {
     RaftLog raftLog = raft.getLog();
     return raftLog.getSizeBytes(getAppliedIndex(), raftLog.getLastIndex());
-  }
-
-  /** Returns the size of the entries that are committed, but not applied yet. */
-  long getApplicableBytes() {
-    return hasState() ? raft.getLog().getSizeBytes(getAppliedIndex(), raft.getCommitIndex()) : 0;
   }
 
   @Override
@@ -434,11 +353,8 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   @Override
   public long persist(LogUpdate update) {
-    for (Entry entry : update.entries()) {
-      if (stateMachine != null && entry.type() == Entry.Type.COMMAND) {
-        loadingEntries.add(entry);
-        stateMachine.load(entry.data(), () -> finishLoad(entry));
-      }
+    if (stateMachine != null) {
+      applier.loadEntries(update.entries());
     }
     return log.appendUpdate(id, update);
   }
@@ -451,14 +367,6 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   @Override
   public long getReadTag() {
     return leadership == null ? 0 : getStateMachine().getReadTag();
-  }
-
-  private void finishLoad(Entry entry) {
-    boolean wasWaiting = !canApplyEntry();
-    loadingEntries.remove(entry);
-    if (wasWaiting && canApplyEntry()) {
-      changeListener.accept(this);
-    }
   }
 
   private boolean startChange(Predicate<Leader> change) {
@@ -477,7 +385,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
       Leader leader, byte[] command, @Nullable ProposalListener<R> listener) {
     long index = leader.propose(command);
     if (listener != null) {
-      proposals.add(new Proposal<>(index, getTerm(), listener));
+      applier.addProposal(index, listener);
     }
     changeListener.accept(this);
   }
@@ -502,43 +410,6 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
           .network()
           .send(
               environment.address().withNode(leaderNode), new GroupMessage.CreditGrant(id, index));
-    }
-  }
-
-  private void finishEntry() {
-    if (getStateMachine().hasUnfinishedCommand()) {
-      getStateMachine().continueCommand(() -> true);
-    }
-  }
-
-  /** Starts to apply the next entry, and returns its class. */
-  private WorkClass applyNextEntry() {
-    Entry entry = raft.getLog().getEntry(++stored.appliedIndex);
-    applyEntry(entry);
-    return entry.type() == Entry.Type.COMMAND
-        ? getStateMachine().getWorkClass(entry.data())
-        : WorkClass.LOG_APPLY;
-  }
-
-  private void applyEntry(Entry entry) {
-    Proposal<R> next = proposals.peek();
-    Proposal<R> proposal =
-        next != null && next.index == getAppliedIndex() ? proposals.poll() : null;
-    if (proposal != null && proposal.term == entry.term()) {
-      proposal.listener.onApplied(getStateMachine().apply(entry.data()));
-      return;
-    }
-    if (proposal != null) {
-      proposal.listener.onUnknown();
-    }
-    if (entry.type() == Entry.Type.COMMAND) {
-      getStateMachine().apply(entry.data());
-    }
-  }
-
-  private void abandonProposalsAfter(long index) {
-    while (!proposals.isEmpty() && proposals.getLast().index > index) {
-      proposals.removeLast().listener.onUnknown();
     }
   }
 }

@@ -109,7 +109,7 @@ final class ReplicaDriver {
     do {
       GroupReplica<?> replica = applyQueue.remove();
       replica.isApplyQueued = false;
-      replica.applyEntries(this::hasTime);
+      replica.applier.applyEntries(this::hasTime);
       queueProgress(replica);
       queueApply(replica);
     } while (!applyQueue.isEmpty() && hasTime());
@@ -178,7 +178,7 @@ final class ReplicaDriver {
   }
 
   private void queueApply(GroupReplica<?> replica) {
-    if (!replica.isApplyQueued && replica.canApplyEntry()) {
+    if (!replica.isApplyQueued && replica.applier.canApplyEntry()) {
       replica.isApplyQueued = true;
       applyQueue.add(replica);
     }

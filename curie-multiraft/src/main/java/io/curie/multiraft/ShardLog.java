@@ -1,7 +1,5 @@
 package io.curie.multiraft;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.curie.raft.LogUpdate;
 import io.curie.runtime.Environment;
 import io.curie.storage.Store;
@@ -9,9 +7,11 @@ import io.curie.storage.StoreTable;
 import io.curie.storage.wal.WriteAheadLog;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.IntToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +50,11 @@ final class ShardLog {
 
   /** Replays the log onto the last checkpoint, and returns false if synced records are lost. */
   boolean recover(Runnable durabilityListener) {
-    log.setDurabilityListener(() -> { durabilityListener.run(); completeWaiters(); });
+    log.setDurabilityListener(
+        () -> {
+          durabilityListener.run();
+          completeWaiters();
+        });
     checkpointNanos = environment.clock().getMonotonicNanos();
     return log.recover(
         state.checkpointPosition, reader -> state.apply(ShardRecordCodec.decode(reader)));
@@ -119,7 +123,8 @@ final class ShardLog {
   }
 
   private void completeWaiters() {
-    while (!durabilityWaiters.isEmpty() && durabilityWaiters.element().position <= log.getDurablePosition()) {
+    while (!durabilityWaiters.isEmpty()
+        && durabilityWaiters.element().position <= log.getDurablePosition()) {
       durabilityWaiters.remove().callback.run();
     }
   }

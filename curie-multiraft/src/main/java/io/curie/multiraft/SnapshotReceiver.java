@@ -77,7 +77,7 @@ final class SnapshotReceiver {
         || (acceptsChunks()
             && pendingChunks.containsKey(nextSequence)
             && log.hasSpace()
-            && !replica.hasUnappliedEntries());
+            && replica.applier.getApplicableCount() == 0);
   }
 
   /** Clears a part of the old state, or installs one chunk. Requires {@link #hasWork}. */

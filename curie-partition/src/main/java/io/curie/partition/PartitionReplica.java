@@ -291,10 +291,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void write(WriteCommand command, Consumer<ApplyResult> callback) {
-group.awaitElection(() -> writeIfLeader(command, callback));
-}
+    group.awaitElection(() -> writeIfLeader(command, callback));
+  }
 
-private void writeIfLeader(WriteCommand command, Consumer<ApplyResult> callback) {
+  private void writeIfLeader(WriteCommand command, Consumer<ApplyResult> callback) {
     if (group.isBlockedByFullDisk()) {
       callback.accept(
           ApplyResult.reject(

@@ -107,8 +107,8 @@ final class ReadGate {
 
   /**
    * A read that waits for its barrier and, if a change to its key may be staged, for the current
-   * epoch. The leader's grant names that epoch; without one, the register does. A barrier that
-   * an election interrupts is repeated once.
+   * epoch. The leader's grant names that epoch; without one, the register does. A barrier that an
+   * election interrupts is repeated once.
    */
   private final class Read implements BarrierListener {
     private final @Nullable RecordKey key;

@@ -1,12 +1,12 @@
 package io.curie.raft;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.curie.raft.RaftMessage.Vote;
 import io.curie.raft.RaftMessage.VoteReply;
 import io.curie.raft.RaftMessage.VoteRequest;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** One round of pre-votes or votes. */
 final class Candidate implements Role {
@@ -32,8 +32,8 @@ final class Candidate implements Role {
 
   /**
    * Returns whether this pre-vote takes precedence over the equally good {@code other}. If both
-   * went on or both yielded, the failover would take a second election timeout. The order
-   * varies between groups, so that a failed node's leaderships spread evenly.
+   * went on or both yielded, the failover would take a second election timeout. The order varies
+   * between groups, so that a failed node's leaderships spread evenly.
    */
   boolean precedes(int otherNode, VoteRequest other) {
     return request.equals(other) && (local.node < otherNode) == (request.lastIndex() % 2 == 0);

@@ -100,9 +100,12 @@ final class ShardHost implements Backend {
   }
 
   @Override
- public boolean isSlow() { return shard.isSlow(); }
+  public boolean isSlow() {
+    return shard.isSlow();
+  }
 
-@Override public boolean isReady() {
+  @Override
+  public boolean isReady() {
     return shard.isReady();
   }
 }

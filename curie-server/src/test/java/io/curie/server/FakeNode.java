@@ -133,9 +133,12 @@ final class FakeNode implements AutoCloseable {
     }
 
     @Override
- public boolean isSlow() { return false; }
+    public boolean isSlow() {
+      return false;
+    }
 
-@Override public boolean isReady() {
+    @Override
+    public boolean isReady() {
       return isReady;
     }
   }

@@ -149,7 +149,9 @@ public final class Shard {
     return control.isReady();
   }
 
-  /** Returns whether clients should use other nodes, because this shard is slower than its peers. */
+  /**
+   * Returns whether clients should use other nodes, because this shard is slower than its peers.
+   */
   public boolean isSlow() {
     return control.isSlow();
   }
@@ -175,7 +177,10 @@ public final class Shard {
     router.refreshCatalog(callback);
   }
 
-  /** Gives up this shard's leaderships before a stop, for at most 2 s, syncs the log, and runs {@code onDone}. */
+  /**
+   * Gives up this shard's leaderships before a stop, for at most 2 s, syncs the log, and runs
+   * {@code onDone}.
+   */
   public void handOffLeaderships(Runnable onDone) {
     control.handOffLeaderships(() -> groups.prepareStop(onDone));
   }

@@ -1,12 +1,12 @@
 package io.curie.shard;
 
-import io.curie.control.api.ShardWeight;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.EndedActors;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.PartitionProgress;
+import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
 import io.curie.crdt.VersionVector;

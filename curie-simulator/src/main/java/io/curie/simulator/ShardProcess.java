@@ -156,7 +156,8 @@ final class ShardProcess implements Clock, Network {
   }
 
   private void consumeTime(long durationNanos) {
-    busyUntilNanos = Math.max(busyUntilNanos, events.getNowNanos()) + durationNanos * node.getCpuSlowdown();
+    busyUntilNanos =
+        Math.max(busyUntilNanos, events.getNowNanos()) + durationNanos * node.getCpuSlowdown();
   }
 
   /** Returns for how long after the present event the thread is busy. */

@@ -40,7 +40,8 @@ final class FailoverScenarioTest {
   }
 
   private static SimulatedCluster startCluster(long seed) {
-    var cluster = new SimulatedCluster(seed, ClusterSettings.of(1, 7, 28, 1, ScriptedCluster.SMALL_BOUNDS));
+    var cluster =
+        new SimulatedCluster(seed, ClusterSettings.of(1, 7, 28, 1, ScriptedCluster.SMALL_BOUNDS));
     assertThat(cluster.startNodes()).isTrue();
     cluster.call(0, new Request.PutTable(Schema.TABLE, false));
     sendRequests(cluster, Duration.ofSeconds(1), new ArrayList<>());

@@ -1,8 +1,8 @@
 package io.curie.simulator;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.curie.simulator.ScriptedCluster.INDEX;
 import static io.curie.simulator.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Order;
@@ -54,11 +54,17 @@ final class RoutedLoad {
     return errors;
   }
 
-  /** Returns the p99 of the requests that started in the {@code seconds} after {@code startNanos}. A failed request counts as endless. */
+  /**
+   * Returns the p99 of the requests that started in the {@code seconds} after {@code startNanos}. A
+   * failed request counts as endless.
+   */
   double computeP99Millis(long startNanos, double seconds) {
     long[] latencies =
         samples.stream()
-            .filter(sample -> sample.startNanos >= startNanos && sample.startNanos < startNanos + seconds * 1e9)
+            .filter(
+                sample ->
+                    sample.startNanos >= startNanos
+                        && sample.startNanos < startNanos + seconds * 1e9)
             .mapToLong(Sample::latencyNanos)
             .sorted()
             .toArray();
@@ -112,12 +118,15 @@ final class RoutedLoad {
   }
 
   private Request createWrite(String key) {
-    return new Request.UpdateRecord(TABLE, key, Update.builder().set("status", drawStatus()).build(), null);
+    return new Request.UpdateRecord(
+        TABLE, key, Update.builder().set("status", drawStatus()).build(), null);
   }
 
   private Request createRequest(String key) {
     return switch (random.nextInt(5)) {
-      case 0 -> new Request.Query(TABLE, INDEX, Where.equal("status", drawStatus()), Order.ANY, 10, null, null);
+      case 0 ->
+          new Request.Query(
+              TABLE, INDEX, Where.equal("status", drawStatus()), Order.ANY, 10, null, null);
       case 1 -> createWrite(key);
       default -> new Request.Get(TABLE, key, null);
     };

@@ -35,9 +35,11 @@ final class SlowNodeTest {
     runSeconds(5);
     long slowNanos = runSeconds(4);
     assertThat(sites.listLeaders(0)).doesNotContain(nodeId);
- load.stopLoad();
-    assertThat(load.computeP99Millis(slowNanos, 4)).isLessThan(2 * load.computeP99Millis(normalNanos, 2));
-    assertThat(new SiteOperator(sites, 0).execute("status", Map.of())).doesNotContainEntry("coordinator", Value.of(nodeId));
+    load.stopLoad();
+    assertThat(load.computeP99Millis(slowNanos, 4))
+        .isLessThan(2 * load.computeP99Millis(normalNanos, 2));
+    assertThat(new SiteOperator(sites, 0).execute("status", Map.of()))
+        .doesNotContainEntry("coordinator", Value.of(nodeId));
 
     getNode(nodeId).setCpuSlowdown(1);
     runSeconds(15);
@@ -53,7 +55,8 @@ final class SlowNodeTest {
     long slowNanos = runSeconds(4);
     assertThat(load.stopLoad()).isEmpty();
     assertThat(sites.listLeaders(0)).doesNotContain(1);
-    assertThat(load.computeP99Millis(slowNanos, 4)).isLessThan(2 * load.computeP99Millis(normalNanos, 3));
+    assertThat(load.computeP99Millis(slowNanos, 4))
+        .isLessThan(2 * load.computeP99Millis(normalNanos, 3));
   }
 
   @Test
@@ -68,22 +71,27 @@ final class SlowNodeTest {
     getNode(2).setCpuSlowdown(1);
     runSeconds(8);
     assertThat(load.stopLoad()).isSubsetOf(ErrorCode.OUTCOME_UNKNOWN);
-    assertThat(load.computeP99Millis(restartNanos, 8)).isLessThan(2 * load.computeP99Millis(outageNanos, 2));
+    assertThat(load.computeP99Millis(restartNanos, 8))
+        .isLessThan(2 * load.computeP99Millis(outageNanos, 2));
     runSeconds(12);
-assertThat(sites.listLeaders(0)).isEqualTo(initialLeaders); }
+    assertThat(sites.listLeaders(0)).isEqualTo(initialLeaders);
+  }
 
- @ParameterizedTest(name = "loadFactor={0}")
+  @ParameterizedTest(name = "loadFactor={0}")
   @ValueSource(doubles = {2, 4})
   void uniformOverloadMovesNoLeadership(double loadFactor) {
     countVoteRequests();
     var load = new RoutedLoad(sites.cluster, loadFactor * REQUESTS_PER_SECOND);
-    long n=runSeconds(5);
+    runSeconds(5);
     assertThat(load.stopLoad()).isSubsetOf(ErrorCode.OVERLOADED);
     assertThat(voteRequestCount).isZero();
   }
 
   private void countVoteRequests() {
-    sites.cluster.getNetwork().addObserver(
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
             (_, _, message) -> {
               if (message instanceof GroupMessage.Batch batch) {
                 for (GroupMessage.Envelope envelope : batch.envelopes()) {

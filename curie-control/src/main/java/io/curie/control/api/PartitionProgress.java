@@ -53,7 +53,6 @@ public record PartitionProgress(
     long backlogBytes,
     TransferSize transferSize,
     @With(FractionCodec.class) double catchUpFraction,
-    
     FullSyncStatus fullSync,
     List<@Signed Integer> divergedActors,
     List<@Signed Integer> matchedActors,

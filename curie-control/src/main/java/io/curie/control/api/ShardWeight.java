@@ -1,6 +1,7 @@
 package io.curie.control.api;
 
 import io.curie.protocol.Encoded;
+
 /**
  * The part of its normal reads and leaderships that a shard of the local site takes. It is a hint:
  * any replica may still serve and lead.

@@ -90,7 +90,11 @@ public final class Coordinator {
     var received = new ReceivedHistory();
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
     nodes = new NodeTracker(environment, services.directory());
-weights = new WeightController(environment.cluster(), environment.address().site(), services.directory().listReducedWeights());
+    weights =
+        new WeightController(
+            environment.cluster(),
+            environment.address().site(),
+            services.directory().listReducedWeights());
     exchange = new HistoryExchange(environment, state, progress, received, links);
     backups = new BackupOperations(environment, state, progress);
     catchUpPlanner =
@@ -425,7 +429,9 @@ weights = new WeightController(environment.cluster(), environment.address().site
   private StatusReport createStatusReport() {
     var view =
         new StatusReport.CoordinatorView(
-            nodes, weights.listReducedWeights(), progress.listCurrent(),
+            nodes,
+            weights.listReducedWeights(),
+            progress.listCurrent(),
             links,
             state.isRolledBack(),
             catchUpLogger.getStepNanos());

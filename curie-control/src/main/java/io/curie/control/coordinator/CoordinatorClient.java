@@ -1,6 +1,5 @@
 package io.curie.control.coordinator;
 
-import java.util.concurrent.TimeUnit;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** One shard's connection to its site's coordinator. It coalesces the shard's reports. */
 public final class CoordinatorClient {
@@ -84,9 +84,9 @@ public final class CoordinatorClient {
       indexedEpoch = epoch;
       scheduleReport();
     }
-}
+  }
 
-/** Sets the shard's {@link ShardReport#delayMicros} for the following reports. */
+  /** Sets the shard's {@link ShardReport#delayMicros} for the following reports. */
   public void reportDelay(Duration delay) {
     delayMicros = TimeUnit.MICROSECONDS.convert(delay);
   }
@@ -153,7 +153,8 @@ public final class CoordinatorClient {
               isDiskFull,
               isRecovering,
               indexedEpoch,
-              delayMicros, scrub));
+              delayMicros,
+              scrub));
       unsentProgress.clear();
     }
   }

@@ -30,7 +30,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
       long layoutVersion,
       Map<Integer, Integer> leaderHints,
       List<@Signed Integer> downNodeIds,
- List<ShardWeight> reducedWeights,
+      List<ShardWeight> reducedWeights,
       List<@Signed Integer> connectedSites,
       List<@Signed Integer> divergedSites)
       implements CoordinatorMessage {}
@@ -42,7 +42,8 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * @param laggingNodeIds the voters that do not keep up in some group that the shard leads
    * @param isRecovering whether a replica is being refilled, other than the new one of a move
    * @param indexedEpoch until the site opens, the last epoch whose indexes the shard has all built
-   * @param delayMicros how long its thread, its log and its unapplied entries have lately kept work waiting
+   * @param delayMicros how long its thread, its log and its unapplied entries have lately kept work
+   *     waiting
    */
   @Tag(8)
   record ShardReport(

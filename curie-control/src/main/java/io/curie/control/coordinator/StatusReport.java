@@ -1,11 +1,11 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.api.ShardWeight;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.FullSyncStatus;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
+import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.api.TransferSize;
 import io.curie.control.layout.Placement;
@@ -31,7 +31,8 @@ final class StatusReport {
    * @param catchUpNanos how long this coordinator has seen the catch-up in its current state
    */
   record CoordinatorView(
-      NodeTracker nodes, List<ShardWeight> reducedWeights,
+      NodeTracker nodes,
+      List<ShardWeight> reducedWeights,
       List<PartitionProgress> progress,
       List<SiteLink> links,
       boolean isRolledBack,
@@ -124,13 +125,17 @@ final class StatusReport {
           layout == null ? 0 : NodeOperations.listGroups(layout, node.id()).size());
       description.put("leader_count", view == null ? null : countLeaders(view, node.id()));
       description.put("weight_percent", view == null ? null : findLeastWeight(view, node.id()));
- descriptions.add(description);
+      descriptions.add(description);
     }
     return descriptions;
   }
 
   private static int findLeastWeight(CoordinatorView view, int nodeId) {
-    return view.reducedWeights().stream().filter(weight -> weight.node() == nodeId).mapToInt(ShardWeight::percent).min().orElse(ShardWeight.FULL);
+    return view.reducedWeights().stream()
+        .filter(weight -> weight.node() == nodeId)
+        .mapToInt(ShardWeight::percent)
+        .min()
+        .orElse(ShardWeight.FULL);
   }
 
   private static long countLeaders(CoordinatorView view, int nodeId) {

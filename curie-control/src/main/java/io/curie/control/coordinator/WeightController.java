@@ -8,8 +8,6 @@ import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,13 +73,18 @@ final class WeightController {
     }
 
     boolean isLagging() {
-      return peers.stream().anyMatch(peer -> peer.isResponsive() && peer.laggingNodeIds.contains(address.node()));
+      return peers.stream()
+          .anyMatch(peer -> peer.isResponsive() && peer.laggingNodeIds.contains(address.node()));
     }
 
     /** The limit is relative, so an overload of all shards is normal. */
     double computeNormalLimitMicros() {
       long[] delays =
-          peers.stream().filter(Shard::isResponsive).mapToLong(peer -> peer.delayMicros).sorted().toArray();
+          peers.stream()
+              .filter(Shard::isResponsive)
+              .mapToLong(peer -> peer.delayMicros)
+              .sorted()
+              .toArray();
       double medianMicros = delays.length == 0 ? delayMicros : delays[delays.length / 2];
       return Math.max((double) NORMAL_DELAY_FLOOR_MICROS, MAX_NORMAL_RATIO * medianMicros);
     }
@@ -99,9 +102,13 @@ final class WeightController {
     void lowerWeight(double factor) {
       percent = (int) (percent * factor);
       if (!isSlow) {
-        holdRoundCount = Math.clamp(2L * holdRoundCount, MIN_HOLD_ROUND_COUNT, MAX_HOLD_ROUND_COUNT);
-        LOG.warn("Shard {} of node {} is slower than its peers, with a delay of {} ms; its load moves to them",
-            address.shard(), address.node(), delayMicros / 1000);
+        holdRoundCount =
+            Math.clamp(2L * holdRoundCount, MIN_HOLD_ROUND_COUNT, MAX_HOLD_ROUND_COUNT);
+        LOG.warn(
+            "Shard {} of node {} is slower than its peers, with a delay of {} ms; its load moves to them",
+            address.shard(),
+            address.node(),
+            delayMicros / 1000);
       }
       isSlow = true;
       consecutiveSlowRoundCount = 0;
@@ -153,7 +160,10 @@ final class WeightController {
     reducedWeights =
         shards.values().stream()
             .filter(shard -> shard.percent < FULL)
-            .map(shard -> new ShardWeight(shard.address.node(), shard.address.shard(), shard.percent, shard.isSlow))
+            .map(
+                shard ->
+                    new ShardWeight(
+                        shard.address.node(), shard.address.shard(), shard.percent, shard.isSlow))
             .toList();
     return !reducedWeights.equals(previous);
   }
@@ -161,7 +171,8 @@ final class WeightController {
   private void updateWeight(Shard shard) {
     shard.silentRoundCount++;
     double excess = shard.delayMicros / shard.computeNormalLimitMicros();
-    shard.consecutiveSlowRoundCount = excess > SLOW_FACTOR ? shard.consecutiveSlowRoundCount + 1 : 0;
+    shard.consecutiveSlowRoundCount =
+        excess > SLOW_FACTOR ? shard.consecutiveSlowRoundCount + 1 : 0;
     if (!shard.isResponsive()) {
       shard.percent = 0;
       shard.holdRoundCount = 0; // A restart may have removed the cause.

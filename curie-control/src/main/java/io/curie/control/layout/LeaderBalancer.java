@@ -1,17 +1,16 @@
 package io.curie.control.layout;
 
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Set;
-import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.ShardWeight;
-import io.curie.control.api.SiteLayout;
+import io.curie.control.api.SiteDirectory;
 import io.curie.control.layout.LayoutMessage.LeadershipRequest;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
 import io.curie.runtime.Environment;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Moves leadership to the preferred replicas, as far as their {@link ShardWeight} allows, and away
@@ -114,7 +113,8 @@ public final class LeaderBalancer {
     List<Group<?>> groups = new ArrayList<>(host.getGroups());
     groups.removeIf(
         group ->
-            group.getId() == GroupHost.CONTROL_GROUP || getPreferredNode(group.getId()) != localNode);
+            group.getId() == GroupHost.CONTROL_GROUP
+                || getPreferredNode(group.getId()) != localNode);
     return groups.subList(0, groups.size() * getWeightPercent(localNode) / ShardWeight.FULL);
   }
 

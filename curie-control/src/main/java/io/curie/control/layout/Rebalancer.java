@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BiPredicate;
 
 /**
  * Plans one throttled round of replica moves. In order of priority: off drained and dead nodes, out

@@ -1,7 +1,5 @@
 package io.curie.control.register;
 
-import java.util.Comparator;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import io.curie.control.api.Epoch;
@@ -14,6 +12,8 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

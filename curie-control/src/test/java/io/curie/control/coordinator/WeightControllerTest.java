@@ -7,7 +7,6 @@ import io.curie.control.api.SiteLayout;
 import io.curie.control.layout.Placement;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,8 +15,18 @@ final class WeightControllerTest {
   private static final int SILENT = -1;
   private static final ClusterConfig CLUSTER =
       new ClusterConfig(
-          List.of(new ClusterConfig.Site("east", IntStream.range(0, 5).mapToObj(id -> new ClusterConfig.Node(id, "zone" + id, "host" + id + ":1", "host" + id + ":2")).toList())),
-          20, 1, new byte[32]);
+          List.of(
+              new ClusterConfig.Site(
+                  "east",
+                  IntStream.range(0, 5)
+                      .mapToObj(
+                          id ->
+                              new ClusterConfig.Node(
+                                  id, "zone" + id, "host" + id + ":1", "host" + id + ":2"))
+                      .toList())),
+          20,
+          1,
+          new byte[32]);
   private static final SiteLayout LAYOUT = Placement.createLayout(CLUSTER, 0);
 
   private WeightController controller = new WeightController(CLUSTER, 0, List.of());
@@ -27,7 +36,7 @@ final class WeightControllerTest {
   void ignoresUniformOverloadShortStallsAndSmallDelays() {
     runRounds(40, 300, 500, 900, 400, 600);
     assertThat(controller.listReducedWeights()).isEmpty();
-runRounds(40, 0, 0, 9, 0, 0);
+    runRounds(40, 0, 0, 9, 0, 0);
     for (int stall = 0; stall < 10; stall++) {
       runRounds(3, 1, 1, 500, 1, 1);
       assertThat(controller.listReducedWeights()).isEmpty();
@@ -90,7 +99,8 @@ runRounds(40, 0, 0, 9, 0, 0);
     for (int round = 0; round < roundCount; round++) {
       for (int node = 0; node < delayMillis.length; node++) {
         if (delayMillis[node] != SILENT) {
-          controller.recordReport(new Address(0, node, 0), delayMillis[node] * 1000L, laggingNodeIds);
+          controller.recordReport(
+              new Address(0, node, 0), delayMillis[node] * 1000L, laggingNodeIds);
         }
       }
       controller.updateWeights(LAYOUT);

@@ -376,7 +376,6 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
         state.getDeltas().getByteCount(),
         catchUp == null ? TransferSize.NONE : catchUp.getSize(),
         catchUp == null ? 0 : catchUp.getCompletedFraction(),
-        
         state.getFullSyncStatus(),
         branchMatcher.listDivergedActors(),
         branchMatcher.listMatchedActors(),

@@ -92,8 +92,8 @@ public final class ReplicaSelector {
 
   /**
    * Covers {@code requested} with few shards, this shard first. The result leaves partitions out if
-   * it has {@code maxShardCount} elements, or if all of their replicas are excluded. A shard
-   * with a reduced weight is only the last resort of a corresponding part of the selections.
+   * it has {@code maxShardCount} elements, or if all of their replicas are excluded. A shard with a
+   * reduced weight is only the last resort of a corresponding part of the selections.
    *
    * @param excluded the partitions that each shard must not be asked about
    */
@@ -101,7 +101,9 @@ public final class ReplicaSelector {
       BitSet requested, Map<Address, BitSet> excluded, int maxShardCount) {
     indexLayout();
     int minWeightPercent =
-        directory.listReducedWeights().isEmpty() ? 0 : 1 + environment.random().nextInt(ShardWeight.FULL);
+        directory.listReducedWeights().isEmpty()
+            ? 0
+            : 1 + environment.random().nextInt(ShardWeight.FULL);
     return selectReplicas(requested, excluded, maxShardCount, minWeightPercent);
   }
 
@@ -111,7 +113,7 @@ public final class ReplicaSelector {
     BitSet uncovered = (BitSet) requested.clone();
     // Clients have already applied this shard's weight.
     if (!isAvoided(environment.address(), Math.min(minWeightPercent, 1))) {
-    addAssignment(assign(environment.address(), uncovered, excluded), assignments, uncovered);
+      addAssignment(assign(environment.address(), uncovered, excluded), assignments, uncovered);
     }
     // A random start spreads the reads that need only a part of the cover.
     int start =
@@ -120,7 +122,8 @@ public final class ReplicaSelector {
         offset < cover.size() && !uncovered.isEmpty() && assignments.size() < maxShardCount;
         offset++) {
       Assignment member = cover.get((start + offset) % cover.size());
-      if (member.partitions().intersects(uncovered) && !isAvoided(member.shard(), minWeightPercent)) {
+      if (member.partitions().intersects(uncovered)
+          && !isAvoided(member.shard(), minWeightPercent)) {
         var subset = (BitSet) member.partitions().clone();
         subset.and(uncovered);
         addAssignment(assign(member.shard(), subset, excluded), assignments, uncovered);
@@ -292,7 +295,8 @@ public final class ReplicaSelector {
     localPartitions.andNot(
         listLeavingPartitions().getOrDefault(environment.address(), new BitSet()));
     cover = List.of();
-    List<Assignment> greedyCover = selectReplicas(getAllPartitions(), Map.of(), Integer.MAX_VALUE, /* minWeightPercent= */ 0);
+    List<Assignment> greedyCover =
+        selectReplicas(getAllPartitions(), Map.of(), Integer.MAX_VALUE, /* minWeightPercent= */ 0);
     List<Assignment> rowCover = createRowCover(layout);
     // Many moves can scatter a row over most of the nodes.
     cover = rowCover.size() <= MAX_ROW_COVER_RATIO * greedyCover.size() ? rowCover : greedyCover;

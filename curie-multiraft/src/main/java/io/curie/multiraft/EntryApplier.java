@@ -1,0 +1,179 @@
+package io.curie.multiraft;
+
+import com.google.common.collect.Sets;
+import io.curie.multiraft.ShardState.StoredReplica;
+import io.curie.raft.Entry;
+import io.curie.raft.Raft;
+import io.curie.runtime.Clock;
+import io.curie.runtime.work.WorkClass;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one replica's committed entries in slices, and gives their proposers the results. */
+final class EntryApplier<R> {
+  private record Proposal<R>(long index, long term, ProposalListener<R> listener) {}
+
+  private final GroupReplica<R> replica;
+  private final Raft raft;
+  private final StoredReplica stored;
+  private final Clock clock;
+  private final CreditGrantor grantor;
+  private final Runnable onApplicable;
+  private final Deque<Proposal<R>> proposals = new ArrayDeque<>();
+  private final Set<Entry> loadingEntries = Sets.newIdentityHashSet();
+
+  /** The class of the applied entry for which the state machine has work left. */
+  private @Nullable WorkClass unfinishedClass;
+
+  /** {@code onApplicable} runs when the next entry no longer waits for the disk. */
+  EntryApplier(
+      GroupReplica<R> replica,
+      StoredReplica stored,
+      Clock clock,
+      CreditGrantor grantor,
+      Runnable onApplicable) {
+    this.replica = replica;
+    this.stored = stored;
+    this.clock = clock;
+    this.grantor = grantor;
+    this.onApplicable = onApplicable;
+    raft = replica.raft;
+  }
+
+  /** Tells {@code listener} the outcome of the entry that this term has put at {@code index}. */
+  void addProposal(long index, ProposalListener<R> listener) {
+    proposals.add(new Proposal<>(index, raft.getTerm(), listener));
+  }
+
+  /** Starts to read from the disk what {@code entries} need. */
+  void loadEntries(List<Entry> entries) {
+    for (Entry entry : entries) {
+      if (entry.type() == Entry.Type.COMMAND) {
+        loadingEntries.add(entry);
+        replica.getStateMachine().load(entry.data(), () -> finishLoad(entry));
+      }
+    }
+  }
+
+  /** Applies one committed entry, or a part of a large one, and continues while {@code hasTime}. */
+  void applyEntries(BooleanSupplier hasTime) {
+    while (canApplyEntry()) {
+      long startNanos = clock.getMonotonicNanos();
+      WorkClass workClass = unfinishedClass;
+      if (workClass == null || mayNextEntryOvertake()) {
+        workClass = applyNextEntry();
+        if (unfinishedClass == null && replica.getStateMachine().hasUnfinishedCommand()) {
+          unfinishedClass = workClass;
+        }
+      } else {
+        replica.getStateMachine().continueCommand(() -> hasNextEntry() && hasTime.getAsBoolean());
+        unfinishedClass = replica.getStateMachine().hasUnfinishedCommand() ? workClass : null;
+      }
+      grantor.chargeEntry(stored.appliedIndex, workClass, clock.getMonotonicNanos() - startNanos);
+      // Work that delays no entry gives way to the other groups after each part.
+      if (!hasNextEntry() || !hasTime.getAsBoolean()) {
+        break;
+      }
+    }
+  }
+
+  boolean isInsideEntry() {
+    return replica.hasState() && unfinishedClass != null;
+  }
+
+  boolean canApplyEntry() {
+    return replica.hasState() && (unfinishedClass != null || hasNextEntry());
+  }
+
+  /** Returns the number of entries that are committed, but not completely applied yet. */
+  long getApplicableCount() {
+    return replica.hasState()
+        ? Math.max(0, raft.getCommitIndex() - stored.appliedIndex)
+            + (unfinishedClass == null ? 0 : 1)
+        : 0;
+  }
+
+  /** Returns the size of the entries that are committed, but not applied yet. */
+  long getApplicableBytes() {
+    return replica.hasState()
+        ? raft.getLog().getSizeBytes(stored.appliedIndex, raft.getCommitIndex())
+        : 0;
+  }
+
+  /** Continues after the snapshot at {@code index}. */
+  void skipTo(long index) {
+    stored.appliedIndex = index;
+    unfinishedClass = null;
+  }
+
+  void applyThrough(long lastIndex) {
+    while (stored.appliedIndex < lastIndex) {
+      applyNextEntry();
+      finishEntry();
+    }
+  }
+
+  void finishEntry() {
+    if (replica.getStateMachine().hasUnfinishedCommand()) {
+      replica.getStateMachine().continueCommand(() -> true);
+    }
+  }
+
+  void abandonProposalsAfter(long index) {
+    while (!proposals.isEmpty() && proposals.getLast().index > index) {
+      proposals.removeLast().listener.onUnknown();
+    }
+  }
+
+  private void finishLoad(Entry entry) {
+    boolean wasWaiting = !canApplyEntry();
+    loadingEntries.remove(entry);
+    if (wasWaiting && canApplyEntry()) {
+      onApplicable.run();
+    }
+  }
+
+  /** An entry that waits for the disk does not count, so that other groups do not wait too. */
+  private boolean hasNextEntry() {
+    return stored.appliedIndex < raft.getCommitIndex()
+        && (loadingEntries.isEmpty()
+            || !loadingEntries.contains(raft.getLog().getEntry(stored.appliedIndex + 1)));
+  }
+
+  private boolean mayNextEntryOvertake() {
+    if (!hasNextEntry()) {
+      return false;
+    }
+    Entry next = raft.getLog().getEntry(stored.appliedIndex + 1);
+    return next.type() == Entry.Type.COMMAND && replica.getStateMachine().mayOvertake(next.data());
+  }
+
+  /** Starts to apply the next entry, and returns its class. */
+  private WorkClass applyNextEntry() {
+    Entry entry = raft.getLog().getEntry(++stored.appliedIndex);
+    applyEntry(entry);
+    return entry.type() == Entry.Type.COMMAND
+        ? replica.getStateMachine().getWorkClass(entry.data())
+        : WorkClass.LOG_APPLY;
+  }
+
+  private void applyEntry(Entry entry) {
+    Proposal<R> next = proposals.peek();
+    Proposal<R> proposal =
+        next != null && next.index == stored.appliedIndex ? proposals.poll() : null;
+    if (proposal != null && proposal.term == entry.term()) {
+      proposal.listener.onApplied(replica.getStateMachine().apply(entry.data()));
+      return;
+    }
+    if (proposal != null) {
+      proposal.listener.onUnknown();
+    }
+    if (entry.type() == Entry.Type.COMMAND) {
+      replica.getStateMachine().apply(entry.data());
+    }
+  }
+}
