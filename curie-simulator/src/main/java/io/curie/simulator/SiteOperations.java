@@ -16,10 +16,11 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Operations on whole sites, as an operator runs them. Each runs the simulation until it ends. */
 final class SiteOperations {
-  /** The operations. Site 0 always keeps its data, so that the table and its index survive. */
+  /** The operations. Some site always keeps its data, so that the table and its index survive. */
   enum Kind {
     ROLLING_RESTART,
     SITE_ADDITION,
@@ -235,27 +236,30 @@ final class SiteOperations {
     }
   }
 
-  /** The faults decide which sites follow which branch, so their links are read once those end. */
+  /**
+   * Keeps the sites that hold the lost branch, and those that can merge with them. The faults
+   * decide which these are, so the links are read once the faults have ended.
+   */
   private void rejoinWithDivergedSites(int site, Runnable endOutage) {
-    List<Integer> rejoining = new ArrayList<>(List.of(site));
-    List<Backups.Salvage> salvages = new ArrayList<>(List.of(backups.createSalvage(site)));
-    List<Runnable> outageEnds = new ArrayList<>(List.of(endOutage));
     events.runUntil(faults::hasEnded, Duration.ofMinutes(1));
     events.runFor(ADMISSION_TIME.multipliedBy(2));
-    List<String> keptNames = new ArrayList<>();
-    for (int other = 0; other < cluster.getSiteCount(); other++) {
-      if (other == site) {
-        continue;
-      }
-      if (Collections.disjoint(keptNames, listDivergedPeers(other))) {
-        keptNames.add("site" + other);
-      } else {
-        outageEnds.add(faults.startOutage(other));
-        rejoining.add(other);
-        salvages.add(backups.createSalvage(other));
-      }
-    }
-    rejoin(rejoining, salvages, () -> outageEnds.forEach(Runnable::run));
+    List<String> keptNames = listDivergedPeers(site);
+    List<Integer> followers =
+        IntStream.range(0, cluster.getSiteCount())
+            .filter(
+                other ->
+                    other != site
+                        && !keptNames.contains("site" + other)
+                        && !Collections.disjoint(keptNames, listDivergedPeers(other)))
+            .boxed()
+            .toList();
+    List<Runnable> outageEnds = followers.stream().map(faults::startOutage).toList();
+    salvageAndRejoin(
+        Stream.concat(Stream.of(site), followers.stream()).toList(),
+        () -> {
+          endOutage.run();
+          outageEnds.forEach(Runnable::run);
+        });
   }
 
   private List<String> listDivergedPeers(int site) {

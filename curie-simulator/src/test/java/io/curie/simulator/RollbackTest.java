@@ -106,6 +106,8 @@ final class RollbackTest {
             Stream.of(commonVersion, lostVersion, reusedVersion)
                 .map(version -> acceptsVersion(0, version)))
         .containsExactly(true, isReplicated, !isReplicated);
+    assertThat(operator.getStatus("peers", 0, "link"))
+        .isEqualTo(Value.of(isReplicated ? "diverged" : "up"));
   }
 
   @Test

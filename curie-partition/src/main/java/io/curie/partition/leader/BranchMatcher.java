@@ -42,6 +42,9 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   /** A local sequence that another site holds and this replica lacks, or 0. */
   private long missingSequence;
 
+  /** The actor of the site that holds {@link #missingSequence}. */
+  private int holderActor;
+
   BranchMatcher(
       Clock clock,
       Group<?> group,
@@ -96,10 +99,10 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
     for (BranchTip tip : status.tips()) {
       boolean isLocal = tip.actor() == localActor;
       if (isLocal && tip.sequence() > state.getLocalSequence()) {
-        confirmMissing(tip.sequence());
+        confirmMissing(tip.sequence(), status.actor());
         isValid = false;
       } else if (isComparable(tip.actor()) && (isOtherBranch(tip) || hasDeltaAfter(tip, status))) {
-        mismatchNanos.put(isLocal ? localActor : status.actor(), clock.getMonotonicNanos());
+        recordMismatch(tip.actor(), status.actor());
         isValid = false;
       }
     }
@@ -114,7 +117,7 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   @Override
   public void onReady(long readTag) {
     if (missingSequence > state.getLocalSequence()) {
-      mismatchNanos.put(localActor, clock.getMonotonicNanos());
+      recordMismatch(localActor, holderActor);
     }
     missingSequence = 0;
   }
@@ -124,10 +127,18 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
     missingSequence = 0;
   }
 
+  private void recordMismatch(int writerActor, int peerActor) {
+    mismatchNanos.put(peerActor, clock.getMonotonicNanos());
+    if (writerActor == localActor) {
+      mismatchNanos.put(localActor, clock.getMonotonicNanos());
+    }
+  }
+
   /** A deposed leader also lacks deltas that other sites have, but not after a read barrier. */
-  private void confirmMissing(long sequence) {
+  private void confirmMissing(long sequence, int peerActor) {
     if (missingSequence == 0) {
       missingSequence = sequence;
+      holderActor = peerActor;
       group.awaitReadBarrier(this);
     }
   }
