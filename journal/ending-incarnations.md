@@ -100,6 +100,8 @@ in which a site remembered the last epoch that could have left it, became redund
 If the first site that a rolled-back site reaches has seen nothing since the fork, it merges the reused dots. Waiting for all sites would
 prevent that, but then one dead site and one power failure would stop replication. So all sites compare the terms of all actors, and stop
 merging when they differ. A rejoin renames the dots of every fenced actor, not only the site's own, so both salvages merge exactly.
+That holds only if they are on one branch: otherwise they get the same dots, and each removes the other's writes. A rejoin therefore stores the history
+that it renamed, and refuses a later salvage that forks from it. Merging that one would need a second salvage actor, for which the ids have no bit.
 
 Two cases still diverged in silence: a site whose last admitted epoch is the one in the image, and one that had staged a part of one
 branch and continued it with the other. Term ids name epochs, and these forks lie inside one.

@@ -24,7 +24,7 @@ These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No f
 - A site that has only staged a lost branch may admit it on a third site's summaries, before their link is reported `diverged`. So
   `relayDoesNotExtendAStagedBranchWithAnother` failed with 2 of 110 other seeds. Random runs have short rollbacks only with two sites.
 - If a deposed leader's replaced write and a second dead site [changed one record](ending-incarnations.md#reading-a-site-without-a-quorum), a rejoin applies that write's removals.
-  From the code, two salvages that hold different unreplicated branches of one actor would also get the same dots. No test covers that.
+  A salvage is refused if an earlier rejoin merged another branch of the same incarnation. Only `restore-table` can then copy it.
   Floors that version 0.1.0 pruned after a retirement are not archived, so the later increments of those counters are still lost.
 - A rolled-back site accepts the tokens whose revocation it lost until another site tells it of the rollback.
 

@@ -27,6 +27,11 @@ public record BranchHistory(List<Branch> branches) {
           (branch, writer) -> writer.writeVarLong(branch.firstSequence()).writeLong(branch.id()),
           reader -> new Branch(reader.readVarLong(), reader.readLong()));
 
+  /** In the same records, the history of the deltas that a rejoin gave to the salvage actor. */
+  static final InternalRecords<Branch> SALVAGED_RECORDS =
+      new InternalRecords<>(
+          RECORDS.table(), FieldPath.parse("salvaged"), RECORDS.encoder(), RECORDS.decoder());
+
   private static final int MAX_BRANCH_COUNT = 128;
 
   /** The deltas of one leader, of which the first records the branch itself. */

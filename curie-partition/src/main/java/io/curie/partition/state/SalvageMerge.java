@@ -2,7 +2,9 @@ package io.curie.partition.state;
 
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
 import io.curie.crdt.Fork;
+import io.curie.crdt.Mutation;
 import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
@@ -37,6 +39,7 @@ public record SalvageMerge(
   public static final class Copy {
     private final VersionVector sequences;
     private final Map<Integer, BranchHistory> histories = new TreeMap<>();
+    private final Map<Integer, BranchHistory> salvagedHistories = new TreeMap<>();
     private final Map<Long, PrunedFloor> prunedFloors = new HashMap<>();
 
     public Copy(VersionVector sequences) {
@@ -47,6 +50,9 @@ public record SalvageMerge(
     public boolean addRecord(RecordKey key, CrdtRecord record) {
       if (BranchHistory.RECORDS.contains(key)) {
         histories.put(BranchHistory.getActor(key), BranchHistory.fromRecord(record));
+        salvagedHistories.put(
+            BranchHistory.getActor(key),
+            new BranchHistory(BranchHistory.SALVAGED_RECORDS.readList(record)));
       } else if (FloorArchive.RECORDS.contains(key)) {
         for (PrunedFloor floor : FloorArchive.RECORDS.readList(record)) {
           prunedFloors.merge(
@@ -94,6 +100,9 @@ public record SalvageMerge(
         replacedSuffix = new ReplacedSuffix(actor, commonSequence);
         renamed = replacedSuffix.removeFrom(renamed);
       } else if (finalActors.contains(actor)) {
+        if (salvaged.sequences.get(actor) > commonSequence) {
+          checkEarlierSalvage(actor, salvaged, current);
+        }
         forks.add(new Fork(actor, commonSequence, Actor.getSalvageActor(actor)));
         renamed = forks.getLast().rename(renamed);
       } else if (commonSequence < sharedSequence) {
@@ -108,7 +117,11 @@ public record SalvageMerge(
 
   /** Returns the row of {@code key}, or null if the salvage changes nothing in {@code existing}. */
   public @Nullable Row createRow(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
-    if (isObsolete(key, salvaged)) {
+    if (BranchHistory.RECORDS.contains(key)
+        && forks.stream().anyMatch(fork -> fork.actor() == BranchHistory.getActor(key))) {
+      return createHistoryRow(key, salvaged, existing);
+    }
+    if (isObsolete(salvaged)) {
       return null;
     }
     RecordDiff diff = Fork.rename(forks, salvaged, existing, current.prunedFloors);
@@ -120,12 +133,36 @@ public record SalvageMerge(
         : new Row(key, diff);
   }
 
-  private boolean isObsolete(RecordKey key, CrdtRecord salvaged) {
-    // A history must go on describing the dots that its actor keeps.
-    if (BranchHistory.RECORDS.contains(key)
-        && forks.stream().anyMatch(fork -> fork.actor() == BranchHistory.getActor(key))) {
-      return true;
+  /** Two branches under one salvage actor would each remove the other's writes. */
+  private static void checkEarlierSalvage(int actor, Copy salvaged, Copy current) {
+    BranchHistory earlier = current.salvagedHistories.getOrDefault(actor, BranchHistory.EMPTY);
+    long sharedSequence =
+        Math.min(
+            salvaged.sequences.get(actor), current.sequences.get(Actor.getSalvageActor(actor)));
+    if (!earlier.branches().isEmpty()
+        && salvaged.getHistory(actor).findLastCommonSequence(earlier) < sharedSequence) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "an earlier rejoin merged another branch of incarnation %x".formatted(actor));
     }
+  }
+
+  /** Stores the salvaged history beside the one of the dots that its actor keeps. */
+  private @Nullable Row createHistoryRow(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
+    int salvageActor = Actor.getSalvageActor(BranchHistory.getActor(key));
+    long lastSequence = salvagedSequences.get(salvageActor);
+    if (lastSequence <= current.sequences.get(salvageActor)) {
+      return null;
+    }
+    Mutation mutation =
+        BranchHistory.SALVAGED_RECORDS.createMutation(
+            BranchHistory.fromRecord(salvaged).branches());
+    var dot = new Dot(salvageActor, lastSequence);
+    CrdtRecord updated = existing.apply(existing.evaluate(mutation, null, dot, 0));
+    return new Row(key, updated.diff(VersionVector.EMPTY));
+  }
+
+  private boolean isObsolete(CrdtRecord salvaged) {
     if (replacedSuffix == null) {
       return false;
     }

@@ -2,6 +2,7 @@ package io.curie.partition.state;
 
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
@@ -84,6 +85,32 @@ final class SalvageMergeTest {
     assertThat(cluster.read(SUFFIX_KEY).fields().asMap()).containsKey("phone");
   }
 
+  @ParameterizedTest(name = "isSameBranch={0}")
+  @ValueSource(booleans = {true, false})
+  void secondSalvageMustContinueTheBranchOfTheFirst(boolean isSameBranch) {
+    var cluster = new PartitionCopy();
+    var first = new PartitionCopy();
+    var second = new PartitionCopy();
+    cluster.startBranch(SALVAGED_ACTOR, 1);
+    first.join(cluster);
+    first.startBranch(SALVAGED_ACTOR, 2);
+    first.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 20));
+    second.join(isSameBranch ? first : cluster);
+    second.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 300));
+    cluster.rejoin(first, Long.MAX_VALUE);
+
+    if (isSameBranch) {
+      cluster.rejoin(second, Long.MAX_VALUE);
+    } else {
+      assertThatThrownBy(() -> cluster.rejoin(second, Long.MAX_VALUE))
+          .hasMessageContaining("another branch");
+    }
+    cluster.rejoin(first, Long.MAX_VALUE);
+
+    assertThat(cluster.read(SHARED_KEY).fields().get("count"))
+        .isEqualTo(Value.of(isSameBranch ? 320 : 20));
+  }
+
   private static final class PartitionCopy {
     private final Map<RecordKey, CrdtRecord> records = new TreeMap<>();
     private VersionVector sequences = VersionVector.EMPTY;
@@ -119,6 +146,7 @@ final class SalvageMergeTest {
               joinRecord(key, row.diff(), merge.salvagedSequences());
             }
           });
+      sequences = sequences.max(merge.salvagedSequences());
     }
 
     RecordBody read(RecordKey key) {
