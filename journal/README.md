@@ -38,6 +38,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |
 | | [work-scheduler](work-scheduler.md) | One scheduler for a shard's work, with credit from followers |
 | | [ending-incarnations](ending-incarnations.md) | Merging a damaged site's writes, and ending its incarnation |
+| | [rollback-admission](rollback-admission.md) | Admitting one branch of a rolled-back site, and what such a site cannot know |
 | | [peer-transport](peer-transport.md) | Noticing a silent cut, and its heal |
 | Storage | [shared-log](shared-log.md) | One write-ahead log for all groups of a shard |
 | | [log-tail](log-tail.md) | Telling a torn write from lost log data |

@@ -49,5 +49,42 @@ contexts at each rollback. It now uses them on both branches: 23 of 40 seeds wit
 | **Name the [branch](ending-incarnations.md#finding-the-fork) of each dot of the frontier** | Chosen. 8 bytes and one lookup of a cached record per actor. |
 
 Equal branch ids prove that both copies have the same deltas up to that dot. A mismatch is `precondition_failed`, because unlike
-`site_behind` it never ends. Three things name no branch and are accepted: a context of 0.1.0, a dot that is older than its
-partition's last 128 leaders, and an entity tag without its context.
+`site_behind` it never ends. Two things name no branch and are accepted: a context or version of 0.1.0, and a dot that is older than its
+partition's last 128 leaders.
+
+A read at first fetched each actor's history record. It now does so only for a dot that is newer than any it has looked up. A write's check still
+reads the record, because the replicas' caches may differ in the branches that the record has dropped.
+
+## Entity tags across a rollback
+
+A tag was the digest of the entries' ids, so `If-Match` passed when both branches had written one field once. Converged sites must give equal tags.
+
+| Option | Result |
+| --- | --- |
+| Add the frontier's branch ids, which the context has anyway | Not built. Converged sites may have different frontiers. |
+| Add the branch of each actor's newest visible dot | Not built. It scans a large record, and changes the tag after 128 leaders. |
+| Add the timestamps | Not built. A clock would decide safety. |
+| Put the values into the stored digest | Not built. It costs every write, and changes the record format. |
+| **Add a hash of the keys and values at the read** | Chosen. A large record caches the sum, and its edits update it from the changed range. |
+
+`RecordBenchmark` rendered and signed its three kinds of record in 7.2, 9.8 and 17.7 µs before, and in 8.0, 9.4 and 17.1 µs after. These are means of two
+alternating runs on a busy machine, where runs of one build differed by up to 19%.
+
+## Versions across a rollback
+
+A version was a vector of epochs, and a rolled-back site reuses their numbers.
+
+| Option | Result |
+| --- | --- |
+| Add the id of the epoch's coordinator term | Not built. The fork lies inside an epoch, whose lost writes have the same term as its kept ones. |
+| Also refuse the last epoch before each restart of the site | Not built. A power failure would void valid versions for good. |
+| Name the last delta of every partition | Not built. No node knows them, and they take kilobytes. |
+| **Name the last local delta of the version's own partition, with its branch** | Chosen. About 17 bytes, and the lookup that contexts use. |
+
+Other actors need no branch: a site that has admitted the issuer's epoch has the same branches of all that the epoch covers. After the epochs, the gateway asks one
+replica of that partition. Applied deltas are committed, so only a refusal needs a read barrier. The refusal is `site_behind`, on which clients of 0.1.0 already give a version up.
+A version's MAC is now computed once per write of its partition, and no longer once per epoch.
+
+A newer version from a partition that lost nothing does not reveal an older write's loss. The Java client therefore carries its last write's version as well as the newest.
+
+The simulator's clients had discarded their versions at a rollback, exchanged none with a rolled-back site, and waited 4 s for requests in flight. All three exceptions are removed.

@@ -13,20 +13,13 @@ These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No f
 | 50250757 | A multi-get timed out | A partition's leader did not release an epoch for 13 s. Why is unknown. | |
 | 50251866 | `no_quorum` 15 s after the site's last node fault | Not traced. Replicas were moving during disk faults. | |
 
-`feedCursorFromTheLostBranchOfARollbackExpires` failed once on an intermediate build, and has passed since. The cause was not traced.
-
 ## Resolutions and rollbacks
 
-- An entity tag [names no branch](contexts.md#contexts-across-a-rollback). After a whole site's rollback, `If-Match` without a context
-  passes if both branches gave the record exactly the same dots.
-- A version names no branch either. If no lost write had left a rolled-back site, its reused epochs satisfy the versions of those writes.
-  The simulator's clients therefore discard their versions at a rollback, and retry no write that carries one; retrying failed 1 of 4,800 seeds.
-- A site that has only staged a lost branch may admit it on a third site's summaries, before their link is reported `diverged`. So
-  `relayDoesNotExtendAStagedBranchWithAnother` failed with 2 of 110 other seeds. Random runs have short rollbacks only with two sites.
 - If a deposed leader's replaced write and a second dead site [changed one record](ending-incarnations.md#reading-a-site-without-a-quorum), a rejoin applies that write's removals.
   A salvage is refused if an earlier rejoin merged another branch of the same incarnation. Only `restore-table` can then copy it.
   Floors that version 0.1.0 pruned after a retirement are not archived, so the later increments of those counters are still lost.
-- A rolled-back site accepts the tokens whose revocation it lost until another site tells it of the rollback.
+- A catch-up needs no [confirmation](rollback-admission.md#decision). If a partition's statuses are lost throughout one while its rows arrive, staged deltas of a lost branch
+  beyond the pin could be applied. No run has shown this.
 
 ## Disks and misconfigured nodes
 
@@ -69,6 +62,7 @@ The [measurements](work-scheduler.md#real-processes) miss these targets:
   and over a second around the admission, against 1.5x. The lag then needs another minute to recover.
 - `OverloadTest` reproduces that: with half the keys, a node refused 532 requests within 2 s. It demands no failure only with a quarter.
 - A backup raises the p99 5x to 8x, and the refill of one of three nodes over 50x, against 2x.
+- With records read from the disk, replaying a short cut's backlog [delays requests](rollback-admission.md#disk-reads-in-scripted-scenarios) by up to 0.4 s, against 0.25 s.
 - An idle node takes about 3.5% of a core, against 2%.
 
 The scrub's index check, verification, long queries, index flushes and the listing of floors still read the disk on the shard's thread. Replaying a stream's
