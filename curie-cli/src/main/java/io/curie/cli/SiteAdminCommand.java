@@ -1,5 +1,6 @@
 package io.curie.cli;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.SiteRetirement;
@@ -85,7 +86,7 @@ final class SiteAdminCommand {
       checkConfirmed(
           isConfirmed,
           "until it has synced, the site would report the other sites' records as absent");
-      connect().send(ApiRequest.administer("site.open", Map.of()));
+      connect().send(ApiRequest.administer(AdminOperation.SITE_OPEN, Map.of()));
       printResult("The site serves clients.");
     }
   }

@@ -1,5 +1,6 @@
 package io.curie.cli;
 
+import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.curie.cli.api.ApiClient;
@@ -53,7 +54,7 @@ final class TableCommand {
     @Override
     void run() throws IOException {
       ApiClient client = connect();
-      var drop = ApiRequest.administer("table.drop", Map.of("table", table));
+      var drop = ApiRequest.administer(AdminOperation.TABLE_DROP, Map.of("table", table));
       try {
         // The first attempt proves that the token may drop the table, before anything is deleted.
         client.send(drop);

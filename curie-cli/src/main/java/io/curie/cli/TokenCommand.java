@@ -1,5 +1,6 @@
 package io.curie.cli;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.cli.api.ApiRequest;
 import io.curie.server.ClusterInitializer;
 import io.curie.shard.catalog.Credential;
@@ -46,7 +47,7 @@ final class TokenCommand {
         description = "The new token's lifetime (default: unlimited).")
     private @Nullable Integer lifetimeDays;
 
-    void issueToken(String operation, Map<String, Object> operationArguments) throws IOException {
+    void issueToken(AdminOperation operation, Map<String, Object> operationArguments) throws IOException {
       String token = ClusterInitializer.generateToken();
       Map<String, Object> arguments = new HashMap<>(operationArguments);
       arguments.put("name", name);
@@ -80,7 +81,7 @@ final class TokenCommand {
 
     @Override
     void run() throws IOException {
-      issueToken("credential.create", Map.of("role", role.getWireName(), "tables", tables));
+      issueToken(AdminOperation.CREDENTIAL_CREATE, Map.of("role", role.getWireName(), "tables", tables));
     }
   }
 
@@ -96,7 +97,7 @@ final class TokenCommand {
 
     @Override
     void run() throws IOException {
-      issueToken("credential.rotate", Map.of("grace_s", Duration.ofHours(graceHours).toSeconds()));
+      issueToken(AdminOperation.CREDENTIAL_ROTATE, Map.of("grace_s", Duration.ofHours(graceHours).toSeconds()));
     }
   }
 
@@ -107,7 +108,7 @@ final class TokenCommand {
 
     @Override
     void run() throws IOException {
-      send(ApiRequest.administer("credential.enable", Map.of("name", name)));
+      send(ApiRequest.administer(AdminOperation.CREDENTIAL_ENABLE, Map.of("name", name)));
     }
   }
 
@@ -115,7 +116,7 @@ final class TokenCommand {
   static final class ListAll extends SiteCommand {
     @Override
     void run() throws IOException {
-      send(ApiRequest.administer("credential.list", Map.of()))
+      send(ApiRequest.administer(AdminOperation.CREDENTIAL_LIST, Map.of()))
           .path("credentials")
           .forEach(this::printResult);
     }
@@ -128,7 +129,7 @@ final class TokenCommand {
 
     @Override
     void run() throws IOException {
-      send(ApiRequest.administer("credential.revoke", Map.of("name", name)));
+      send(ApiRequest.administer(AdminOperation.CREDENTIAL_REVOKE, Map.of("name", name)));
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.Json;
@@ -133,7 +134,7 @@ final class RecoveryTest {
             () ->
                 cluster
                     .connectToSite(0)
-                    .send(ApiRequest.administer("backup.write", Map.of("chunk", "AQID"))))
+                    .send(ApiRequest.administer(AdminOperation.BACKUP_WRITE, Map.of("chunk", "AQID"))))
         .hasMessageContaining("chunk is malformed");
   }
 

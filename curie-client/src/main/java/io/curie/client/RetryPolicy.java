@@ -1,5 +1,7 @@
 package io.curie.client;
 
+import java.util.EnumSet;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import java.util.ArrayList;
@@ -13,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class RetryPolicy {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
-  private static final Set<String> READ_ONLY_ADMIN_OPERATIONS =
-      Set.of("status", "verify", "credential.list");
+  private static final Set<AdminOperation> READ_ONLY_ADMIN_OPERATIONS =
+      EnumSet.of(AdminOperation.STATUS, AdminOperation.VERIFY, AdminOperation.CREDENTIAL_LIST);
 
   private RetryPolicy() {}
 
@@ -24,7 +26,7 @@ final class RetryPolicy {
         || request instanceof Request.PutIndex
         || request instanceof Request.DropIndex
         || (request instanceof Request.Admin admin
-            && !READ_ONLY_ADMIN_OPERATIONS.contains(admin.operation()));
+            && !READ_ONLY_ADMIN_OPERATIONS.contains(admin.findOperation()));
   }
 
   /** Returns whether to repeat {@code request} in the same site after {@code response}. */

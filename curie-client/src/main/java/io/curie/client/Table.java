@@ -1,5 +1,6 @@
 package io.curie.client;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.IdempotencyKey;
@@ -57,7 +58,7 @@ public final class Table {
 
   /** Drops the table, which must be empty. A write that this site has not seen undoes the drop. */
   public void drop() {
-    client.administer("table.drop", Map.of("table", name));
+    client.administer(AdminOperation.TABLE_DROP.getWireName(), Map.of("table", name));
   }
 
   /** Reads the whole record. */

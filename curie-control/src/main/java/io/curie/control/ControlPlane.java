@@ -2,6 +2,7 @@ package io.curie.control;
 
 import static java.util.Objects.requireNonNull;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
@@ -133,10 +134,8 @@ public final class ControlPlane implements EpochService {
         .contains(new ShardWeight(address.node(), address.shard(), 0, /* isSlow= */ true));
   }
 
-  /**
-   * Runs {@code status} or one of the {@code node.*} operations, and calls {@code callback} once.
-   */
-  public void handleAdmin(String operation, Value arguments, Consumer<Response> callback) {
+  /** Runs an operation of the coordinator, and calls {@code callback} once. */
+  public void handleAdmin(AdminOperation operation, Value arguments, Consumer<Response> callback) {
     adminClient.submit(operation, arguments, callback);
   }
 

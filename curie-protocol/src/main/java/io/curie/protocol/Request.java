@@ -500,6 +500,15 @@ public sealed interface Request {
     public Admin {
       Limits.checkName("operation", operation);
     }
+  
+    public Admin(AdminOperation operation, Value arguments) {
+      this(operation.getWireName(), arguments);
+    }
+
+    /** Returns null for an unknown name, which a client may still send to a newer server. */
+    public @Nullable AdminOperation findOperation() {
+      return AdminOperation.findByWireName(operation);
+    }
   }
 
   private static void checkRecordAddress(String table, String key) {

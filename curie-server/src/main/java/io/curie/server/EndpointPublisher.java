@@ -1,5 +1,6 @@
 package io.curie.server;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -29,7 +30,7 @@ final class EndpointPublisher {
                 "peer_endpoint", node.peerEndpoint(),
                 "client_endpoint", node.clientEndpoint()));
     shard.submit(
-        new Request.Admin("node.set_endpoints", arguments),
+        new Request.Admin(AdminOperation.NODE_SET_ENDPOINTS, arguments),
         response -> {
           if (!(response instanceof Response.Failure failure)) {
             return;

@@ -1,5 +1,7 @@
 package io.curie.shard;
 
+import io.curie.protocol.Value;
+import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
@@ -64,13 +66,6 @@ final class RequestDispatcher {
     maintenance = new MaintenanceService(siteClient, directory);
   }
 
-  /** Returns whether {@link #dispatch} serves {@code request}, rather than the control plane. */
-  static boolean supportsOperation(Request.Admin request) {
-    return request.operation().startsWith("credential.")
-        || request.operation().equals("verify")
-        || request.operation().equals("table.drop")
-        || MaintenanceService.supportsOperation(request.operation());
-  }
 
   /** A query or count may miss the last second's changes if it {@code allowsStaleness}. */
   void dispatch(Request request, boolean allowsStaleness, Consumer<Response> callback) {
@@ -96,14 +91,17 @@ final class RequestDispatcher {
   }
 
   private void executeAdmin(Request.Admin request, Consumer<Response> callback) {
-    if (request.operation().equals("verify")) {
-      SiteVerification.start(siteClient, new AdminArguments(request.arguments()), callback);
-    } else if (request.operation().equals("table.drop")) {
-      drops.dropTable(new AdminArguments(request.arguments()), callback);
-    } else if (request.operation().startsWith("credential.")) {
-      credentials.execute(request.operation(), new AdminArguments(request.arguments()), callback);
-    } else {
-      maintenance.execute(request.operation(), new AdminArguments(request.arguments()), callback);
+    AdminOperation operation = request.findOperation();
+    if (operation == null) {
+      throw CurieException.invalidRequest("unknown operation " + request.operation());
+    }
+    var arguments = new AdminArguments(request.arguments());
+    switch (operation.getService()) {
+      case MAINTENANCE -> maintenance.execute(operation, arguments, callback);
+      case CREDENTIALS -> credentials.execute(operation, arguments, callback);
+      case VERIFICATION -> SiteVerification.start(siteClient, arguments, callback);
+      case TABLE_DROPS -> drops.dropTable(arguments, callback);
+      case COORDINATOR -> throw new IllegalArgumentException("the router serves " + operation);
     }
   }
 

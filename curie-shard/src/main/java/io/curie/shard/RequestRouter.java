@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
@@ -204,7 +205,7 @@ public final class RequestRouter {
   /** Serves {@code request}. {@code callback} runs exactly once, possibly during this call. */
   public void submit(Request request, Consumer<Response> callback) {
     Request operation = request.unwrap();
-    if (operation instanceof Request.Admin admin && !RequestDispatcher.supportsOperation(admin)) {
+    if (operation instanceof Request.Admin admin && isForCoordinator(admin)) {
       controlHandler.accept(admin, callback); // Operators need the status most during an overload.
     } else if (!directory.hasLayout()) {
       callback.accept(NO_LAYOUT);
@@ -217,10 +218,15 @@ public final class RequestRouter {
     }
   }
 
+  private static boolean isForCoordinator(Request.Admin request) {
+    AdminOperation operation = request.findOperation();
+    return operation != null && operation.getService() == AdminOperation.Service.COORDINATOR;
+  }
+
   private static boolean isRestoreStep(Request operation) {
     return operation instanceof Request.Admin admin
-        && (admin.operation().startsWith("backup.")
-            || admin.operation().equals("credential.suspend"));
+        && (admin.findOperation() == AdminOperation.BACKUP_READ || admin.findOperation() == AdminOperation.BACKUP_WRITE
+            || admin.findOperation() == AdminOperation.CREDENTIAL_SUSPEND);
   }
 
   private void admit(Request request, Consumer<Response> callback) {

@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import java.util.Objects;
 import com.google.common.collect.Maps;
 import io.curie.control.ControlPlane;
 import io.curie.control.api.ControlMessage;
@@ -89,7 +90,7 @@ public final class Shard {
             epochs,
             directory,
             (request, callback) ->
-                control.handleAdmin(request.operation(), request.arguments(), callback));
+                control.handleAdmin(Objects.requireNonNull(request.findOperation()), request.arguments(), callback));
     groups = new GroupHost(environment, log, store, work, this::createStateMachine);
     scrubber =
         new Scrubber(

@@ -74,7 +74,7 @@ final class JoiningTest {
     }
   }
 
-  private static SimulatedCluster createCluster(int nodeCount) {
+  static SimulatedCluster createCluster(int nodeCount) {
     return new SimulatedCluster(
         1, ClusterSettings.of(1, nodeCount, 4, 1, ScriptedCluster.SMALL_BOUNDS));
   }

@@ -1,5 +1,6 @@
 package io.curie.bench.run;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.bench.driver.Driver;
 import io.curie.bench.measure.Clock;
 import io.curie.bench.oracle.Visibility;
@@ -111,7 +112,7 @@ public final class Convergence {
   }
 
   private static boolean hasNoCatchUp(Driver.Connection connection) {
-    var request = new Request.Admin("status", Value.from(Map.of()));
+    var request = new Request.Admin(AdminOperation.STATUS, Value.from(Map.of()));
     return connection.send(request).join() instanceof Response.Admin status
         && status.result().asMap().get("peers") instanceof Value.ArrayValue peers
         && peers.elements().stream()

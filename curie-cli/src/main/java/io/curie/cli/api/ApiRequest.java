@@ -2,6 +2,7 @@ package io.curie.cli.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URLEncoder;
 import java.time.Duration;
@@ -29,8 +30,8 @@ public record ApiRequest(
     return create("GET", "/v1/status", null);
   }
 
-  public static ApiRequest administer(String operation, Map<String, ?> arguments) {
-    return create("POST", "/v1/admin/" + operation, Json.toTree(arguments));
+  public static ApiRequest administer(AdminOperation operation, Map<String, ?> arguments) {
+    return create("POST", "/v1/admin/" + operation.getWireName(), Json.toTree(arguments));
   }
 
   /** Checks {@code tables}, or all tables if that is empty. */

@@ -1,5 +1,6 @@
 package io.curie.cli.api;
 
+import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.support.Polling;
 import java.io.IOException;
@@ -23,7 +24,7 @@ public record ErasureReport(Map<String, SiteState> sites) {
   public static ErasureReport read(Map<String, ApiClient> clients, String table, String key)
       throws IOException {
     ApiRequest request =
-        ApiRequest.administer("erasure.status", Map.of("table", table, "key", key));
+        ApiRequest.administer(AdminOperation.ERASURE_STATUS, Map.of("table", table, "key", key));
     Map<String, SiteState> sites = new LinkedHashMap<>();
     var retiredSites = new RetiredSites();
     for (Map.Entry<String, ApiClient> site : clients.entrySet()) {

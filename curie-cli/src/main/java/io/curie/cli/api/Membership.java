@@ -1,5 +1,6 @@
 package io.curie.cli.api;
 
+import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.runtime.ClusterConfig;
 import io.curie.support.Polling;
@@ -15,19 +16,19 @@ public record Membership(ApiClient site) {
 
   /** Registers a node. Replicas move to it once it is running. */
   public void addNode(ClusterConfig.Node node) throws IOException {
-    site.send(ApiRequest.administer("node.add", describeNode(node)));
+    site.send(ApiRequest.administer(AdminOperation.NODE_ADD, describeNode(node)));
   }
 
   /** Registers {@code node} and drains the node {@code oldId}, in one step. */
   public void replaceNode(int oldId, ClusterConfig.Node node) throws IOException {
     Map<String, Object> arguments = new HashMap<>(describeNode(node));
     arguments.put("old_id", oldId);
-    site.send(ApiRequest.administer("node.replace", arguments));
+    site.send(ApiRequest.administer(AdminOperation.NODE_REPLACE, arguments));
   }
 
   /** Starts to move all replicas off a node. */
   public void drainNode(int id) throws IOException {
-    sendForNode("node.drain", id);
+    sendForNode(AdminOperation.NODE_DRAIN, id);
   }
 
   /** Drains a node, waits until it has no replica, and removes it. */
@@ -38,12 +39,12 @@ public record Membership(ApiClient site) {
 
   /** Returns {@code ok}, and the {@code blocking_nodes} and {@code moving_replica_count}. */
   public JsonNode checkStop(int id) throws IOException {
-    return sendForNode("node.ok_to_stop", id);
+    return sendForNode(AdminOperation.NODE_OK_TO_STOP, id);
   }
 
   private boolean tryRemoval(int id) throws IOException {
     try {
-      sendForNode("node.remove", id);
+      sendForNode(AdminOperation.NODE_REMOVE, id);
       return true;
     } catch (ApiException e) {
       if (!e.getCode().equals("precondition_failed")) {
@@ -54,7 +55,7 @@ public record Membership(ApiClient site) {
     }
   }
 
-  private JsonNode sendForNode(String operation, int id) throws IOException {
+  private JsonNode sendForNode(AdminOperation operation, int id) throws IOException {
     return site.send(ApiRequest.administer(operation, Map.of("id", id)));
   }
 

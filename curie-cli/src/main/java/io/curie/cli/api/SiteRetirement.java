@@ -1,5 +1,6 @@
 package io.curie.cli.api;
 
+import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
@@ -38,7 +39,7 @@ public record SiteRetirement(
       }
       try {
         JsonNode description =
-            site.getValue().send(ApiRequest.administer("site.describe", Map.of("name", name)));
+            site.getValue().send(ApiRequest.administer(AdminOperation.SITE_DESCRIBE, Map.of("name", name)));
         description.path("actors").forEach(actor -> actors.add(actor.asInt()));
         for (JsonNode actor : description.path("running_actors")) {
           runningActors.add(actor.asInt());
@@ -81,7 +82,7 @@ public record SiteRetirement(
     for (ApiClient survivor : survivors) {
       survivor.send(
           ApiRequest.administer(
-              "site.retire",
+              AdminOperation.SITE_RETIRE,
               isRebuilt ? Map.of("actors", actors) : Map.of("actors", actors, "name", name)));
     }
   }

@@ -1,5 +1,6 @@
 package io.curie.cli.backup;
 
+import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.curie.cli.api.ApiClient;
@@ -52,7 +53,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
     Map<String, Long> arguments =
         Map.of("request_id", ThreadLocalRandom.current().nextLong(1, 1L << 62));
     try (Closeable _ = () -> releasePin(arguments);
-        var lease = new Lease(site, ApiRequest.administer("backup.pin", arguments))) {
+        var lease = new Lease(site, ApiRequest.administer(AdminOperation.BACKUP_PIN, arguments))) {
       JsonNode pin = lease.awaitStateOtherThan("waiting");
       if (pin.path("is_rolled_back").asBoolean()) {
         throw new IOException("the site was rolled back; see `curie site salvage`");
@@ -67,7 +68,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
    */
   public Manifest createSalvage() throws IOException {
     PrivateFiles.createDirectories(directory.root());
-    JsonNode stop = site.send(ApiRequest.administer("salvage.stop", Map.of()));
+    JsonNode stop = site.send(ApiRequest.administer(AdminOperation.SALVAGE_STOP, Map.of()));
     if (!stop.path("silent_nodes").isEmpty()) {
       warnings.accept(
           "The nodes %s did not answer. If their disks are intact, start them and repeat this."
@@ -104,7 +105,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
                       ? VersionVector.EMPTY
                       : parent.getFile(partition).decodeSequences();
               return ApiRequest.administer(
-                  "backup.read",
+                  AdminOperation.BACKUP_READ,
                   Map.of(
                       "id",
                       pin.path("id").asLong(),
@@ -128,7 +129,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
               return node < 0
                   ? null
                   : ApiRequest.administer(
-                      "salvage.read", Map.of("node", node, "partition", partition));
+                      AdminOperation.SALVAGE_READ, Map.of("node", node, "partition", partition));
             });
     var salvage =
         new Manifest.Salvage(
@@ -208,7 +209,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
   private void releasePin(Map<String, Long> arguments) {
     boolean wasInterrupted = Thread.interrupted();
     try {
-      site.send(ApiRequest.administer("backup.unpin", arguments));
+      site.send(ApiRequest.administer(AdminOperation.BACKUP_UNPIN, arguments));
     } catch (IOException e) {
       warnings.accept("The site keeps the backup's pin for up to 60 s: " + e.getMessage());
     } finally {

@@ -1,5 +1,6 @@
 package io.curie.cli.backup;
 
+import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
@@ -74,7 +75,7 @@ public final class SiteRejoin {
                 salvage.partitionCount(),
                 BackupDirectory.THREAD_COUNT,
                 partition -> pushPartition(restoreId, partition, current)));
-    site.send(ApiRequest.administer("site.retire", Map.of("actors", List.of(actor, salvageActor))));
+    site.send(ApiRequest.administer(AdminOperation.SITE_RETIRE, Map.of("actors", List.of(actor, salvageActor))));
     return changedCount.get();
   }
 
@@ -99,7 +100,7 @@ public final class SiteRejoin {
       JsonNode fence =
           site.send(
               ApiRequest.administer(
-                  "site.fence",
+                  AdminOperation.SITE_FENCE,
                   Map.of(
                       "cluster", salvage.cluster(), "actor", actor, "vector", salvage.vector())));
       if (fence.path("pending_sites").isEmpty()) {

@@ -1,5 +1,6 @@
 package io.curie.cli.backup;
 
+import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.curie.cli.api.ApiClient;
@@ -68,13 +69,13 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
       List<String> hashes = batch.stream().map(Credential::tokenHash).toList();
       site.send(
           ApiRequest.administer(
-              "credential.suspend", Map.of("vector", manifest.vector(), "token_hashes", hashes)));
+              AdminOperation.CREDENTIAL_SUSPEND, Map.of("vector", manifest.vector(), "token_hashes", hashes)));
     }
   }
 
   /** Runs {@code backup.restore} with {@code arguments}; returns false if it has nothing to do. */
   boolean restore(Map<String, String> arguments, Transfer transfer) throws IOException {
-    ApiRequest request = ApiRequest.administer("backup.restore", arguments);
+    ApiRequest request = ApiRequest.administer(AdminOperation.BACKUP_RESTORE, arguments);
     try (var lease = new Lease(site, request)) {
       JsonNode restore = lease.awaitStateOtherThan("waiting", "applying");
       if (restore.path("state").asText().equals("done")) {
@@ -97,7 +98,7 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     if (chunk != null) {
       site.send(
           ApiRequest.administer(
-              "backup.write", Map.of("chunk", AdminArguments.encode(chunk::encode))));
+              AdminOperation.BACKUP_WRITE, Map.of("chunk", AdminArguments.encode(chunk::encode))));
     }
   }
 

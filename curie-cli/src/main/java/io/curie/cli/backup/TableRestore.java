@@ -1,5 +1,6 @@
 package io.curie.cli.backup;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.transfer.ContentWriter;
@@ -125,7 +126,7 @@ public final class TableRestore {
     List<String> keys = batch.stream().map(keyed -> keyed.key().getKey()).toList();
     Map<String, ?> arguments = Map.of("table", batch.getFirst().key().getTable(), "keys", keys);
     Set<String> erasedKeys = new HashSet<>();
-    site.send(ApiRequest.administer("erasure.filter", arguments))
+    site.send(ApiRequest.administer(AdminOperation.ERASURE_FILTER, arguments))
         .path("keys")
         .forEach(key -> erasedKeys.add(key.asText()));
     return erasedKeys;

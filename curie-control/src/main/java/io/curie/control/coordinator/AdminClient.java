@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
@@ -21,9 +22,7 @@ import java.util.function.Supplier;
 
 /** Sends one shard's administrative operations to the coordinator, and retries them briefly. */
 public final class AdminClient {
-  static final String STATUS_OPERATION = "status";
 
-  static final String LAYOUT_VERSION_OPERATION = "layout.get_version";
   static final String LAYOUT_VERSION = "layout_version";
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(400);
   private static final int STATUS_ATTEMPT_COUNT = 2;
@@ -60,14 +59,14 @@ public final class AdminClient {
     this.fullNodeIds = fullNodeIds;
   }
 
-  public void submit(String operation, Value arguments, Consumer<Response> callback) {
+  public void submit(AdminOperation operation, Value arguments, Consumer<Response> callback) {
     if (calls.size() >= MAX_PENDING_COUNT) {
       callback.accept(
           new Response.Failure(
               ErrorCode.OVERLOADED, "too many administrative requests are pending"));
       return;
     }
-    if (!directory.hasLayout() && !operation.equals(STATUS_OPERATION)) {
+    if (!directory.hasLayout() && operation != AdminOperation.STATUS) {
       callback.accept(
           new Response.Failure(ErrorCode.NO_QUORUM, "the node has not joined its site yet"));
       return;
@@ -77,13 +76,13 @@ public final class AdminClient {
             new AdminRequest(environment.random().nextLong(), 0, operation, arguments), callback);
     calls.put(call.request.id(), call);
     sendRequest(
-        call, operation.equals(STATUS_OPERATION) ? STATUS_ATTEMPT_COUNT : CHANGE_ATTEMPT_COUNT);
+        call, operation == AdminOperation.STATUS ? STATUS_ATTEMPT_COUNT : CHANGE_ATTEMPT_COUNT);
   }
 
   /** Reads the committed layout's version linearizably. {@code callback} gets none on a timeout. */
   public void readLayoutVersion(Consumer<OptionalLong> callback) {
     submit(
-        LAYOUT_VERSION_OPERATION,
+        AdminOperation.LAYOUT_GET_VERSION,
         Value.NULL,
         response ->
             callback.accept(
@@ -128,7 +127,7 @@ public final class AdminClient {
       environment
           .scheduler()
           .schedule(RETRY_INTERVAL, () -> sendRequest(call, remainingAttempts - 1));
-    } else if (request.operation().equals(STATUS_OPERATION)) {
+    } else if (request.operation() == AdminOperation.STATUS) {
       SiteLayout layout = directory.hasLayout() ? directory.getLayout() : null;
       var report =
           new StatusReport(
@@ -136,7 +135,7 @@ public final class AdminClient {
       finishRequest(request.id(), new Response.Admin(report.toValue()));
     } else {
       String message =
-          "the coordinator did not answer " + request.operation() + "; it is safe to repeat";
+          "the coordinator did not answer " + request.operation().getWireName() + "; it is safe to repeat";
       finishRequest(request.id(), new Response.Failure(ErrorCode.OUTCOME_UNKNOWN, message));
     }
   }

@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
@@ -21,8 +22,6 @@ import java.util.function.Supplier;
  * nonce, and replaces it, so that no delayed or duplicated request undoes a later change.
  */
 final class AdminHandler {
-  private static final String STOP_CHECK_OPERATION = "node.ok_to_stop";
-  private static final String DESCRIBE_OPERATION = "site.describe";
 
   private final Environment environment;
   private final LeadershipTerm term;
@@ -59,11 +58,11 @@ final class AdminHandler {
   void receive(Address source, AdminRequest request) {
     Runnable answer = () -> answerRequest(source, request);
     switch (request.operation()) {
-      case AdminClient.STATUS_OPERATION, DESCRIBE_OPERATION -> answer.run();
+      case STATUS, SITE_DESCRIBE -> answer.run();
       // Only reports that follow the request show a node that was stopped just before it.
-      case STOP_CHECK_OPERATION ->
+      case NODE_OK_TO_STOP ->
           environment.scheduler().schedule(NodeTracker.HEALTH_TIMEOUT, answer);
-      case AdminClient.LAYOUT_VERSION_OPERATION -> layoutManager.confirmLeadership(answer);
+      case LAYOUT_GET_VERSION -> layoutManager.confirmLeadership(answer);
       default -> receiveChange(source, request);
     }
   }
@@ -96,22 +95,19 @@ final class AdminHandler {
   }
 
   private void executeRequest(AdminRequest request, Consumer<Value> onResult) {
-    String operation = request.operation();
+    AdminOperation operation = request.operation();
     Value arguments = request.arguments();
-    if (BackupOperations.serves(operation)) {
-      onResult.accept(backups.execute(operation, new AdminArguments(arguments)));
-      return;
-    }
     SiteLayout layout = layoutManager.getProposedLayout();
     switch (operation) {
-      case AdminClient.STATUS_OPERATION -> onResult.accept(statusSupplier.get().toValue());
-      case AdminClient.LAYOUT_VERSION_OPERATION -> onResult.accept(describeLayoutVersion());
-      case DESCRIBE_OPERATION ->
+      case STATUS -> onResult.accept(statusSupplier.get().toValue());
+      case LAYOUT_GET_VERSION -> onResult.accept(describeLayoutVersion());
+      case SITE_DESCRIBE ->
           onResult.accept(retirements.describeSite(new AdminArguments(arguments)));
-      case "site.fence" -> onResult.accept(retirements.fence(new AdminArguments(arguments)));
-      case "site.open" -> commitEdit(LayoutEditor::openSite, onResult);
-      case "site.retire" -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
-      case STOP_CHECK_OPERATION ->
+      case SITE_FENCE -> onResult.accept(retirements.fence(new AdminArguments(arguments)));
+      case BACKUP_PIN, BACKUP_UNPIN, BACKUP_RESTORE -> onResult.accept(backups.execute(operation, new AdminArguments(arguments)));
+      case SITE_OPEN -> commitEdit(LayoutEditor::openSite, onResult);
+      case SITE_RETIRE -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
+      case NODE_OK_TO_STOP ->
           onResult.accept(
               new NodeOperations(layout, arguments).checkStop(nodes.listUnhealthyNodes(layout)));
       default -> commitEdit(new NodeOperations(layout, arguments).planEdit(operation), onResult);

@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
@@ -49,17 +50,14 @@ final class BackupOperations {
     pinRequestId = pin == null ? 0 : pin.catchUpId() - pin.epoch();
   }
 
-  static boolean serves(String operation) {
-    return operation.startsWith("backup.");
-  }
 
-  Value execute(String operation, AdminArguments arguments) {
+  Value execute(AdminOperation operation, AdminArguments arguments) {
     return Value.from(
         switch (operation) {
-          case "backup.pin" -> requestPin(arguments.getLong("request_id", 1, MAX_ID));
-          case "backup.unpin" -> releasePin(arguments.getLong("request_id", 1, MAX_ID));
-          case "backup.restore" -> requestRestore(arguments);
-          default -> throw CurieException.invalidRequest("unknown operation " + operation);
+          case BACKUP_PIN -> requestPin(arguments.getLong("request_id", 1, MAX_ID));
+          case BACKUP_UNPIN -> releasePin(arguments.getLong("request_id", 1, MAX_ID));
+          case BACKUP_RESTORE -> requestRestore(arguments);
+          default -> throw new IllegalArgumentException("another service has operation=" + operation);
         });
   }
 

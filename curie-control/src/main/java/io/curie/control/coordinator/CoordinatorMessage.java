@@ -1,5 +1,6 @@
 package io.curie.control.coordinator;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
@@ -65,7 +66,7 @@ public sealed interface CoordinatorMessage extends ControlMessage {
    * @param nonce that of the last {@link AdminRetry}, or 0
    */
   @Tag(9)
-  record AdminRequest(@Fixed long id, @Fixed long nonce, String operation, Value arguments)
+  record AdminRequest(@Fixed long id, @Fixed long nonce, AdminOperation operation, Value arguments)
       implements CoordinatorMessage {}
 
   /** Asks the sender of the {@link AdminRequest} {@code id} to repeat it with {@code nonce}. */

@@ -2,6 +2,7 @@ package io.curie.control.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.layout.LayoutEditor;
@@ -37,17 +38,17 @@ final class NodeOperations {
   /**
    * Returns the edit that carries out {@code operation}.
    *
-   * @throws CurieException if the operation is unknown, or its arguments do not fit the layout
+   * @throws CurieException if the arguments do not fit the layout
    */
-  Consumer<LayoutEditor> planEdit(String operation) {
+  Consumer<LayoutEditor> planEdit(AdminOperation operation) {
     return switch (operation) {
-      case "node.add" -> planAddition();
-      case "node.drain" -> planDrain(getExistingId("id"), -1);
-      case "node.replace" ->
+      case NODE_ADD -> planAddition();
+      case NODE_DRAIN -> planDrain(getExistingId("id"), -1);
+      case NODE_REPLACE ->
           planAddition().andThen(planDrain(getExistingId("old_id"), getId("id")));
-      case "node.set_endpoints" -> planEndpointChange();
-      case "node.remove" -> planRemoval();
-      default -> throw CurieException.invalidRequest("unknown operation " + operation);
+      case NODE_SET_ENDPOINTS -> planEndpointChange();
+      case NODE_REMOVE -> planRemoval();
+      default -> throw new IllegalArgumentException("another service has operation=" + operation);
     };
   }
 

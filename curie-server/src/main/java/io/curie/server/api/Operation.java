@@ -1,5 +1,6 @@
 package io.curie.server.api;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Request;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
@@ -51,7 +52,7 @@ enum Operation {
       case Request.PutTable _ -> PUT_TABLE;
       case Request.PutIndex _ -> PUT_INDEX;
       case Request.DropIndex _ -> DROP_INDEX;
-      case Request.Admin admin -> admin.operation().equals("status") ? DESCRIBE : ADMIN;
+      case Request.Admin admin -> admin.findOperation() == AdminOperation.STATUS ? DESCRIBE : ADMIN;
       case Request.GetTable _,
           Request.ListTables _,
           Request.GetIndex _,

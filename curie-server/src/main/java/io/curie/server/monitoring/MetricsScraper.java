@@ -2,6 +2,7 @@ package io.curie.server.monitoring;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Renders {@code /metrics}. Thread-safe. */
 public final class MetricsScraper {
   private static final long STATUS_TIMEOUT_MILLIS = 500;
-  private static final Request STATUS_REQUEST = new Request.Admin("status", Value.from(Map.of()));
+  private static final Request STATUS_REQUEST = new Request.Admin(AdminOperation.STATUS, Value.from(Map.of()));
 
   private final PrometheusRegistry registry;
   private final Executor shardExecutor;

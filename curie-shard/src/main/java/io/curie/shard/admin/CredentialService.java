@@ -1,5 +1,6 @@
 package io.curie.shard.admin;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
@@ -47,20 +48,20 @@ public final class CredentialService {
     this.clock = clock;
   }
 
-  public void execute(String operation, AdminArguments arguments, Consumer<Response> callback) {
+  public void execute(AdminOperation operation, AdminArguments arguments, Consumer<Response> callback) {
     catalogService.withCurrentCatalog(
         callback,
         catalog -> {
           Credentials current = catalog.getCredentials();
           Plan plan =
               switch (operation) {
-                case "credential.create" -> planCreation(current, arguments);
-                case "credential.rotate" -> planRotation(current, arguments);
-                case "credential.revoke" -> planRevocation(current, arguments);
-                case "credential.suspend" -> planSuspension(arguments);
-                case "credential.enable" -> planEnabling(current, arguments);
-                case "credential.list" -> new Plan(List.of(), describeAll(current));
-                default -> throw CurieException.invalidRequest("unknown operation " + operation);
+                case CREDENTIAL_CREATE -> planCreation(current, arguments);
+                case CREDENTIAL_ROTATE -> planRotation(current, arguments);
+                case CREDENTIAL_REVOKE -> planRevocation(current, arguments);
+                case CREDENTIAL_SUSPEND -> planSuspension(arguments);
+                case CREDENTIAL_ENABLE -> planEnabling(current, arguments);
+                case CREDENTIAL_LIST -> new Plan(List.of(), describeAll(current));
+                default -> throw new IllegalArgumentException("another service has operation=" + operation);
               };
           catalogService.applyChanges(plan.changes(), plan.result(), callback);
         });

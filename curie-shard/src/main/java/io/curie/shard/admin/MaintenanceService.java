@@ -1,5 +1,6 @@
 package io.curie.shard.admin;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.CrdtRecord;
@@ -32,27 +33,21 @@ import java.util.function.Consumer;
 public record MaintenanceService(SiteClient siteClient, SiteDirectory directory) {
   private static final Duration PURGE_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
-  public static boolean supportsOperation(String operation) {
-    return operation.equals("backup.read")
-        || operation.equals("backup.write")
-        || operation.startsWith("salvage.")
-        || operation.startsWith("erasure.");
-  }
 
-  public void execute(String operation, AdminArguments arguments, Consumer<Response> callback) {
+  public void execute(AdminOperation operation, AdminArguments arguments, Consumer<Response> callback) {
     switch (operation) {
-      case "backup.read" -> readBackupPage(arguments, callback);
-      case "backup.write" -> stageRestoredChunk(arguments, callback);
-      case "salvage.stop" -> new SalvageService(siteClient, directory).stopSite(callback);
-      case "salvage.read" ->
+      case BACKUP_READ -> readBackupPage(arguments, callback);
+      case BACKUP_WRITE -> stageRestoredChunk(arguments, callback);
+      case SALVAGE_STOP -> new SalvageService(siteClient, directory).stopSite(callback);
+      case SALVAGE_READ ->
           new SalvageService(siteClient, directory).readPage(arguments, callback);
-      case "erasure.filter" ->
+      case ERASURE_FILTER ->
           findErasedKeys(
               resolveKeys(arguments.getString("table"), arguments.getStrings("keys")),
               callback,
               keys -> respond(Map.of("keys", keys), callback));
-      case "erasure.status" -> describeErasure(arguments, callback);
-      default -> throw CurieException.invalidRequest("unknown operation " + operation);
+      case ERASURE_STATUS -> describeErasure(arguments, callback);
+      default -> throw new IllegalArgumentException("another service has operation=" + operation);
     }
   }
 

@@ -1,0 +1,83 @@
+package io.curie.protocol;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The operations of {@link Request.Admin}. {@code NODE_OK_TO_STOP} is {@code node.ok_to_stop}. */
+public enum AdminOperation {
+  STATUS(Service.COORDINATOR),
+  LAYOUT_GET_VERSION(Service.COORDINATOR),
+  NODE_ADD(Service.COORDINATOR),
+  NODE_DRAIN(Service.COORDINATOR),
+  NODE_REPLACE(Service.COORDINATOR),
+  NODE_SET_ENDPOINTS(Service.COORDINATOR),
+  NODE_REMOVE(Service.COORDINATOR),
+  NODE_OK_TO_STOP(Service.COORDINATOR),
+  SITE_DESCRIBE(Service.COORDINATOR),
+  SITE_FENCE(Service.COORDINATOR),
+  SITE_OPEN(Service.COORDINATOR),
+  SITE_RETIRE(Service.COORDINATOR),
+  BACKUP_PIN(Service.COORDINATOR),
+  BACKUP_UNPIN(Service.COORDINATOR),
+  BACKUP_RESTORE(Service.COORDINATOR),
+  BACKUP_READ(Service.MAINTENANCE),
+  BACKUP_WRITE(Service.MAINTENANCE),
+  SALVAGE_STOP(Service.MAINTENANCE),
+  SALVAGE_READ(Service.MAINTENANCE),
+  ERASURE_FILTER(Service.MAINTENANCE),
+  ERASURE_STATUS(Service.MAINTENANCE),
+  VERIFY(Service.VERIFICATION),
+  CREDENTIAL_CREATE(Service.CREDENTIALS),
+  CREDENTIAL_ROTATE(Service.CREDENTIALS),
+  CREDENTIAL_REVOKE(Service.CREDENTIALS),
+  CREDENTIAL_SUSPEND(Service.CREDENTIALS),
+  CREDENTIAL_ENABLE(Service.CREDENTIALS),
+  CREDENTIAL_LIST(Service.CREDENTIALS),
+  TABLE_DROP(Service.TABLE_DROPS);
+
+  /** The part of a site that executes an operation. */
+  public enum Service {
+    COORDINATOR,
+    MAINTENANCE,
+    VERIFICATION,
+    CREDENTIALS,
+    TABLE_DROPS
+  }
+
+  private final Service service;
+  private final String wireName = name().toLowerCase(Locale.ROOT).replaceFirst("_", ".");
+
+  AdminOperation(Service service) {
+    this.service = service;
+  }
+
+  public Service getService() {
+    return service;
+  }
+
+  public String getWireName() {
+    return wireName;
+  }
+
+  /** Returns the operation named {@code wireName}, or null if this version has none. */
+  static @Nullable AdminOperation findByWireName(String wireName) {
+    for (AdminOperation operation : values()) {
+      if (operation.wireName.equals(wireName)) {
+        return operation;
+      }
+    }
+    return null;
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeString(wireName);
+  }
+
+  public static AdminOperation decode(ByteReader reader) {
+    AdminOperation operation = findByWireName(reader.readString());
+    if (operation == null) {
+      throw new MalformedDataException("administrative operation is unknown");
+    }
+    return operation;
+  }
+}

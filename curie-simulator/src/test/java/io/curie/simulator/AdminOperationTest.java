@@ -1,0 +1,43 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.curie.protocol.AdminOperation;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The routing of administrative operations to their services. */
+final class AdminOperationTest {
+  private static final Value NO_ARGUMENTS = Value.from(Map.of());
+
+  private final SimulatedCluster cluster = JoiningTest.createCluster(3);
+
+  @ParameterizedTest
+  @EnumSource
+  void operationRunsOrRefusesItsArguments(AdminOperation operation) {
+    assertThat(cluster.startNodes()).isTrue();
+      Response response = cluster.call(0, new Request.Admin(operation, NO_ARGUMENTS));
+      if (response instanceof Response.Failure(ErrorCode code, String message)) {
+        assertThat(code).as("%s: %s", operation, message).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(message).doesNotContain("unknown operation");
+      } else {
+        assertThat(response).as("%s", operation).isInstanceOf(Response.Admin.class);
+    }
+  }
+
+  @Test
+  void unknownOperationIsAnInvalidRequest() {
+    assertThat(cluster.startNodes()).isTrue();
+    for (String name : List.of("stats", "node_add", "backup.list", "credential.get")) {
+      assertThat(cluster.call(0, new Request.Admin(name, NO_ARGUMENTS)))
+          .isEqualTo(new Response.Failure(ErrorCode.INVALID_REQUEST, "unknown operation " + name));
+    }
+  }
+}
