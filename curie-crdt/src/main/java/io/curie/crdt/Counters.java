@@ -22,7 +22,7 @@ final class Counters {
 
   static byte[] createTotalKey(byte[] path, Dot run) {
     var writer = new ByteWriter().writeRaw(path).writeByte(EntryKey.COUNTER);
-    run.encode(writer);
+    DotCodec.encode(run, writer);
     return writer.writeByte(EntryKey.TOTAL).toByteArray();
   }
 
@@ -49,7 +49,7 @@ final class Counters {
 
   /** Returns the first dot of the run of a total or a floor. */
   static Dot getRun(Entry entry) {
-    return Dot.decode(entry.readKeySuffix());
+    return DotCodec.decode(entry.readKeySuffix());
   }
 
   /** Returns whether {@code entry} is the total or the floor of {@code member}'s run. */

@@ -60,7 +60,7 @@ public final class Delta {
   }
 
   public void encode(ByteWriter writer) {
-    getDot().encode(writer.writeByte(Formats.VERSION));
+    DotCodec.encode(getDot(), writer.writeByte(Formats.VERSION));
     clearedDots.encode(writer.writeVarLong(getTimestampMillis()));
     writer.writeList(clearedPrefixes, (prefix, output) -> output.writeBytes(prefix));
     writer.writeVarInt(entries.size());
@@ -78,7 +78,7 @@ public final class Delta {
   /** Decodes the rest of {@code reader}, whose array the delta retains. */
   public static Delta decode(ByteReader reader) {
     Formats.checkVersion("delta", reader);
-    var stamp = new Stamp(Dot.decode(reader), reader.readVarLong());
+    var stamp = new Stamp(DotCodec.decode(reader), reader.readVarLong());
     VersionVector clearedDots = VersionVector.decode(reader);
     List<byte[]> clearedPrefixes = reader.readList(ByteReader::readBytes);
     int entryCount = reader.readCount();

@@ -1,5 +1,7 @@
 package io.curie.crdt;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
@@ -10,7 +12,8 @@ import io.curie.protocol.MalformedDataException;
  * @param actor the {@link Actor} that created the delta
  * @param sequence counts the actor's deltas in the partition, from 1
  */
-public record Dot(int actor, long sequence) implements Comparable<Dot> {
+@Encoded
+public record Dot(@Fixed int actor, long sequence) implements Comparable<Dot> {
   public Dot {
     if (actor < 0 || sequence <= 0) {
       throw new MalformedDataException("actor=" + actor + " sequence=" + sequence + " is no dot");
@@ -21,13 +24,7 @@ public record Dot(int actor, long sequence) implements Comparable<Dot> {
     return sequence <= sequences.get(actor);
   }
 
-  public void encode(ByteWriter writer) {
-    writer.writeInt(actor).writeVarLong(sequence);
-  }
 
-  public static Dot decode(ByteReader reader) {
-    return new Dot(reader.readInt(), reader.readVarLong());
-  }
 
   @Override
   public int compareTo(Dot other) {

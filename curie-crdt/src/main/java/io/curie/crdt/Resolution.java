@@ -32,12 +32,12 @@ record Resolution(VersionVector observed, Set<Source> discarded, List<Entry> flo
     }
 
     void encode(ByteWriter writer) {
-      dot.encode(writer);
+      DotCodec.encode(dot, writer);
       writer.writeByte(kind);
     }
 
     static Source decode(ByteReader reader) {
-      return new Source(Dot.decode(reader), reader.readByte());
+      return new Source(DotCodec.decode(reader), reader.readByte());
     }
   }
 

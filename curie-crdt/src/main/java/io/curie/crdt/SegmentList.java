@@ -34,7 +34,7 @@ record SegmentList(
   }
 
   static SegmentList decode(ByteReader reader) {
-    Summary summary = Summary.decode(reader);
+    Summary summary = SummaryCodec.decode(reader);
     VersionVector oldest = VersionVector.decode(reader);
     List<byte[]> segments = reader.readList(ByteReader::readBytes);
     if (segments.isEmpty()) {
@@ -44,7 +44,7 @@ record SegmentList(
   }
 
   void encode(ByteWriter writer) {
-    summary.encode(writer);
+    SummaryCodec.encode(summary, writer);
     oldestSequences.encode(writer);
     writer.writeList(segments, (segment, output) -> output.writeBytes(segment));
   }

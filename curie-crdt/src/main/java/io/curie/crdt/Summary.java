@@ -1,5 +1,7 @@
 package io.curie.crdt;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.List;
  * @param conflictCount the overlaps that prove a conflict: different registers of a top-level field
  * @param idDigest a hash of the visible entries' ids, which any change to the record alters
  */
+@Encoded
 record Summary(
     long dataSize,
     int visibleCount,
@@ -21,7 +24,7 @@ record Summary(
     int orphanCount,
     int overlapCount,
     int conflictCount,
-    long idDigest) {
+    @Fixed long idDigest) {
 
   static Summary of(List<Entry> entries) {
     long dataSize = 0;
@@ -61,22 +64,7 @@ record Summary(
         dataSize, visibleCount, totalCount, orphanCount, overlapCount, conflictCount, idDigest);
   }
 
-  static Summary decode(ByteReader reader) {
-    return new Summary(
-        reader.readVarLong(),
-        reader.readVarInt(),
-        reader.readVarInt(),
-        reader.readVarInt(),
-        reader.readVarInt(),
-        reader.readVarInt(),
-        reader.readLong());
-  }
 
-  void encode(ByteWriter writer) {
-    writer.writeVarLong(dataSize).writeVarInt(visibleCount).writeVarInt(totalCount);
-    writer.writeVarInt(orphanCount).writeVarInt(overlapCount).writeVarInt(conflictCount);
-    writer.writeLong(idDigest);
-  }
 
   /** Returns the summary after a range changed; both ranges include the unchanged neighbors. */
   Summary replace(Summary before, Summary after) {

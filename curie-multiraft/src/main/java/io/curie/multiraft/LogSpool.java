@@ -2,6 +2,7 @@ package io.curie.multiraft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.curie.raft.RaftMessageCodec;
 import io.curie.protocol.ByteWriter;
 import io.curie.raft.Entry;
 import io.curie.raft.RaftLog;
@@ -76,9 +77,8 @@ final class LogSpool {
     }
     long previousTerm = log.getPrefix(previousIndex).term();
     var writer = new ByteWriter();
-    new RaftMessage.Append(
-            term, previousIndex, previousTerm, entries, lastIndex, 0, null, /* isDurable= */ false)
-        .encode(writer);
+    RaftMessageCodec.encode(new RaftMessage.Append(
+            term, previousIndex, previousTerm, entries, lastIndex, 0, null, /* isDurable= */ false), writer);
     store.put(StoreTable.METADATA, getKey(writeCount++), writer.toByteArray());
     return true;
   }

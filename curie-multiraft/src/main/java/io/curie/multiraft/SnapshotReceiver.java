@@ -2,6 +2,7 @@ package io.curie.multiraft;
 
 import static java.util.Objects.requireNonNull;
 
+import io.curie.raft.RaftMessageCodec;
 import io.curie.multiraft.GroupMessage.SnapshotChunk;
 import io.curie.multiraft.GroupMessage.SnapshotOffer;
 import io.curie.multiraft.GroupMessage.SnapshotReply;
@@ -120,7 +121,7 @@ final class SnapshotReceiver {
    * To Raft, a spooled append is a delayed message. Only a new snapshot can close a gap before it.
    */
   private void appendEntries(byte[] chunk) {
-    var append = (RaftMessage.Append) RaftMessage.decode(new ByteReader(chunk));
+    var append = (RaftMessage.Append) RaftMessageCodec.decode(new ByteReader(chunk));
     replica.raft.receive(leaderNode, append);
     if (replica.raft.getCommitIndex() >= append.commitIndex()) {
       advance(Phase.APPENDING);

@@ -1,10 +1,12 @@
 package io.curie.raft;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 
 /** One log entry. Its index is implied by its position. */
+@Encoded
 public record Entry(long term, Type type, byte[] data) {
   /** The meaning of {@code data}. The ordinals are part of the disk and wire formats. */
   public enum Type {
@@ -13,7 +15,6 @@ public record Entry(long term, Type type, byte[] data) {
     MEMBERSHIP
   }
 
-  private static final Type[] TYPES = Type.values();
   private static final int OVERHEAD_BYTES = 64;
 
   static Entry createNoOp(long term) {
@@ -22,7 +23,7 @@ public record Entry(long term, Type type, byte[] data) {
 
   static Entry createMembership(long term, Membership membership) {
     var writer = new ByteWriter();
-    membership.encode(writer);
+    MembershipCodec.encode(membership, writer);
     return new Entry(term, Type.MEMBERSHIP, writer.toByteArray());
   }
 
@@ -31,17 +32,5 @@ public record Entry(long term, Type type, byte[] data) {
     return OVERHEAD_BYTES + data.length;
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  void encode(ByteWriter writer) {
-    writer.writeVarLong(term).writeByte(type.ordinal()).writeBytes(data);
-  }
 
-  static Entry decode(ByteReader reader) {
-    long term = reader.readVarLong();
-    int type = reader.readByte();
-    if (type >= TYPES.length) {
-      throw new MalformedDataException("entry type=" + type + " is unknown");
-    }
-    return new Entry(term, TYPES[type], reader.readBytes());
-  }
 }

@@ -1,5 +1,6 @@
 package io.curie.raft;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.List;
@@ -12,18 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param entries if not empty, they replace the log from {@code firstIndex} on
  * @param commitIndex applies only together with {@code entries}
  */
+@Encoded
 public record LogUpdate(
-    @Nullable HardState hardState, long firstIndex, List<Entry> entries, long commitIndex) {
-  public void encode(ByteWriter writer) {
-    writer.writeNullable(hardState, HardState::encode).writeVarLong(firstIndex);
-    writer.writeList(entries, Entry::encode).writeVarLong(commitIndex);
-  }
-
-  public static LogUpdate decode(ByteReader reader) {
-    return new LogUpdate(
-        reader.readNullable(HardState::decode),
-        reader.readVarLong(),
-        reader.readList(Entry::decode),
-        reader.readVarLong());
-  }
-}
+    @Nullable HardState hardState, long firstIndex, List<Entry> entries, long commitIndex) {}

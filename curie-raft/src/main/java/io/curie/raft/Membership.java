@@ -1,5 +1,6 @@
 package io.curie.raft;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
  *
  * @param index the log index of the entry that set this membership; 0 for the initial one
  */
+@Encoded
 public record Membership(long index, List<Integer> voters, List<Integer> learners) {
   /** The membership of a replica that has not received the group's state. */
   public static final Membership EMPTY = new Membership(0, List.of(), List.of());
@@ -43,16 +45,5 @@ public record Membership(long index, List<Integer> voters, List<Integer> learner
     return getQuorumSize() == 2 && isVoter(firstNode) && isVoter(secondNode);
   }
 
-  public void encode(ByteWriter writer) {
-    writer.writeVarLong(index);
-    writer.writeList(voters, (node, output) -> output.writeVarInt(node));
-    writer.writeList(learners, (node, output) -> output.writeVarInt(node));
-  }
 
-  public static Membership decode(ByteReader reader) {
-    return new Membership(
-        reader.readVarLong(),
-        reader.readList(ByteReader::readVarInt),
-        reader.readList(ByteReader::readVarInt));
-  }
 }

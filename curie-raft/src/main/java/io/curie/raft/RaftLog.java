@@ -122,7 +122,7 @@ public final class RaftLog {
     entries[getSlot(lastIndex)] = entry;
     endOffsets[getSlot(lastIndex)] = endOffset;
     if (entry.type() == Entry.Type.MEMBERSHIP) {
-      memberships.add(Membership.decode(new ByteReader(entry.data())));
+      memberships.add(MembershipCodec.decode(new ByteReader(entry.data())));
     }
   }
 

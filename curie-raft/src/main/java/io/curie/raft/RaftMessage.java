@@ -1,5 +1,8 @@
 package io.curie.raft;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Tag;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
@@ -7,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A message between two replicas of a group. It may be lost, duplicated or reordered. */
+@Encoded(header = "term")
 public sealed interface RaftMessage {
   /** Returns the sender's term; in a pre-vote request or grant, the term of the campaign. */
   long term();
@@ -18,6 +22,7 @@ public sealed interface RaftMessage {
    * @param recoveredIncarnation the receiver's incarnation, once that may stop recovering
    * @param isDurable whether the sender has synced its log through these entries
    */
+  @Tag(0)
   record Append(
       long term,
       long previousIndex,
@@ -25,7 +30,7 @@ public sealed interface RaftMessage {
       List<Entry> entries,
       long commitIndex,
       long replicatedIndex,
-      @Nullable Integer recoveredIncarnation,
+      @Nullable @Fixed Integer recoveredIncarnation,
       boolean isDurable)
       implements RaftMessage {
     public long getSizeBytes() {
@@ -48,15 +53,17 @@ public sealed interface RaftMessage {
   }
 
   /** Its {@code integrity} is {@code UNCONFIRMED} only if the sender has voted for this leader. */
+  @Tag(1)
   record AppendReply(
       long term,
       AppendStatus status,
       long index,
-      int incarnation,
+      @Fixed int incarnation,
       Integrity integrity,
       boolean hasDiskSpace)
       implements RaftMessage {}
 
+  @Tag(2)
   record VoteRequest(long term, boolean isPreVote, long lastIndex, long lastTerm)
       implements RaftMessage {
     public VoteReply createAbstention() {
@@ -74,105 +81,27 @@ public sealed interface RaftMessage {
     ABSTAINED
   }
 
+  @Tag(3)
   record VoteReply(long term, boolean isPreVote, Vote vote) implements RaftMessage {}
 
   /** Tells the target of a leadership transfer to campaign without a pre-vote. */
+  @Tag(4)
   record TimeoutNow(long term) implements RaftMessage {}
 
   /** Asks a follower whether it is still in {@code term}. */
+  @Tag(5)
   record ReadProbe(long term, long round) implements RaftMessage {}
 
+  @Tag(6)
   record ReadProbeReply(long term, long round) implements RaftMessage {}
 
   /** Asks the leader for the index that a follower must apply before it reads. */
+  @Tag(7)
   record ReadIndexRequest(long term, long round) implements RaftMessage {}
 
+  @Tag(8)
   record ReadIndexReply(long term, long round, long commitIndex, long tag) implements RaftMessage {}
 
-  @SuppressWarnings("EnumOrdinal")
-  default void encode(ByteWriter writer) {
-    writer.writeVarLong(term());
-    switch (this) {
-      case Append append ->
-          writer
-              .writeByte(0)
-              .writeVarLong(append.previousIndex)
-              .writeVarLong(append.previousTerm)
-              .writeList(append.entries, Entry::encode)
-              .writeVarLong(append.commitIndex)
-              .writeVarLong(append.replicatedIndex)
-              .writeNullable(append.recoveredIncarnation, (id, output) -> output.writeInt(id))
-              .writeBoolean(append.isDurable);
-      case AppendReply reply ->
-          writer
-              .writeByte(1)
-              .writeByte(reply.status.ordinal())
-              .writeVarLong(reply.index)
-              .writeInt(reply.incarnation)
-              .writeByte(reply.integrity.ordinal())
-              .writeBoolean(reply.hasDiskSpace);
-      case VoteRequest request ->
-          writer
-              .writeByte(2)
-              .writeBoolean(request.isPreVote)
-              .writeVarLong(request.lastIndex)
-              .writeVarLong(request.lastTerm);
-      case VoteReply reply ->
-          writer.writeByte(3).writeBoolean(reply.isPreVote).writeByte(reply.vote.ordinal());
-      case TimeoutNow _ -> writer.writeByte(4);
-      case ReadProbe probe -> writer.writeByte(5).writeVarLong(probe.round);
-      case ReadProbeReply reply -> writer.writeByte(6).writeVarLong(reply.round);
-      case ReadIndexRequest request -> writer.writeByte(7).writeVarLong(request.round);
-      case ReadIndexReply reply ->
-          writer
-              .writeByte(8)
-              .writeVarLong(reply.round)
-              .writeVarLong(reply.commitIndex)
-              .writeVarLong(reply.tag);
-    }
-  }
 
-  static RaftMessage decode(ByteReader reader) {
-    long term = reader.readVarLong();
-    int tag = reader.readByte();
-    return switch (tag) {
-      case 0 ->
-          new Append(
-              term,
-              reader.readVarLong(),
-              reader.readVarLong(),
-              reader.readList(Entry::decode),
-              reader.readVarLong(),
-              reader.readVarLong(),
-              reader.readNullable(ByteReader::readInt),
-              reader.readBoolean());
-      case 1 ->
-          new AppendReply(
-              term,
-              decodeEnum(reader, AppendStatus.values()),
-              reader.readVarLong(),
-              reader.readInt(),
-              decodeEnum(reader, Integrity.values()),
-              reader.readBoolean());
-      case 2 ->
-          new VoteRequest(term, reader.readBoolean(), reader.readVarLong(), reader.readVarLong());
-      case 3 -> new VoteReply(term, reader.readBoolean(), decodeEnum(reader, Vote.values()));
-      case 4 -> new TimeoutNow(term);
-      case 5 -> new ReadProbe(term, reader.readVarLong());
-      case 6 -> new ReadProbeReply(term, reader.readVarLong());
-      case 7 -> new ReadIndexRequest(term, reader.readVarLong());
-      case 8 ->
-          new ReadIndexReply(
-              term, reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
-      default -> throw new MalformedDataException("Raft message tag=" + tag + " is unknown");
-    };
-  }
 
-  static <T> T decodeEnum(ByteReader reader, T[] values) {
-    int ordinal = reader.readByte();
-    if (ordinal >= values.length) {
-      throw new MalformedDataException("ordinal=" + ordinal + " is unknown");
-    }
-    return values[ordinal];
-  }
 }

@@ -50,17 +50,17 @@ public final class ReplicaState {
 
   /** Writes the state as if the log were compacted up to {@code baseIndex}. */
   public void encode(ByteWriter writer, long baseIndex) {
-    hardState.encode(writer);
-    log.getPrefix(baseIndex).encode(writer);
+    HardStateCodec.encode(hardState, writer);
+    LogPrefixCodec.encode(log.getPrefix(baseIndex), writer);
     writer.writeBoolean(hasState).writeVarLong(commitIndex);
-    writer.writeList(log.getEntries(baseIndex, log.getLastIndex()), Entry::encode);
+    writer.writeList(log.getEntries(baseIndex, log.getLastIndex()), EntryCodec::encode);
   }
 
   public static ReplicaState decode(ByteReader reader) {
     var state =
-        new ReplicaState(HardState.decode(reader), LogPrefix.decode(reader), reader.readBoolean());
+        new ReplicaState(HardStateCodec.decode(reader), LogPrefixCodec.decode(reader), reader.readBoolean());
     state.commitIndex = reader.readVarLong();
-    reader.readList(Entry::decode).forEach(state.log::append);
+    reader.readList(EntryCodec::decode).forEach(state.log::append);
     return state;
   }
 }

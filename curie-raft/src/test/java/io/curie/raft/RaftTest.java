@@ -328,13 +328,13 @@ final class RaftTest implements RaftHost {
             new ReadIndexReply(1, 2, 3, 4));
     for (RaftMessage message : messages) {
       var writer = new ByteWriter();
-      message.encode(writer);
-      assertThat(RaftMessage.decode(new ByteReader(writer.toByteArray())))
+      RaftMessageCodec.encode(message, writer);
+      assertThat(RaftMessageCodec.decode(new ByteReader(writer.toByteArray())))
           .usingRecursiveComparison()
           .isEqualTo(message);
       for (int length = 0; length < writer.size(); length++) {
         var reader = new ByteReader(writer.array(), 0, length);
-        assertThatThrownBy(() -> RaftMessage.decode(reader))
+        assertThatThrownBy(() -> RaftMessageCodec.decode(reader))
             .isInstanceOf(MalformedDataException.class);
       }
     }

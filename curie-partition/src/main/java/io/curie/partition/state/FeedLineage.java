@@ -1,5 +1,7 @@
 package io.curie.partition.state;
 
+import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.Store;
@@ -15,14 +17,9 @@ final class FeedLineage {
   private static final int MAX_BRANCH_COUNT = 1024;
 
   /** The positions after {@code basePosition}, up to the base of the next branch. */
-  private record Branch(long basePosition, long id) {
-    void encode(ByteWriter writer) {
-      writer.writeVarLong(basePosition).writeLong(id);
-    }
+  @Encoded
+  record Branch(long basePosition, @Fixed long id) {
 
-    static Branch decode(ByteReader reader) {
-      return new Branch(reader.readVarLong(), reader.readLong());
-    }
   }
 
   private final Store store;
@@ -34,7 +31,7 @@ final class FeedLineage {
     rowKey = new ByteWriter().writeShort(partition).writeByte('l').toByteArray();
     byte[] row = store.get(StoreTable.STREAMS, rowKey);
     if (row != null) {
-      branches.addAll(new ByteReader(row).readList(Branch::decode));
+      branches.addAll(new ByteReader(row).readList(FeedLineageBranchCodec::decode));
     }
   }
 
@@ -44,7 +41,7 @@ final class FeedLineage {
     if (branches.size() > MAX_BRANCH_COUNT) {
       branches.removeFirst();
     }
-    byte[] row = new ByteWriter().writeList(branches, Branch::encode).toByteArray();
+    byte[] row = new ByteWriter().writeList(branches, FeedLineageBranchCodec::encode).toByteArray();
     store.put(StoreTable.STREAMS, rowKey, row);
   }
 
