@@ -63,6 +63,8 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [bulk-paths](bulk-paths.md) | Concurrent scans, and the cost of ordered pages, counts and loads |
 | Interfaces | [client-io](client-io.md) | The Java client's I/O and retries |
 | | [http-cost](http-cost.md) | The cost of HTTP against the binary protocol |
+| | [generated-codecs](generated-codecs.md) | A record's declaration generates its codec |
+| | [tool-clients](tool-clients.md) | One HTTP client, typed administrative operations, and the server's class path |
 | | [tls-and-audit](tls-and-audit.md) | The TLS provider and the audit log's format |
 | | [idempotent-import](idempotent-import.md) | Imports that keep types and conflicts, and resume without counting twice |
 | | [reimporting-exports](reimporting-exports.md) | A three-way merge for edited exports, and ambiguous input |

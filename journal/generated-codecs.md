@@ -14,7 +14,7 @@ entries of a hash map. Most errors for an unknown tag omitted the tag, and a dec
 | Reflection or method handles | Not built. A mistake would show at run time instead of in the build. |
 | An annotation processor | Chosen. The declaration is the schema, and the output is the plain code that was written by hand. |
 
-A record is `@Encoded`, and `curie-codegen` (about 470 lines) writes its codec. The change removed about 1,600 lines of other main code.
+A record is `@Encoded`, and `curie-codegen` (about 470 lines) writes its codec. The change removed about 1,800 lines of other main code.
 Layouts that are not a list of components keep their own methods, which the generated code calls: flag bytes (`Update`, `SiteLayout`), old
 versions (`CatchUp`, `ReadContext`), and records, deltas and postings, which are read in place.
 
@@ -24,7 +24,9 @@ The cost: reordering a record's components now changes a format silently. For st
 
 `RandomRecords` built 200 instances of each of 184 types, once with the old classes and once with the new. For the 182 types that had an encoder of
 their own, all 36,400 encodings and the digests of writes were equal. The first runs found two mistakes of the conversion: a delete lost its
-idempotency key, and an increment lost its zigzag coding. The second passed every round-trip and fuzz test. `GeneratedCodecTest` keeps the generator,
+idempotency key, and an increment lost its zigzag coding. The second passed every round-trip and fuzz test. A later step converted Raft's
+types and three small records; the comparison, now of 202 types, found a missing `@Fixed` in each of the three.
+`GeneratedCodecTest` keeps the generator,
 and fuzzes each record of each generated codec.
 
 ## Speed
@@ -45,3 +47,4 @@ Nanoseconds to encode and decode. Each of four alternating JVMs reports the fast
 
 The first generator passed lambdas to `readList` and `writeList`, as the old code did. In its own series it was about 10% slower on lists of deltas
 and entries. The cause was not isolated. A loop per list type has no megamorphic call, and removed the loss. The reply is still 2 to 4 ns slower.
+The Raft row generates only the batch around the messages. Generating those too took it from 463 to 506 ns down to 407 to 449 ns.

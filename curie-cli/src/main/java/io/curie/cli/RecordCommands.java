@@ -1,9 +1,9 @@
 package io.curie.cli;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ErasureReport;
+import io.curie.protocol.AdminOperation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -125,7 +125,8 @@ final class RecordCommands {
     private boolean isErased() throws IOException {
       try {
         ApiRequest request =
-            ApiRequest.administer(AdminOperation.ERASURE_FILTER, Map.of("table", table, "keys", List.of(key)));
+            ApiRequest.administer(
+                AdminOperation.ERASURE_FILTER, Map.of("table", table, "keys", List.of(key)));
         return !send(request).path("keys").isEmpty();
       } catch (ApiException e) {
         if (e.getCode().equals("forbidden")) {

@@ -1,6 +1,5 @@
 package io.curie.cli;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.ClusterFile;
 import io.curie.cli.api.SiteRetirement;
@@ -9,6 +8,7 @@ import io.curie.cli.backup.BackupWriter;
 import io.curie.cli.backup.Manifest;
 import io.curie.cli.backup.SiteRejoin;
 import io.curie.cli.dev.DevCluster;
+import io.curie.protocol.AdminOperation;
 import io.curie.runtime.ClusterConfig;
 import io.curie.server.ClusterInitializer;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package io.curie.cli;
 
-import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
+import io.curie.protocol.AdminOperation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

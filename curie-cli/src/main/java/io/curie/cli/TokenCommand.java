@@ -1,7 +1,7 @@
 package io.curie.cli;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.cli.api.ApiRequest;
+import io.curie.protocol.AdminOperation;
 import io.curie.server.ClusterInitializer;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
@@ -47,7 +47,8 @@ final class TokenCommand {
         description = "The new token's lifetime (default: unlimited).")
     private @Nullable Integer lifetimeDays;
 
-    void issueToken(AdminOperation operation, Map<String, Object> operationArguments) throws IOException {
+    void issueToken(AdminOperation operation, Map<String, Object> operationArguments)
+        throws IOException {
       String token = ClusterInitializer.generateToken();
       Map<String, Object> arguments = new HashMap<>(operationArguments);
       arguments.put("name", name);
@@ -81,7 +82,8 @@ final class TokenCommand {
 
     @Override
     void run() throws IOException {
-      issueToken(AdminOperation.CREDENTIAL_CREATE, Map.of("role", role.getWireName(), "tables", tables));
+      issueToken(
+          AdminOperation.CREDENTIAL_CREATE, Map.of("role", role.getWireName(), "tables", tables));
     }
   }
 
@@ -97,7 +99,9 @@ final class TokenCommand {
 
     @Override
     void run() throws IOException {
-      issueToken(AdminOperation.CREDENTIAL_ROTATE, Map.of("grace_s", Duration.ofHours(graceHours).toSeconds()));
+      issueToken(
+          AdminOperation.CREDENTIAL_ROTATE,
+          Map.of("grace_s", Duration.ofHours(graceHours).toSeconds()));
     }
   }
 

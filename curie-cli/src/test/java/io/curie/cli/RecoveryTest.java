@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.api.Json;
@@ -13,6 +12,7 @@ import io.curie.cli.dev.ClusterShape;
 import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.NodeId;
 import io.curie.cli.dev.RunOptions;
+import io.curie.protocol.AdminOperation;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
@@ -134,7 +134,9 @@ final class RecoveryTest {
             () ->
                 cluster
                     .connectToSite(0)
-                    .send(ApiRequest.administer(AdminOperation.BACKUP_WRITE, Map.of("chunk", "AQID"))))
+                    .send(
+                        ApiRequest.administer(
+                            AdminOperation.BACKUP_WRITE, Map.of("chunk", "AQID"))))
         .hasMessageContaining("chunk is malformed");
   }
 

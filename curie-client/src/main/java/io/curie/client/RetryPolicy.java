@@ -1,10 +1,10 @@
 package io.curie.client;
 
-import java.util.EnumSet;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;

@@ -2,7 +2,6 @@ package io.curie.control;
 
 import static java.util.Objects.requireNonNull;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochService;
@@ -35,6 +34,7 @@ import io.curie.control.register.RegisterMessage.RegisterResponse;
 import io.curie.multiraft.Group;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.StateMachine;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;

@@ -1,9 +1,7 @@
 package io.curie.crdt;
 
-import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.MalformedDataException;
 
 /**
@@ -23,8 +21,6 @@ public record Dot(@Fixed int actor, long sequence) implements Comparable<Dot> {
   public boolean isCoveredBy(VersionVector sequences) {
     return sequence <= sequences.get(actor);
   }
-
-
 
   @Override
   public int compareTo(Dot other) {

@@ -1,9 +1,7 @@
 package io.curie.crdt;
 
-import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded.Fixed;
 import java.util.List;
 
 /**
@@ -63,8 +61,6 @@ record Summary(
     return new Summary(
         dataSize, visibleCount, totalCount, orphanCount, overlapCount, conflictCount, idDigest);
   }
-
-
 
   /** Returns the summary after a range changed; both ranges include the unchanged neighbors. */
   Summary replace(Summary before, Summary after) {

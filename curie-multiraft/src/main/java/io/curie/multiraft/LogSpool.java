@@ -2,11 +2,11 @@ package io.curie.multiraft;
 
 import static java.util.Objects.requireNonNull;
 
-import io.curie.raft.RaftMessageCodec;
 import io.curie.protocol.ByteWriter;
 import io.curie.raft.Entry;
 import io.curie.raft.RaftLog;
 import io.curie.raft.RaftMessage;
+import io.curie.raft.RaftMessageCodec;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
@@ -77,8 +77,10 @@ final class LogSpool {
     }
     long previousTerm = log.getPrefix(previousIndex).term();
     var writer = new ByteWriter();
-    RaftMessageCodec.encode(new RaftMessage.Append(
-            term, previousIndex, previousTerm, entries, lastIndex, 0, null, /* isDurable= */ false), writer);
+    RaftMessageCodec.encode(
+        new RaftMessage.Append(
+            term, previousIndex, previousTerm, entries, lastIndex, 0, null, /* isDurable= */ false),
+        writer);
     store.put(StoreTable.METADATA, getKey(writeCount++), writer.toByteArray());
     return true;
   }

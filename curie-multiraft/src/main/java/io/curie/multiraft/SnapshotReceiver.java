@@ -2,13 +2,13 @@ package io.curie.multiraft;
 
 import static java.util.Objects.requireNonNull;
 
-import io.curie.raft.RaftMessageCodec;
 import io.curie.multiraft.GroupMessage.SnapshotChunk;
 import io.curie.multiraft.GroupMessage.SnapshotOffer;
 import io.curie.multiraft.GroupMessage.SnapshotReply;
 import io.curie.multiraft.GroupMessage.TransferId;
 import io.curie.protocol.ByteReader;
 import io.curie.raft.RaftMessage;
+import io.curie.raft.RaftMessageCodec;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -500,7 +500,7 @@ public sealed interface Request {
     public Admin {
       Limits.checkName("operation", operation);
     }
-  
+
     public Admin(AdminOperation operation, Value arguments) {
       this(operation.getWireName(), arguments);
     }

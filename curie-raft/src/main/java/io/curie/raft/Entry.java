@@ -1,9 +1,7 @@
 package io.curie.raft;
 
-import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.protocol.MalformedDataException;
+import io.curie.protocol.Encoded;
 
 /** One log entry. Its index is implied by its position. */
 @Encoded
@@ -31,6 +29,4 @@ public record Entry(long term, Type type, byte[] data) {
   public int getSizeBytes() {
     return OVERHEAD_BYTES + data.length;
   }
-
-
 }

@@ -1,10 +1,8 @@
 package io.curie.raft;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Signed;
-import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 
 /**
  * The state that must be durable before a message reveals it.
@@ -13,10 +11,9 @@ import io.curie.protocol.ByteWriter;
  * @param incarnation a random id that changes whenever the replica may have lost state
  */
 @Encoded
-public record HardState(long term, @Signed int votedFor, @Fixed int incarnation, Integrity integrity) {
+public record HardState(
+    long term, @Signed int votedFor, @Fixed int incarnation, Integrity integrity) {
   HardState withVote(long newTerm, int node) {
     return new HardState(newTerm, node, incarnation, integrity);
   }
-
-
 }

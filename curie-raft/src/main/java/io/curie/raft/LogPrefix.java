@@ -1,8 +1,6 @@
 package io.curie.raft;
 
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 
 /** Summarizes the committed entries up to {@code index}, which a snapshot replaces. */
 @Encoded

@@ -1,8 +1,6 @@
 package io.curie.raft;
 
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

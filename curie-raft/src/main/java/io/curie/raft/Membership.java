@@ -1,8 +1,6 @@
 package io.curie.raft;
 
 import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -44,6 +42,4 @@ public record Membership(long index, List<Integer> voters, List<Integer> learner
   boolean isMajority(int firstNode, int secondNode) {
     return getQuorumSize() == 2 && isVoter(firstNode) && isVoter(secondNode);
   }
-
-
 }

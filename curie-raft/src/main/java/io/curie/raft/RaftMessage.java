@@ -1,11 +1,8 @@
 package io.curie.raft;
 
+import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Tag;
-import io.curie.protocol.Encoded;
-import io.curie.protocol.ByteReader;
-import io.curie.protocol.ByteWriter;
-import io.curie.protocol.MalformedDataException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +98,4 @@ public sealed interface RaftMessage {
 
   @Tag(8)
   record ReadIndexReply(long term, long round, long commitIndex, long tag) implements RaftMessage {}
-
-
-
 }

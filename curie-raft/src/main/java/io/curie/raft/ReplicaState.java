@@ -58,7 +58,8 @@ public final class ReplicaState {
 
   public static ReplicaState decode(ByteReader reader) {
     var state =
-        new ReplicaState(HardStateCodec.decode(reader), LogPrefixCodec.decode(reader), reader.readBoolean());
+        new ReplicaState(
+            HardStateCodec.decode(reader), LogPrefixCodec.decode(reader), reader.readBoolean());
     state.commitIndex = reader.readVarLong();
     reader.readList(EntryCodec::decode).forEach(state.log::append);
     return state;

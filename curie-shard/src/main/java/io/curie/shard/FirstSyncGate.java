@@ -1,7 +1,7 @@
 package io.curie.shard;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.control.api.SiteDirectory;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -22,7 +22,8 @@ import java.util.function.Consumer;
 final class FirstSyncGate {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-  private static final Request.Admin STATUS = new Request.Admin(AdminOperation.STATUS, Value.from(Map.of()));
+  private static final Request.Admin STATUS =
+      new Request.Admin(AdminOperation.STATUS, Value.from(Map.of()));
   private static final Failure NOT_OPEN =
       new Failure(
           ErrorCode.SITE_BEHIND,

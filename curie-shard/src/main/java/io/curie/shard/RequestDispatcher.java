@@ -1,10 +1,9 @@
 package io.curie.shard;
 
-import io.curie.protocol.Value;
-import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
@@ -65,7 +64,6 @@ final class RequestDispatcher {
         new CredentialService(catalogService, directory, siteClient.environment().clock());
     maintenance = new MaintenanceService(siteClient, directory);
   }
-
 
   /** A query or count may miss the last second's changes if it {@code allowsStaleness}. */
   void dispatch(Request request, boolean allowsStaleness, Consumer<Response> callback) {

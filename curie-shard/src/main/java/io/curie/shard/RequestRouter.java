@@ -1,11 +1,11 @@
 package io.curie.shard;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.partition.Maintenance;
 import io.curie.partition.Partitions;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
@@ -225,7 +225,8 @@ public final class RequestRouter {
 
   private static boolean isRestoreStep(Request operation) {
     return operation instanceof Request.Admin admin
-        && (admin.findOperation() == AdminOperation.BACKUP_READ || admin.findOperation() == AdminOperation.BACKUP_WRITE
+        && (admin.findOperation() == AdminOperation.BACKUP_READ
+            || admin.findOperation() == AdminOperation.BACKUP_WRITE
             || admin.findOperation() == AdminOperation.CREDENTIAL_SUSPEND);
   }
 

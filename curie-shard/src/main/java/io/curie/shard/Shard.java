@@ -1,6 +1,5 @@
 package io.curie.shard;
 
-import java.util.Objects;
 import com.google.common.collect.Maps;
 import io.curie.control.ControlPlane;
 import io.curie.control.api.ControlMessage;
@@ -35,6 +34,7 @@ import io.curie.shard.rpc.RequestMessage;
 import io.curie.storage.Store;
 import io.curie.storage.wal.WriteAheadLog;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +90,10 @@ public final class Shard {
             epochs,
             directory,
             (request, callback) ->
-                control.handleAdmin(Objects.requireNonNull(request.findOperation()), request.arguments(), callback));
+                control.handleAdmin(
+                    Objects.requireNonNull(request.findOperation()),
+                    request.arguments(),
+                    callback));
     groups = new GroupHost(environment, log, store, work, this::createStateMachine);
     scrubber =
         new Scrubber(

@@ -2,8 +2,6 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
@@ -12,6 +10,8 @@ import io.curie.protocol.Value;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The routing of administrative operations to their services. */
 final class AdminOperationTest {
@@ -23,12 +23,12 @@ final class AdminOperationTest {
   @EnumSource
   void operationRunsOrRefusesItsArguments(AdminOperation operation) {
     assertThat(cluster.startNodes()).isTrue();
-      Response response = cluster.call(0, new Request.Admin(operation, NO_ARGUMENTS));
-      if (response instanceof Response.Failure(ErrorCode code, String message)) {
-        assertThat(code).as("%s: %s", operation, message).isEqualTo(ErrorCode.INVALID_REQUEST);
-        assertThat(message).doesNotContain("unknown operation");
-      } else {
-        assertThat(response).as("%s", operation).isInstanceOf(Response.Admin.class);
+    Response response = cluster.call(0, new Request.Admin(operation, NO_ARGUMENTS));
+    if (response instanceof Response.Failure(ErrorCode code, String message)) {
+      assertThat(code).as("%s: %s", operation, message).isEqualTo(ErrorCode.INVALID_REQUEST);
+      assertThat(message).doesNotContain("unknown operation");
+    } else {
+      assertThat(response).as("%s", operation).isInstanceOf(Response.Admin.class);
     }
   }
 

@@ -1,9 +1,9 @@
 package io.curie.bench.run;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.bench.driver.Driver;
 import io.curie.bench.measure.Clock;
 import io.curie.bench.oracle.Visibility;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Order;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;

@@ -2,8 +2,8 @@ package io.curie.cli.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.protocol.AdminOperation;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.curie.cli.api;
 
-import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.protocol.AdminOperation;
 import io.curie.runtime.ClusterConfig;
 import io.curie.support.Polling;
 import java.io.IOException;

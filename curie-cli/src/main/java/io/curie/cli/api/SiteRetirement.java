@@ -1,7 +1,7 @@
 package io.curie.cli.api;
 
-import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.protocol.AdminOperation;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -39,7 +39,8 @@ public record SiteRetirement(
       }
       try {
         JsonNode description =
-            site.getValue().send(ApiRequest.administer(AdminOperation.SITE_DESCRIBE, Map.of("name", name)));
+            site.getValue()
+                .send(ApiRequest.administer(AdminOperation.SITE_DESCRIBE, Map.of("name", name)));
         description.path("actors").forEach(actor -> actors.add(actor.asInt()));
         for (JsonNode actor : description.path("running_actors")) {
           runningActors.add(actor.asInt());

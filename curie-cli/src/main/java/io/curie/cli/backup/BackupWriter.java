@@ -1,6 +1,5 @@
 package io.curie.cli.backup;
 
-import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.curie.cli.api.ApiClient;
@@ -11,6 +10,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.BackupPageCodec;
+import io.curie.protocol.AdminOperation;
 import io.curie.server.PrivateFiles;
 import io.curie.storage.FileSync;
 import io.curie.support.Parallel;

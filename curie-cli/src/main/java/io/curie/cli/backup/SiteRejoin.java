@@ -1,6 +1,5 @@
 package io.curie.cli.backup;
 
-import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
@@ -12,6 +11,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
 import io.curie.partition.state.SalvageMerge;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.records.KeyedRecord;
 import io.curie.support.Parallel;
@@ -75,7 +75,9 @@ public final class SiteRejoin {
                 salvage.partitionCount(),
                 BackupDirectory.THREAD_COUNT,
                 partition -> pushPartition(restoreId, partition, current)));
-    site.send(ApiRequest.administer(AdminOperation.SITE_RETIRE, Map.of("actors", List.of(actor, salvageActor))));
+    site.send(
+        ApiRequest.administer(
+            AdminOperation.SITE_RETIRE, Map.of("actors", List.of(actor, salvageActor))));
     return changedCount.get();
   }
 

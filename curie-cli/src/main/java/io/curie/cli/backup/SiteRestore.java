@@ -1,6 +1,5 @@
 package io.curie.cli.backup;
 
-import io.curie.protocol.AdminOperation;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.curie.cli.api.ApiClient;
@@ -10,6 +9,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
@@ -69,7 +69,8 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
       List<String> hashes = batch.stream().map(Credential::tokenHash).toList();
       site.send(
           ApiRequest.administer(
-              AdminOperation.CREDENTIAL_SUSPEND, Map.of("vector", manifest.vector(), "token_hashes", hashes)));
+              AdminOperation.CREDENTIAL_SUSPEND,
+              Map.of("vector", manifest.vector(), "token_hashes", hashes)));
     }
   }
 

@@ -1,12 +1,12 @@
 package io.curie.cli.backup;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.transfer.ContentWriter;
 import io.curie.cli.transfer.KeyedContent;
 import io.curie.cli.transfer.WritePolicy;
 import io.curie.client.CurieClient;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.RecordContent;
 import io.curie.records.KeyedRecord;
 import java.io.IOException;

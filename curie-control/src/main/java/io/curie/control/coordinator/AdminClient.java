@@ -1,6 +1,5 @@
 package io.curie.control.coordinator;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
@@ -8,6 +7,7 @@ import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.register.RegisterClient;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
@@ -135,7 +135,9 @@ public final class AdminClient {
       finishRequest(request.id(), new Response.Admin(report.toValue()));
     } else {
       String message =
-          "the coordinator did not answer " + request.operation().getWireName() + "; it is safe to repeat";
+          "the coordinator did not answer "
+              + request.operation().getWireName()
+              + "; it is safe to repeat";
       finishRequest(request.id(), new Response.Failure(ErrorCode.OUTCOME_UNKNOWN, message));
     }
   }

@@ -1,12 +1,12 @@
 package io.curie.control.coordinator;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.coordinator.CoordinatorMessage.AdminReply;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRequest;
 import io.curie.control.coordinator.CoordinatorMessage.AdminRetry;
 import io.curie.control.layout.LayoutEditor;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Value;
 import io.curie.runtime.Address;
@@ -60,8 +60,7 @@ final class AdminHandler {
     switch (request.operation()) {
       case STATUS, SITE_DESCRIBE -> answer.run();
       // Only reports that follow the request show a node that was stopped just before it.
-      case NODE_OK_TO_STOP ->
-          environment.scheduler().schedule(NodeTracker.HEALTH_TIMEOUT, answer);
+      case NODE_OK_TO_STOP -> environment.scheduler().schedule(NodeTracker.HEALTH_TIMEOUT, answer);
       case LAYOUT_GET_VERSION -> layoutManager.confirmLeadership(answer);
       default -> receiveChange(source, request);
     }
@@ -104,7 +103,8 @@ final class AdminHandler {
       case SITE_DESCRIBE ->
           onResult.accept(retirements.describeSite(new AdminArguments(arguments)));
       case SITE_FENCE -> onResult.accept(retirements.fence(new AdminArguments(arguments)));
-      case BACKUP_PIN, BACKUP_UNPIN, BACKUP_RESTORE -> onResult.accept(backups.execute(operation, new AdminArguments(arguments)));
+      case BACKUP_PIN, BACKUP_UNPIN, BACKUP_RESTORE ->
+          onResult.accept(backups.execute(operation, new AdminArguments(arguments)));
       case SITE_OPEN -> commitEdit(LayoutEditor::openSite, onResult);
       case SITE_RETIRE -> commitEdit(retirements.retire(new AdminArguments(arguments)), onResult);
       case NODE_OK_TO_STOP ->

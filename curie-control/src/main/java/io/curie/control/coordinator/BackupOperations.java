@@ -1,12 +1,12 @@
 package io.curie.control.coordinator;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.Pin;
 import io.curie.crdt.VersionVector;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Value;
@@ -50,14 +50,14 @@ final class BackupOperations {
     pinRequestId = pin == null ? 0 : pin.catchUpId() - pin.epoch();
   }
 
-
   Value execute(AdminOperation operation, AdminArguments arguments) {
     return Value.from(
         switch (operation) {
           case BACKUP_PIN -> requestPin(arguments.getLong("request_id", 1, MAX_ID));
           case BACKUP_UNPIN -> releasePin(arguments.getLong("request_id", 1, MAX_ID));
           case BACKUP_RESTORE -> requestRestore(arguments);
-          default -> throw new IllegalArgumentException("another service has operation=" + operation);
+          default ->
+              throw new IllegalArgumentException("another service has operation=" + operation);
         });
   }
 

@@ -1,11 +1,11 @@
 package io.curie.control.coordinator;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.control.api.ControlMessage;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
 import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.ShardWeight;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.Encoded.Fixed;
 import io.curie.protocol.Encoded.Signed;

@@ -2,12 +2,12 @@ package io.curie.control.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.layout.LayoutEditor;
 import io.curie.control.layout.Placement;
 import io.curie.multiraft.GroupHost;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Value;
@@ -44,8 +44,7 @@ final class NodeOperations {
     return switch (operation) {
       case NODE_ADD -> planAddition();
       case NODE_DRAIN -> planDrain(getExistingId("id"), -1);
-      case NODE_REPLACE ->
-          planAddition().andThen(planDrain(getExistingId("old_id"), getId("id")));
+      case NODE_REPLACE -> planAddition().andThen(planDrain(getExistingId("old_id"), getId("id")));
       case NODE_SET_ENDPOINTS -> planEndpointChange();
       case NODE_REMOVE -> planRemoval();
       default -> throw new IllegalArgumentException("another service has operation=" + operation);

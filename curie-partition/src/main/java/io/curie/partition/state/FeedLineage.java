@@ -1,9 +1,9 @@
 package io.curie.partition.state;
 
-import io.curie.protocol.Encoded.Fixed;
-import io.curie.protocol.Encoded;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Encoded;
+import io.curie.protocol.Encoded.Fixed;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
@@ -18,9 +18,7 @@ final class FeedLineage {
 
   /** The positions after {@code basePosition}, up to the base of the next branch. */
   @Encoded
-  record Branch(long basePosition, @Fixed long id) {
-
-  }
+  record Branch(long basePosition, @Fixed long id) {}
 
   private final Store store;
   private final byte[] rowKey;

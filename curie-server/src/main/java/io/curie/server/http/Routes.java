@@ -93,7 +93,9 @@ final class Routes {
           new Route(
               DELETE,
               TABLE,
-              in -> new Request.Admin(AdminOperation.TABLE_DROP, Value.from(Map.of("table", in.getTable())))),
+              in ->
+                  new Request.Admin(
+                      AdminOperation.TABLE_DROP, Value.from(Map.of("table", in.getTable())))),
           new Route(GET, "/v1/tables", in -> new Request.ListTables()),
           new Route(
               PUT,
@@ -103,7 +105,10 @@ final class Routes {
           new Route(GET, INDEX, in -> new Request.GetIndex(in.getTable(), in.getIndex())),
           new Route(DELETE, INDEX, in -> new Request.DropIndex(in.getTable(), in.getIndex())),
           new Route(GET, TABLE + "/indexes", in -> new Request.ListIndexes(in.getTable())),
-          new Route(GET, "/v1/status", in -> new Request.Admin(AdminOperation.STATUS, Arguments.EMPTY_OBJECT)),
+          new Route(
+              GET,
+              "/v1/status",
+              in -> new Request.Admin(AdminOperation.STATUS, Arguments.EMPTY_OBJECT)),
           new Route(
               POST,
               "/v1/admin/{operation}",

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** Renders {@code /metrics}. Thread-safe. */
 public final class MetricsScraper {
   private static final long STATUS_TIMEOUT_MILLIS = 500;
-  private static final Request STATUS_REQUEST = new Request.Admin(AdminOperation.STATUS, Value.from(Map.of()));
+  private static final Request STATUS_REQUEST =
+      new Request.Admin(AdminOperation.STATUS, Value.from(Map.of()));
 
   private final PrometheusRegistry registry;
   private final Executor shardExecutor;

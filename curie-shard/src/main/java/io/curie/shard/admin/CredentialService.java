@@ -1,10 +1,10 @@
 package io.curie.shard.admin;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
 import io.curie.crdt.VersionVector;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
@@ -48,7 +48,8 @@ public final class CredentialService {
     this.clock = clock;
   }
 
-  public void execute(AdminOperation operation, AdminArguments arguments, Consumer<Response> callback) {
+  public void execute(
+      AdminOperation operation, AdminArguments arguments, Consumer<Response> callback) {
     catalogService.withCurrentCatalog(
         callback,
         catalog -> {
@@ -61,7 +62,9 @@ public final class CredentialService {
                 case CREDENTIAL_SUSPEND -> planSuspension(arguments);
                 case CREDENTIAL_ENABLE -> planEnabling(current, arguments);
                 case CREDENTIAL_LIST -> new Plan(List.of(), describeAll(current));
-                default -> throw new IllegalArgumentException("another service has operation=" + operation);
+                default ->
+                    throw new IllegalArgumentException(
+                        "another service has operation=" + operation);
               };
           catalogService.applyChanges(plan.changes(), plan.result(), callback);
         });

@@ -1,6 +1,5 @@
 package io.curie.shard.admin;
 
-import io.curie.protocol.AdminOperation;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.CrdtRecord;
@@ -9,8 +8,8 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.Row;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ByteReader;
-import io.curie.protocol.CurieException;
 import io.curie.protocol.Limits;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Response;
@@ -33,14 +32,13 @@ import java.util.function.Consumer;
 public record MaintenanceService(SiteClient siteClient, SiteDirectory directory) {
   private static final Duration PURGE_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
-
-  public void execute(AdminOperation operation, AdminArguments arguments, Consumer<Response> callback) {
+  public void execute(
+      AdminOperation operation, AdminArguments arguments, Consumer<Response> callback) {
     switch (operation) {
       case BACKUP_READ -> readBackupPage(arguments, callback);
       case BACKUP_WRITE -> stageRestoredChunk(arguments, callback);
       case SALVAGE_STOP -> new SalvageService(siteClient, directory).stopSite(callback);
-      case SALVAGE_READ ->
-          new SalvageService(siteClient, directory).readPage(arguments, callback);
+      case SALVAGE_READ -> new SalvageService(siteClient, directory).readPage(arguments, callback);
       case ERASURE_FILTER ->
           findErasedKeys(
               resolveKeys(arguments.getString("table"), arguments.getStrings("keys")),
