@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * tell a stale input of a form from one that the user changed. Not thread-safe.
  *
  * <p>There is one fingerprint for each register with its value, each set element, the type of each
- * map, set and counter, the content summary of each map and set, and each field in conflict.
+ * map, set, counter and resolved register, the content summary of each map and set, and each field
+ * in conflict.
  *
  * <pre>
  * observed values = boolean(has all elements) bytes(long*)
@@ -50,6 +51,9 @@ final class ObservedValues {
       collector.addMembers(new Field(fields.selectEntries(reader), 0));
     } else {
       collector.addAllFields(reader, record.hasOrphanFloors());
+    }
+    if (!record.getSuppressedEntries().isEmpty()) {
+      collector.addResolvedRegisters(record.getSuppressedEntries(), reader);
     }
     return collector.isFull() ? null : collector.finish();
   }
@@ -175,6 +179,21 @@ final class ObservedValues {
       }
       addMembers(
           new Field(hasOrphanFloors ? Entries.removeOrphanFloors(others, _ -> true) : others, 0));
+    }
+
+    /**
+     * Adds the type of each displayed register that has a resolution. By the time of the write,
+     * only a restored value may remain, which has no fingerprint to prove that the field was read.
+     */
+    void addResolvedRegisters(SuppressedEntries suppressed, EntryReader reader) {
+      var displayed = new ObservedValues(false, fields.toByteArray());
+      for (Entry resolution : Entries.filter(suppressed.entries(), Entry::isResolution)) {
+        byte[] path = resolution.copyPrefix(resolution.pathLength());
+        if (reader.list(EntryKey.appendKind(path, EntryKey.REGISTER)).stream()
+            .anyMatch(displayed::containsRegister)) {
+          fields.writeLong(hashType(path, EntryKey.REGISTER));
+        }
+      }
     }
 
     /** Returns the number of members. */

@@ -75,6 +75,28 @@ final class ResolutionTest {
   }
 
   @Test
+  void writeReplacesAValueThatWasRestoredAfterItsRead() {
+    siteA.update(builder().set("f", 1));
+    siteB.update(builder().set("f", 2));
+    converge();
+    ReadContext beforeThirdValue = siteB.getContext();
+    var siteC = new Replica(2);
+    siteC.update(builder().set("f", 3));
+    Replica.converge(siteA, siteB, siteC);
+    keepValue(siteA, listConflictValues(siteA, "f").indexOf(Value.of(1)));
+    ReadContext context = siteA.getContext();
+    siteB.save(builder().set("f", 4), beforeThirdValue);
+    keepValue(siteB, listConflictValues(siteB, "f").indexOf(Value.of(3)));
+    converge();
+    assertFields(siteA, Map.of("f", 3));
+
+    siteA.save(builder().set("f", 5), context);
+
+    assertFields(siteA, Map.of("f", 5));
+    assertThat(siteA.record.hasConflicts()).isFalse();
+  }
+
+  @Test
   void twoDiscardsFromOneReadBothTakeEffect() {
     var siteC = new Replica(2);
     siteA.update(builder().set("f", 1));
