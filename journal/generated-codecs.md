@@ -14,7 +14,7 @@ entries of a hash map. Most errors for an unknown tag omitted the tag, and a dec
 | Reflection or method handles | Not built. A mistake would show at run time instead of in the build. |
 | An annotation processor | Chosen. The declaration is the schema, and the output is the plain code that was written by hand. |
 
-A record is `@Encoded`, and `curie-codegen` (about 470 lines) writes its codec. The change removed about 1,800 lines of other main code.
+A record is `@Encoded`, and `curie-codegen` (about 440 lines) writes its codec. The change removed about 1,900 lines of other main code.
 Layouts that are not a list of components keep their own methods, which the generated code calls: flag bytes (`Update`, `SiteLayout`), old
 versions (`CatchUp`, `ReadContext`), and records, deltas and postings, which are read in place.
 

@@ -94,7 +94,6 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 
 - Moving reads and leaderships away from a slow or cold node; caches off the heap; followers that take the leader's result.
 - One two-way connection per node pair; pages in one round; term-partitioned postings.
-- One way to write codecs, one HTTP client, and typed administrative operations.
 - `FlushPacer`, `BackgroundThreads` and the balancing of leader load have not shown their gains alone. Neither has exempting a node's own shards from the pacer.
 
 ## Cost of applying
