@@ -1,5 +1,7 @@
 package io.curie.records;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.curie.crdt.CrdtRecord;
 import io.curie.storage.Store;
 
@@ -17,17 +19,31 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
 
   /** Follows a change of a record that has one version. */
   void update(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
-    update(storeKey, RecordVersions.of(before), RecordVersions.of(after), false);
+    update(storeKey, RecordVersions.of(before), RecordVersions.of(after));
   }
 
-  /** Follows a change of either version, and returns the entries that only one of them has. */
-  WriteBackEntry update(
-      byte[] storeKey, RecordVersions before, RecordVersions after, boolean needsRewrite) {
-    return new WriteBackEntry(
-        needsRewrite,
-        conflicts.update(storeKey, before, after),
-        orphanFloors.update(storeKey, before, after),
-        indexes.update(storeKey, before, after));
+  /** Follows a change of either version. */
+  DerivedChange update(byte[] storeKey, RecordVersions before, RecordVersions after) {
+    DerivedChange change = computeChange(indexes.listLayouts(storeKey), storeKey, before, after);
+    applyChange(storeKey, change);
+    return change;
+  }
+
+  /** Returns what {@link #update} does if {@code layouts} cover the record. Thread-safe. */
+  DerivedChange computeChange(
+      List<IndexLayout> layouts, byte[] storeKey, RecordVersions before, RecordVersions after) {
+    List<PostingChanges> postings = new ArrayList<>(layouts.size());
+    for (IndexLayout layout : layouts) {
+      postings.add(PostingChanges.compute(layout, storeKey, before, after));
+    }
+    return new DerivedChange(
+        conflicts.computeMove(before, after), orphanFloors.computeMove(before, after), layouts, postings);
+  }
+
+  void applyChange(byte[] storeKey, DerivedChange change) {
+    conflicts.moveEntry(storeKey, change.conflict().from(), change.conflict().to());
+    orphanFloors.moveEntry(storeKey, change.orphanFloor().from(), change.orphanFloor().to());
+    indexes.applyChange(change);
   }
 
   /**

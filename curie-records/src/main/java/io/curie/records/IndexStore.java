@@ -218,13 +218,25 @@ public final class IndexStore {
     setDefinitions(definitions);
   }
 
-  /** Follows a change of a record, and returns its tagged postings. */
-  List<Tagged> update(byte[] storeKey, RecordVersions before, RecordVersions after) {
-    List<Tagged> tagged = new ArrayList<>();
+  /** Returns the indexes that follow the changes of the record with {@code storeKey}. */
+  List<IndexLayout> listLayouts(byte[] storeKey) {
+    List<IndexLayout> layouts = new ArrayList<>(writers.size());
     for (IndexWriter writer : writers) {
-      writer.update(storeKey, before, after, tagged);
+      if (writer.covers(storeKey)) {
+        layouts.add(writer.getLayout());
+      }
     }
-    return tagged;
+    return layouts;
+  }
+
+  /** {@code change} must have the layouts that {@link #listLayouts} returns now. */
+  void applyChange(DerivedChange change) {
+    for (IndexWriter writer : writers) {
+      int index = change.layouts().indexOf(writer.getLayout());
+      if (index >= 0) {
+        writer.applyChanges(change.postings().get(index));
+      }
+    }
   }
 
   /** Returns false only if both records have the same postings in every index. */

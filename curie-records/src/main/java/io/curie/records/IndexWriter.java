@@ -56,25 +56,20 @@ final class IndexWriter {
     return buildPosition;
   }
 
-  /** Follows a change of a record, and adds its tagged postings to {@code tagged}. */
-  void update(byte[] storeKey, RecordVersions before, RecordVersions after, List<Tagged> tagged) {
-    IndexTerms terms = layout.getTerms();
-    CrdtRecord base = before.current();
-    if (!layout.isInTable(storeKey)
-        || !(terms.mayDiffer(base, after.current())
-            || terms.mayDiffer(base, before.prepared())
-            || terms.mayDiffer(base, after.prepared()))
-        || !StoreKeys.isBelow(storeKey, buildPosition)) {
-      return;
+  /** Returns whether the index follows the changes of the record with {@code storeKey}. */
+  boolean covers(byte[] storeKey) {
+    return layout.isInTable(storeKey) && StoreKeys.isBelow(storeKey, buildPosition);
+  }
+
+  void applyChanges(PostingChanges changes) {
+    for (Posting change : changes.changes()) {
+      tree.applyChange(change);
+      if ((change.flags() & Posting.REMOVAL) == 0) {
+        for (IndexPrefix prefix : loggedPrefixes) {
+          termLog.append(prefix.createEntry(change));
+        }
+      }
     }
-    List<Posting> currentBefore = layout.listPostings(storeKey, base);
-    List<Posting> currentAfter =
-        terms.mayDiffer(base, after.current())
-            ? layout.listPostings(storeKey, after.current())
-            : currentBefore;
-    List<Posting> postings = addPreparedPostings(storeKey, after, currentAfter);
-    replacePostings(addPreparedPostings(storeKey, before, currentBefore), postings);
-    collectTagged(postings, tagged);
   }
 
   /** Keeps {@code posting} without its tag if it is visible, and removes it otherwise. */
@@ -140,46 +135,21 @@ final class IndexWriter {
 
   private void addRow(byte[] storeKey, byte[] row) {
     DeltaChain chain = DeltaChain.decode(store, storeKey, row);
-    List<Posting> postings = layout.listPostings(storeKey, chain.record());
-    if (chain.hasHiddenChange()
-        && Generation.read(store, StoreKeys.readPartition(storeKey, 0)).phase()
-            == Generation.Phase.PREPARING) {
-      var versions = new RecordVersions(chain.record(), DeltaChain.decodePrepared(row).record());
-      postings = addPreparedPostings(storeKey, versions, postings);
+    boolean isPrepared =
+        chain.hasHiddenChange()
+            && Generation.read(store, StoreKeys.readPartition(storeKey, 0)).phase()
+                == Generation.Phase.PREPARING;
+    var versions =
+        new RecordVersions(
+            chain.record(), (isPrepared ? DeltaChain.decodePrepared(row) : chain).record());
+    var changes =
+        PostingChanges.compute(layout, storeKey, RecordVersions.of(CrdtRecord.EMPTY), versions);
+    if (isPrepared) {
       List<Tagged> tagged = new ArrayList<>();
-      collectTagged(postings, tagged);
+      changes.collectTagged(layout.getId(), tagged);
       WriteBackEntry.addPostings(store, storeKey, tagged);
     }
-    postings.forEach(tree::applyChange);
-  }
-
-  /** Returns the sorted postings of both versions, given those of the {@code current} one. */
-  private List<Posting> addPreparedPostings(
-      byte[] storeKey, RecordVersions versions, List<Posting> current) {
-    if (!layout.getTerms().mayDiffer(versions.current(), versions.prepared())) {
-      return current;
-    }
-    List<Posting> prepared = layout.listPostings(storeKey, versions.prepared());
-    List<Posting> postings = new ArrayList<>();
-    for (Posting posting : current) {
-      boolean isInBoth = Collections.binarySearch(prepared, posting) >= 0;
-      postings.add(isInBoth ? posting : posting.withTag(Posting.ONLY_CURRENT));
-    }
-    for (Posting posting : prepared) {
-      if (Collections.binarySearch(current, posting) < 0) {
-        postings.add(posting.withTag(Posting.ONLY_PREPARED));
-      }
-    }
-    postings.sort(null);
-    return postings;
-  }
-
-  private void collectTagged(List<Posting> postings, List<Tagged> tagged) {
-    for (Posting posting : postings) {
-      if (posting.hasTag()) {
-        tagged.add(new Tagged(layout.getId(), posting));
-      }
-    }
+    changes.changes().forEach(tree::applyChange);
   }
 
   private byte[] getNextTableStart(byte[] storeKey) {
@@ -188,19 +158,5 @@ final class IndexWriter {
     return StoreKeys.isBelow(storeKey, start) ? start : layout.encodeRecordPrefix(partition + 1);
   }
 
-  private void replacePostings(List<Posting> before, List<Posting> after) {
-    for (Posting posting : before) {
-      if (Collections.binarySearch(after, posting) < 0) {
-        tree.applyChange(posting.toRemoval());
-      }
-    }
-    for (Posting posting : after) {
-      if (Collections.binarySearch(before, posting) < 0) {
-        tree.applyChange(posting);
-        for (IndexPrefix prefix : loggedPrefixes) {
-          termLog.append(prefix.createEntry(posting));
-        }
-      }
-    }
-  }
+  
 }

@@ -1,5 +1,9 @@
 package io.curie.records;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
@@ -19,8 +23,8 @@ import java.util.function.UnaryOperator;
  * the next version is prepared.
  */
 public final class PreparedRecords {
-  /** The prepared version after a join, and whether the join changed it. */
-  public record JoinResult(CrdtRecord record, boolean isChanged) {}
+  /** Whether a join has changed the prepared version, and whether that is erased. */
+  public record JoinResult(boolean isChanged, boolean isErased) {}
 
   private final Store store;
   private final RecordCache cache;
@@ -36,36 +40,38 @@ public final class PreparedRecords {
     generations = rows.generations();
   }
 
-  /** Applies {@code join} to the prepared version of {@code key}. It does not fill the cache. */
-  public JoinResult join(int partition, RecordKey key, RecordJoin join) {
-    byte[] storeKey = RecordKeys.encode(partition, key);
-    byte[] row = store.get(StoreTable.RECORDS, storeKey);
-    DeltaChain current = rows.decode(partition, row);
-    DeltaChain prepared = current.hasHiddenChange() ? DeltaChain.decodePrepared(row) : current;
-    CrdtRecord joined = join.applyTo(prepared.record());
-    if (joined.equals(prepared.record())) {
-      return new JoinResult(joined, false);
+  /** Starts a batch that can speed up a later {@link #join} of {@code joins}. */
+  public JoinBatch openBatch(int partition, List<KeyedJoin> joins) {
+    List<JoinPlan.Inputs> inputs = new ArrayList<>(joins.size());
+    List<byte[]> storeKeys = new ArrayList<>(joins.size());
+    for (KeyedJoin join : joins) {
+      storeKeys.add(RecordKeys.encode(partition, join.key()));
+      inputs.add(getInputs(partition, storeKeys.getLast(), join));
     }
+    return new JoinBatch(
+        inputs, storeKeys, store.openSnapshot(StoreTable.RECORDS, storeKeys), derived);
+  }
 
-    long generation = startGeneration(partition);
-    var after = new RecordVersions(current.record(), joined);
-    int weight = joined.getSizeBytes();
-    if (row == null) {
-      store.insert(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(after, generation));
-    } else {
-      byte[] suffix = prepared.encodeSuffix(join, generation);
-      weight = prepared.weight() + suffix.length;
-      if (!store.tryAppend(StoreTable.RECORDS, storeKey, suffix)) {
-        store.put(StoreTable.RECORDS, storeKey, StoreKeys.concatenate(row, suffix));
+  /**
+   * Applies each of {@code joins} to the prepared version of its record, with the plans of {@code
+   * batch} that are still valid. It does not fill the cache.
+   */
+  public List<JoinResult> join(int partition, List<KeyedJoin> joins, @Nullable JoinBatch batch) {
+    List<JoinResult> results = new ArrayList<>(joins.size());
+    for (KeyedJoin join : joins) {
+      byte[] storeKey = RecordKeys.encode(partition, join.key());
+      JoinPlan.Inputs inputs = getInputs(partition, storeKey, join);
+      JoinPlan plan = batch == null ? null : batch.findPlan(results.size(), inputs);
+      if (plan == null) {
+        plan = JoinPlan.compute(inputs, storeKey, store.get(StoreTable.RECORDS, storeKey), derived);
       }
+      if (plan.writes() != null) {
+        startGeneration(partition);
+        writeJoin(join.key(), storeKey, plan.writes());
+      }
+      results.add(new JoinResult(plan.writes() != null, plan.isErased()));
     }
-    cache.markPrepared(key, current);
-    updateDerivedData(
-        storeKey,
-        new RecordVersions(current.record(), prepared.record()),
-        after,
-        new DeltaChain(joined, weight, prepared.preparedCount() + 1, false).needsRewrite());
-    return new JoinResult(joined, true);
+    return results;
   }
 
   /**
@@ -136,6 +142,27 @@ public final class PreparedRecords {
         prepared.needsRewrite());
   }
 
+  private JoinPlan.Inputs getInputs(int partition, byte[] storeKey, KeyedJoin join) {
+    return new JoinPlan.Inputs(
+        join.key(),
+        join.join(),
+        generations.get(partition).getVisibleNumber() + 1,
+        derived.indexes().listLayouts(storeKey));
+  }
+
+  private void writeJoin(RecordKey key, byte[] storeKey, JoinPlan.Writes writes) {
+    if (writes.isNewRow()) {
+      store.insert(StoreTable.RECORDS, storeKey, writes.rowBytes());
+    } else if (!store.tryAppend(StoreTable.RECORDS, storeKey, writes.rowBytes())) {
+      byte[] bufferedRow = Objects.requireNonNull(store.get(StoreTable.RECORDS, storeKey));
+      store.put(
+          StoreTable.RECORDS, storeKey, StoreKeys.concatenate(bufferedRow, writes.rowBytes()));
+    }
+    cache.markPrepared(key);
+    derived.applyChange(storeKey, writes.derivedChange());
+    store.put(StoreTable.STAGING, storeKey, writes.writeBackEntry());
+  }
+
   private RecordVersions getVersions(int partition, RecordKey key, CrdtRecord current) {
     CrdtRecord prepared = cache.getPrepared(key);
     if (prepared == null) {
@@ -166,8 +193,8 @@ public final class PreparedRecords {
 
   private void updateDerivedData(
       byte[] storeKey, RecordVersions before, RecordVersions after, boolean needsRewrite) {
-    WriteBackEntry entry = derived.update(storeKey, before, after, needsRewrite);
-    store.put(StoreTable.STAGING, storeKey, entry.toBytes());
+    DerivedChange change = derived.update(storeKey, before, after);
+    store.put(StoreTable.STAGING, storeKey, change.toWriteBackEntry(needsRewrite).toBytes());
   }
 
   /** Returns the number of the generation that is being prepared, and starts it if necessary. */

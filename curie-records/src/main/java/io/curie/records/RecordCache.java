@@ -91,12 +91,14 @@ final class RecordCache {
     }
   }
 
-  /** Notes that the prepared version of {@code key} has changed, and {@code current} has not. */
-  void markPrepared(RecordKey key, DeltaChain current) {
-    if (current.hasHiddenChange()) {
-      removePrepared(key);
-    } else if (contains(key)) {
-      update(key, current.record(), new DeltaChain(current.record(), current.weight(), 0, true));
+  /** Notes that the prepared version of {@code key} has changed, and the current one has not. */
+  void markPrepared(RecordKey key) {
+    removePrepared(key);
+    DeltaChain chain = objects.get(key);
+    if (chain == null) {
+      encodedRecords.setTagBits(key.toBytes(), IS_PREPARED);
+    } else {
+      objects.put(key, new DeltaChain(chain.record(), chain.weight(), 0, true));
     }
   }
 

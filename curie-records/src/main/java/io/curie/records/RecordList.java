@@ -45,11 +45,9 @@ final class RecordList {
     }
   }
 
-  /** Returns the new visibility of the record's entry. */
-  Visibility update(byte[] storeKey, RecordVersions before, RecordVersions after) {
-    Visibility visibility = getVisibility(after);
-    moveEntry(storeKey, getVisibility(before), visibility);
-    return visibility;
+  /** Returns the effect of a record's change on its entry. Thread-safe. */
+  DerivedChange.Move computeMove(RecordVersions before, RecordVersions after) {
+    return new DerivedChange.Move(getVisibility(before), getVisibility(after));
   }
 
   Visibility getVisibility(RecordVersions versions) {

@@ -120,10 +120,7 @@ final class IndexModelTest {
     assertThat(before.getDigest()).isEqualTo(model.getOrDefault(key, CrdtRecord.EMPTY).getDigest());
     CrdtRecord prepared = preparedModel.getOrDefault(key, before);
     int choice = random.nextInt(1000);
-    if (choice < 400) {
-      Delta delta = writer.evaluate(before, createMutation());
-      model.put(key, records.apply(partition, key, before, delta));
-      preparedModel.computeIfPresent(key, (_, record) -> record.apply(delta));
+    if (choice < 400) { applyToBothVersions(key);
     } else if (choice < 403) {
       copyPartition(partition);
     } else if (choice < 420) {
@@ -140,11 +137,38 @@ final class IndexModelTest {
       CrdtRecord observed = random.nextInt(5) == 0 ? CrdtRecord.EMPTY : prepared;
       CrdtRecord source = writer.mutate(prepared, observed, createMutation());
       VersionVector known = prepared.getFrontier();
-      var join =
-          new RecordJoin(known, source.diff(known).toBytes(), known.max(source.getFrontier()));
-      records.getPrepared().join(partition, key, join);
-      preparedModel.put(key, source);
+      joinWithBatch(
+          key, RecordJoin.of(known, source.diff(known).toBytes(), known.max(source.getFrontier())));
     }
+  }
+
+  /** Sometimes changes an input of the join between its plan and its use. */
+  private void joinWithBatch(RecordKey key, RecordJoin join) {
+    int partition = writer.getPartition(key);
+    List<KeyedJoin> joins = List.of(new KeyedJoin(key, join));
+    JoinBatch batch = records.getPrepared().openBatch(partition, joins);
+    int choice = random.nextInt(400);
+    if (choice < 40) {
+      applyToBothVersions(key);
+    } else if (choice < 80) {
+      records.getIndexes().buildStep();
+    } else if (choice < 81) {
+      endGeneration(partition, true);
+      records.getWriteBack().writeNext(partition, Integer.MAX_VALUE);
+    }
+    batch.computePlans().finishPlanning();
+
+    records.getPrepared().join(partition, joins, batch);
+    CrdtRecord current = model.getOrDefault(key, CrdtRecord.EMPTY);
+    preparedModel.put(key, join.applyTo(preparedModel.getOrDefault(key, current)));
+  }
+
+  private void applyToBothVersions(RecordKey key) {
+    int partition = writer.getPartition(key);
+    CrdtRecord before = records.get(partition, key);
+    Delta delta = writer.evaluate(before, createMutation());
+    model.put(key, records.apply(partition, key, before, delta));
+    preparedModel.computeIfPresent(key, (_, record) -> record.apply(delta));
   }
 
   private void endGeneration(int partition, boolean isPublished) {

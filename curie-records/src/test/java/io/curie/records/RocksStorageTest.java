@@ -1,5 +1,8 @@
 package io.curie.records;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import static io.curie.records.RecordWriter.TABLE;
 import static io.curie.storage.StoreTable.RECORDS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -175,6 +178,24 @@ final class RocksStorageTest {
               })
           .isInstanceOf(StoreCorruptedException.class);
     }
+    try (StoreSnapshot snapshot = store.openSnapshot()) {
+      assertThatThrownBy(() -> IntStream.range(0, 100).forEach(snapshot.getAll(RECORDS, listKeys(450, 550))::apply))
+          .isInstanceOf(StoreCorruptedException.class);
+    }
+  }
+
+  @Test
+  void multiGetBeyondItsSizeLimitReturnsEveryValue() {
+    List<byte[]> keys = listKeys(0, 100);
+    keys.forEach(key -> store.put(RECORDS, key, Arrays.copyOf(key, 100_000)));
+    tasks.awaitCallback(store::checkpoint);
+
+    try (StoreSnapshot snapshot = store.openSnapshot()) {
+      IntFunction<byte[]> values = snapshot.getAll(RECORDS, keys);
+      for (int index = 0; index < keys.size(); index++) {
+        assertThat(values.apply(index)).isEqualTo(Arrays.copyOf(keys.get(index), 100_000));
+      }
+    }
   }
 
   @Test
@@ -266,6 +287,10 @@ final class RocksStorageTest {
 
   private static RecordKey createKey(int number) {
     return RecordKey.of(TABLE, "case-" + number);
+  }
+
+  private static List<byte[]> listKeys(int from, int toExclusive) {
+    return IntStream.range(from, toExclusive).mapToObj(RocksStorageTest::encodeNumber).toList();
   }
 
   private static byte[] encodeNumber(int number) {

@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import java.util.function.IntFunction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,29 +8,24 @@ import org.jspecify.annotations.Nullable;
 record OverlayReader(List<WriteBuffer> buffers, StoreReader base) implements StoreReader {
   @Override
   public byte @Nullable [] get(StoreTable table, byte[] key) {
-    long hash = KeyHash.compute(key);
-    for (int index = buffers.size() - 1; index >= 0; index--) {
-      TableBuffer buffer = buffers.get(index).getTable(table);
-      int entry = buffer.find(key, hash);
-      if (entry != EntryTable.NO_ENTRY) {
-        byte[] value = buffer.getValue(entry);
-        byte[] older =
-            buffer.isSuffix(entry)
-                ? new OverlayReader(buffers.subList(0, index), base).get(table, key)
-                : null;
-        return older == null || value == null ? value : StoreKeys.concatenate(older, value);
-      }
-      if (buffer.getDeletedRanges().contains(key)) {
-        return null;
-      }
-    }
-    return base.get(table, key);
+    BufferedWrite write = findWrite(table, key);
+    return write.applyTo(write.isSuffix() ? base.get(table, key) : null);
+  }
+
+  @Override
+  public IntFunction<byte @Nullable []> getAll(StoreTable table, List<byte[]> keys) {
+    IntFunction<byte @Nullable []> baseValues = base.getAll(table, keys);
+    return index -> findWrite(table, keys.get(index)).applyTo(baseValues.apply(index));
   }
 
   @Override
   public StoreCursor openCursor(
       StoreTable table, byte[] from, byte @Nullable [] toExclusive, boolean reverse) {
     return openCursor(table, new KeyRange(from, toExclusive), reverse, buffers.size());
+  }
+
+  private BufferedWrite findWrite(StoreTable table, byte[] key) {
+    return BufferedWrite.find(buffers, table, key);
   }
 
   /** Opens a cursor that sees only the oldest {@code bufferCount} buffers. */

@@ -1,5 +1,7 @@
 package io.curie.storage;
 
+import java.util.function.IntFunction;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -50,6 +52,9 @@ final class RocksEngine implements Engine {
 
   /** Bounds the heap of one load. Further values only reach the block cache. */
   private static final int MAX_LOADED_BYTES = 128 << 10;
+
+  /** Bounds the memory of one multi-get. Larger values are read one at a time. */
+  private static final int MAX_MULTI_GET_BYTES = 512 << 10;
 
   private final RocksDB database;
 
@@ -414,13 +419,35 @@ final class RocksEngine implements Engine {
     private final ReadOptions pointOptions = new ReadOptions();
 
     RocksSnapshot() {
-      options.setSnapshot(snapshot).setFillCache(false);
+      options.setSnapshot(snapshot).setFillCache(false).setValueSizeSoftLimit(MAX_MULTI_GET_BYTES);
       pointOptions.setSnapshot(snapshot);
     }
 
     @Override
     public byte @Nullable [] get(StoreTable table, byte[] key) {
       return getWithOptions(pointOptions, table, key);
+    }
+
+    @Override
+    public IntFunction<byte @Nullable []> getAll(StoreTable table, List<byte[]> keys) {
+      if (keys.size() <= 1) {
+        return StoreSnapshot.super.getAll(table, keys);
+      }
+      // The point read caches the file indexes. Caching the data blocks too would double the cost.
+      byte[] firstValue = get(table, keys.getFirst());
+      List<byte[]> otherKeys = keys.subList(1, keys.size());
+      try {
+        List<byte[]> otherValues =
+            database.multiGetAsList(
+                options, Collections.nCopies(otherKeys.size(), getFamily(table)), otherKeys);
+        return index -> {
+          byte[] value = index == 0 ? firstValue : otherValues.get(index - 1);
+          // The binding also returns null for a damaged block, and beyond the size limit.
+          return value == null ? get(table, keys.get(index)) : value;
+        };
+      } catch (RocksDBException e) {
+        throw RocksErrors.translate("read table=" + table, e);
+      }
     }
 
     @Override

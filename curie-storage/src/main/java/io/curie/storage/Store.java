@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import java.util.function.IntFunction;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -202,11 +203,12 @@ public final class Store implements StoreReader, AutoCloseable {
   /** Opens a snapshot without copying data. Each one slows reads a little until a checkpoint. */
   public StoreSnapshot openSnapshot() {
     freezeActiveBuffer();
-    StoreSnapshot base = engine.openSnapshot();
-    var overlay = new OverlayReader(List.copyOf(buffers.subList(0, buffers.size() - 1)), base);
-    long ordinal = openedSnapshotCount++;
-    openSnapshots.put(ordinal, overlay.buffers());
-    return new Snapshot(overlay, base, () -> releaseSnapshot(ordinal));
+    return openFrozenData();
+  }
+
+  /** Opens a snapshot of only {@code keys}, which does not slow reads. */
+  public KeySnapshot openSnapshot(StoreTable table, List<byte[]> keys) {
+    return new KeySnapshot(table, keys, buffers, openFrozenData());
   }
 
   /** Returns how many writes this store has received. */
@@ -315,6 +317,15 @@ public final class Store implements StoreReader, AutoCloseable {
     countDown.run();
   }
 
+  /** Opens a snapshot of everything but the active buffer. */
+  private StoreSnapshot openFrozenData() {
+    StoreSnapshot base = engine.openSnapshot();
+    var overlay = new OverlayReader(List.copyOf(buffers.subList(0, buffers.size() - 1)), base);
+    long ordinal = openedSnapshotCount++;
+    openSnapshots.put(ordinal, overlay.buffers());
+    return new Snapshot(overlay, base, () -> releaseSnapshot(ordinal));
+  }
+
   private TableBuffer countWrite(StoreTable table) {
     writeCount++;
     return activeBuffer.getTable(table);
@@ -373,6 +384,11 @@ public final class Store implements StoreReader, AutoCloseable {
     @Override
     public byte @Nullable [] get(StoreTable table, byte[] key) {
       return overlay.get(table, key);
+    }
+
+    @Override
+    public IntFunction<byte @Nullable []> getAll(StoreTable table, List<byte[]> keys) {
+      return overlay.getAll(table, keys);
     }
 
     @Override

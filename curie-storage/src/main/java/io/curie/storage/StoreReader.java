@@ -1,5 +1,7 @@
 package io.curie.storage;
 
+import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,15 @@ import org.jspecify.annotations.Nullable;
 public interface StoreReader {
   /** Returns the value of {@code key}, which the caller must not modify, or null if absent. */
   byte @Nullable [] get(StoreTable table, byte[] key);
+
+  /**
+   * Like a {@link #get} of each of {@code keys}, but neighboring keys share their searches and
+   * blocks. The result maps an index in {@code keys} to the value. It may read large values only on
+   * demand, so use it before this reader changes or closes.
+   */
+  default IntFunction<byte @Nullable []> getAll(StoreTable table, List<byte[]> keys) {
+    return index -> get(table, keys.get(index));
+  }
 
   /**
    * Opens a cursor over the keys in [{@code from}, {@code toExclusive}), descending if {@code

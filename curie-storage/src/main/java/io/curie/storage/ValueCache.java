@@ -63,6 +63,16 @@ public final class ValueCache {
     return index < 0 ? 0 : Slab.getState(getSlab(slots[index]), getOffset(slots[index]));
   }
 
+  /** Sets {@code bits} in the tag of {@code key}, if it is cached. */
+  public void setTagBits(byte[] key, int bits) {
+    int index = findSlot(key, KeyHash.compute(key));
+    if (index >= 0) {
+      byte[] slab = getSlab(slots[index]);
+      int offset = getOffset(slots[index]);
+      Slab.setState(slab, offset, Slab.getState(slab, offset) | bits);
+    }
+  }
+
   /** Caches a copy of {@code value}, unless it is too large. The old value is gone either way. */
   public void put(byte[] key, byte[] value) {
     put(key, value, 0);

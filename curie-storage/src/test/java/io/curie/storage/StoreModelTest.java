@@ -1,5 +1,8 @@
 package io.curie.storage;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.function.IntFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.testing.TaskQueue;
@@ -52,7 +55,7 @@ final class StoreModelTest {
     private final List<Map<String, String>> checkpoints = new ArrayList<>(List.of(Map.of()));
 
     private NavigableMap<String, String> model = new TreeMap<>();
-    private Store store;
+    private Store store; private Runnable keySnapshotCheck = () -> {};
 
     Run(int seed, Function<Executor, Store> storeFactory) {
       this.description = "seed=" + seed;
@@ -70,7 +73,7 @@ final class StoreModelTest {
           verifyReads(store, model);
           store.load(
               TABLES.get(choice % TABLES.size()), List.of(createKey(), createKey()), () -> {});
-          snapshots.forEach(snapshot -> verifyReads(snapshot.getKey(), snapshot.getValue()));
+          snapshots.forEach(snapshot -> verifyReads(snapshot.getKey(), snapshot.getValue())); rotateKeySnapshot();
         } else if (choice < 376) {
           tasks.runNextTask();
         } else if (choice < 388) {
@@ -119,6 +122,30 @@ final class StoreModelTest {
       snapshots.add(Map.entry(store.openSnapshot(), new TreeMap<>(model)));
     }
 
+    private void rotateKeySnapshot() {
+      keySnapshotCheck.run();
+      StoreTable table = TABLES.getFirst();
+      List<byte[]> keys = Stream.generate(this::createKey).limit(8).toList();
+      IntFunction<String> modelValues = index -> model.get(table + HEX.formatHex(keys.get(index)));
+      List<String> expected = IntStream.range(0, keys.size()).mapToObj(modelValues).toList();
+      KeySnapshot snapshot = store.openSnapshot(table, keys);
+      assertThat(snapshot.isUnchanged(0)).as(description).isTrue();
+      keySnapshotCheck =
+          () -> {
+            IntFunction<byte[]> values = snapshot.readValues();
+            for (int index = 0; index < keys.size(); index++) {
+              byte[] value = values.apply(index);
+              assertThat(value == null ? null : HEX.formatHex(value))
+                  .as(description)
+                  .isEqualTo(expected.get(index));
+              if (snapshot.isUnchanged(index)) {
+                assertThat(modelValues.apply(index)).as(description).isEqualTo(expected.get(index));
+              }
+            }
+            snapshot.close();
+          };
+    }
+
     private void startCheckpoint(Runnable onDurable) {
       Map<String, String> state = new TreeMap<>(model);
       checkpoints.add(state);
@@ -132,7 +159,7 @@ final class StoreModelTest {
 
     private void crash() {
       store.close();
-      snapshots.clear();
+      snapshots.clear(); keySnapshotCheck = () -> {};
       store = storeFactory.apply(tasks);
       model = new TreeMap<>();
       for (StoreTable table : TABLES) {

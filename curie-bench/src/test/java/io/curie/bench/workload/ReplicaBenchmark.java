@@ -1,5 +1,6 @@
 package io.curie.bench.workload;
 
+import io.curie.records.KeyedJoin;
 import com.sun.management.OperatingSystemMXBean;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
@@ -155,7 +156,7 @@ final class ReplicaBenchmark {
   private void applyCatchUp(Map<RecordKey, RecordJoin> rows) throws InterruptedException {
     for (Map.Entry<RecordKey, RecordJoin> row : rows.entrySet()) {
       RecordKey key = row.getKey();
-      runTimed(() -> records.getPrepared().join(getPartition(key), key, row.getValue()));
+      runTimed(() -> records.getPrepared().join(getPartition(key), List.of(new KeyedJoin(key, row.getValue())), null));
     }
     System.out.printf("join shard %5.2f us/write%n", shardNanos / 1e3 / rows.size());
     for (int index = 0; index < PARTITION_COUNT; index++) {

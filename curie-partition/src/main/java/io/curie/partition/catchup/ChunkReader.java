@@ -1,5 +1,7 @@
 package io.curie.partition.catchup;
 
+import io.curie.records.KeyedRecord;
+import java.util.Iterator;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkReader {
   /** Bounds the time that the receiver needs to stage a chunk. */
-  private static final int MAX_CHUNK_ROW_COUNT = 16;
+  private static final int MAX_CHUNK_ROW_COUNT = 64;
 
   /** Keys counted per chunk, for the receiver's estimate of the time left. */
   private static final int COUNTED_KEYS_PER_CHUNK = 16 * MAX_CHUNK_ROW_COUNT;
@@ -27,8 +29,7 @@ final class ChunkReader {
   private final boolean isFullSync;
   private final KeyCursor sentKeys;
   private final KeyCursor countedKeys;
-  private Position position;
-  private @Nullable RecordKey nextKey;
+  private final Iterator<KeyedRecord> records; private Position position;
   private long totalRowCount;
   private boolean isCounted;
 
@@ -45,8 +46,7 @@ final class ChunkReader {
     position = request.position();
     sentKeys = keys.get();
     countedKeys = keys.get();
-    nextKey = sentKeys.next();
-    totalRowCount = position.rowCount();
+    records = state.readRecords(sentKeys); totalRowCount = position.rowCount();
   }
 
   /** Returns at least one chunk, and ends with the last one or the one that reaches the limit. */
@@ -78,18 +78,18 @@ final class ChunkReader {
     RecordKey afterKey = position.lastKey();
     List<Row> rows = new ArrayList<>();
     long byteCount = 0;
-    while (nextKey != null && rows.size() < MAX_CHUNK_ROW_COUNT && byteCount < chunkBytes) {
-      VersionVector known = request.sequences().max(request.coverage().getSequences(nextKey));
-      rows.add(state.readRow(nextKey, known));
+    while (records.hasNext() && rows.size() < MAX_CHUNK_ROW_COUNT && byteCount < chunkBytes) {
+      KeyedRecord next = records.next();
+      VersionVector known = request.sequences().max(request.coverage().getSequences(next.key()));
+      rows.add(new Row(next.key(), next.record().diff(known)));
       byteCount += rows.getLast().diff().estimateSize();
-      nextKey = sentKeys.next();
     }
     position =
         new Position(
             position.rowCount() + rows.size(),
             rows.isEmpty() ? afterKey : rows.getLast().key(),
             isFullSync,
-            nextKey == null);
+            !records.hasNext());
     return new RowChunk(
         request.partition(),
         request.catchUpId(),

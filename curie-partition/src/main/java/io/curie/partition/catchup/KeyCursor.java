@@ -42,7 +42,7 @@ final class KeyCursor implements AutoCloseable {
     }
     List<Iterator<RecordKey>> iterators = new ArrayList<>();
     for (KeyCursor cursor : cursors) {
-      iterators.add(Stream.generate(cursor.keys).takeWhile(Objects::nonNull).iterator());
+      iterators.add(cursor.toIterator());
     }
     return of(
         Iterators.mergeSorted(iterators, Comparator.naturalOrder()),
@@ -67,6 +67,11 @@ final class KeyCursor implements AutoCloseable {
     } while (key != null && Objects.equals(key, previousKey));
     previousKey = key;
     return key;
+  }
+
+  /** Returns the remaining keys. */
+  Iterator<RecordKey> toIterator() {
+    return Stream.generate(this::next).takeWhile(Objects::nonNull).iterator();
   }
 
   /** Returns the next {@code limit} keys; fewer only at the end. */

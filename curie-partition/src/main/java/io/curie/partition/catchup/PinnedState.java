@@ -1,5 +1,8 @@
 package io.curie.partition.catchup;
 
+import io.curie.records.RecordLookup;
+import java.util.Iterator;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Comparators;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class PinnedState {
   /** Up to this many changes are listed from the backlog, which saves a scan of the whole index. */
   private static final int MAX_BACKLOG_CHANGE_COUNT = 4096;
+
+  private static final int READ_BATCH_KEY_COUNT = 64;
 
   private static final Comparator<@Nullable RecordKey> KEY_ORDER =
       Comparator.nullsFirst(Comparator.naturalOrder());
@@ -95,9 +100,12 @@ public final class PinnedState {
     return () -> KeyCursor.merge(parts.stream().map(Supplier::get).toList());
   }
 
-  /** Returns the row of {@code key} for a receiver that has {@code knownSequences}. Thread-safe. */
-  Row readRow(RecordKey key, VersionVector knownSequences) {
-    return new Row(key, RecordStore.read(snapshot, partition, key).diff(knownSequences));
+  /** Returns the records of {@code keys}, which it reads in batches. Thread-safe. */
+  Iterator<KeyedRecord> readRecords(KeyCursor keys) {
+    return Iterators.concat(
+        Iterators.transform(
+            Iterators.partition(keys.toIterator(), READ_BATCH_KEY_COUNT),
+            batch -> RecordLookup.readAll(snapshot, partition, batch)));
   }
 
   /**

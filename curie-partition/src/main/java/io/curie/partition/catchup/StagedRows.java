@@ -1,5 +1,11 @@
 package io.curie.partition.catchup;
 
+import java.util.ArrayList;
+import io.curie.runtime.work.WorkScheduler;
+import io.curie.runtime.work.WorkClass;
+import io.curie.records.JoinBatch;
+import io.curie.records.KeyedJoin;
+import com.google.common.collect.Lists;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordDiff;
@@ -61,7 +67,7 @@ public final class StagedRows implements StagedRowsView {
   private final DeltaLog deltas;
   private final ChangeIndex changes;
   private final Listener listener;
-  private final FullSyncSweep sweep;
+  private final FullSyncSweep sweep; private final ChunkPlans plans = new ChunkPlans();
   private long catchUpId;
   private long appliedCatchUpId;
   private Transfer transfer = new Transfer();
@@ -156,8 +162,30 @@ public final class StagedRows implements StagedRowsView {
     transfer.expectPin(pinId);
   }
 
+  /**
+   * Lets another thread do most of the work of a later {@link #stage}, and then runs {@code
+   * onPlanned}. It changes neither the state nor any result.
+   */
+  public void plan(RowChunk chunk, WorkScheduler work, Runnable onPlanned) {
+    List<KeyedJoin> joins = listJoins(chunk, plans.recordChunk(chunk, transfer));
+    if (plans.isFull()) {
+      records.load(partition, Lists.transform(joins, KeyedJoin::key), onPlanned);
+      return;
+    }
+    JoinBatch batch = records.getPrepared().openBatch(partition, joins);
+    plans.addBatch(chunk, batch);
+    work.runOffThread(
+        WorkClass.CATCH_UP_RECEIVE,
+        store::readInBackground,
+        batch::computePlans,
+        planned -> {
+          planned.finishPlanning();
+          onPlanned.run();
+        });
+  }
+
   /** Prepares the rows of {@code chunk} if it continues the transfer, and ignores it otherwise. */
-  public void stage(RowChunk chunk) {
+  public void stage(RowChunk chunk) { JoinBatch batch = plans.removeBatch(chunk);
     if (version1Rows != null) {
       stageVersion1(chunk); // The source has taken the same pin again, by replaying its log.
       return;
@@ -168,15 +196,14 @@ public final class StagedRows implements StagedRowsView {
     if (chunk.startsFullSync()) {
       sweep.reset();
     }
-    Row.forEachEncoded(
-        chunk.rows(),
-        (key, diff) -> {
-          prepare(key, diff, transfer.getSequences());
-          recordJoin(key);
-          if (transfer.isFullSyncRound()) {
-            sweep.addReceivedKey(key);
-          }
-        });
+    List<KeyedJoin> joins = listJoins(chunk, transfer.getSequences());
+    prepare(joins, batch);
+    for (KeyedJoin join : joins) {
+      recordJoin(join.key());
+      if (transfer.isFullSyncRound()) {
+        sweep.addReceivedKey(join.key());
+      }
+    }
     if (transfer.isFullSyncRound() && transfer.isComplete()) {
       sweep.start(transfer.getFullSyncSequences());
     }
@@ -269,9 +296,11 @@ public final class StagedRows implements StagedRowsView {
   /** Sweeps, writes back or discards the next {@code keyCount} keys. */
   public void runStep(int keyCount) {
     if (sweep.isRunning()) {
-      for (RecordKey key : sweep.listNextAbsentKeys(keyCount)) {
-        prepare(key, EMPTY_DIFF, sweep.getSequences());
-      }
+      prepare(
+          sweep.listNextAbsentKeys(keyCount).stream()
+              .map(key -> createJoin(key, EMPTY_DIFF, sweep.getSequences()))
+              .toList(),
+          null);
       return;
     }
     records.getWriteBack().writeNext(partition, keyCount);
@@ -307,17 +336,27 @@ public final class StagedRows implements StagedRowsView {
     return true;
   }
 
-  private void prepare(RecordKey key, byte[] diff, VersionVector sourceSequences) {
+  private List<KeyedJoin> listJoins(RowChunk chunk, VersionVector sourceSequences) {
+    List<KeyedJoin> joins = new ArrayList<>();
+    Row.forEachEncoded(
+        chunk.rows(), (key, diff) -> joins.add(createJoin(key, diff, sourceSequences)));
+    return joins;
+  }
+
+  private KeyedJoin createJoin(RecordKey key, byte[] diff, VersionVector sourceSequences) {
     VersionVector sequences = deltas.getAppliedSequences().max(transfer.getStagedSequences(key));
-    PreparedRecords.JoinResult result =
-        records
-            .getPrepared()
-            .join(partition, key, new RecordJoin(sequences, diff, sourceSequences));
-    if (result.record().isErased()) {
-      listener.onErasedRecord();
-    }
-    if (result.isChanged()) {
-      listener.onPrepared(key);
+    return new KeyedJoin(key, RecordJoin.of(sequences, diff, sourceSequences));
+  }
+
+  private void prepare(List<KeyedJoin> joins, @Nullable JoinBatch batch) {
+    List<PreparedRecords.JoinResult> results = records.getPrepared().join(partition, joins, batch);
+    for (int index = 0; index < joins.size(); index++) {
+      if (results.get(index).isErased()) {
+        listener.onErasedRecord();
+      }
+      if (results.get(index).isChanged()) {
+        listener.onPrepared(joins.get(index).key());
+      }
     }
   }
 

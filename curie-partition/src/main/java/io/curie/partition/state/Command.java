@@ -149,6 +149,11 @@ public sealed interface Command {
     };
   }
 
+  /** Returns the chunk of an encoded {@link StageRows}, or null for any other command. */
+  static @Nullable RowChunk findRowChunk(byte[] bytes) {
+    return bytes[0] == CommandCodec.STAGE_ROWS_TAG ? ((StageRows) fromBytes(bytes)).chunk() : null;
+  }
+
   /** Returns the keys whose records the encoded command reads, now or at its admission. */
   static List<RecordKey> listReadKeys(byte[] bytes) {
     var reader = new ByteReader(bytes);
@@ -159,7 +164,7 @@ public sealed interface Command {
               .map(entry -> StreamEntry.readKey(new ByteReader(entry)))
               .toList();
       case CommandCodec.PRUNE_FLOORS_TAG -> ((PruneFloors) fromBytes(bytes)).keys();
-      case CommandCodec.STAGE_ROWS_TAG -> Row.decodeKeys(RowChunk.decode(reader).rows());
+      
       default -> List.of();
     };
   }
