@@ -122,7 +122,8 @@ public final class RecordDiff {
 
   public static RecordDiff fromBytes(byte[] bytes) {
     var reader = new ByteReader(bytes);
-    VersionVector frontier = readFrontier(reader);
+    Formats.checkVersion("diff", reader);
+    VersionVector frontier = VersionVector.decode(reader);
     List<Entry> newEntries = Segments.decodeList(reader, frontier);
     Formats.checkSorted("diff", newEntries);
     SortedMap<Dot, BitSet> oldOrdinals = new TreeMap<>();
@@ -136,16 +137,6 @@ public final class RecordDiff {
     }
     Formats.checkEnd("diff", reader);
     return new RecordDiff(frontier, newEntries, oldOrdinals);
-  }
-
-  /** Returns a vector that has the actor of each new entry of an encoded diff. */
-  public static VersionVector readFrontier(byte[] bytes) {
-    return readFrontier(new ByteReader(bytes));
-  }
-
-  private static VersionVector readFrontier(ByteReader reader) {
-    Formats.checkVersion("diff", reader);
-    return VersionVector.decode(reader);
   }
 
   private static void addId(Map<Dot, BitSet> ordinalsByDot, Entry entry) {

@@ -101,15 +101,6 @@ public final class VersionVector {
     return result;
   }
 
-  /** Returns the counters of only the actors that {@code other} has. */
-  public VersionVector retainActors(VersionVector other) {
-    VersionVector result = other;
-    for (int actor : other.actors) {
-      result = result.with(actor, get(actor));
-    }
-    return result;
-  }
-
   /** Returns whether no counter of {@code other} exceeds this vector's. */
   public boolean covers(VersionVector other) {
     for (int index = 0; index < other.size(); index++) {

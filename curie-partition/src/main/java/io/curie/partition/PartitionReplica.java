@@ -144,11 +144,6 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void load(byte[] command, Runnable onLoaded) {
-    RowChunk chunk = Command.findRowChunk(command);
-    if (chunk != null && isIntact()) {
-      state.planRows(chunk, services.work(), onLoaded);
-      return;
-    }
     boolean isReadSlow = services.records().isReadSlow();
     services
         .records()

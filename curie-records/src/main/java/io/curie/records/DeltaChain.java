@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * row      = bytes(record) (bytes(delta) | prepared)*
- * prepared = 0x00 varlong(generation) varint(ordinal) (0x00 bytes(record) | 0x01 bytes(join))
+ * prepared = 0x00 varlong(generation) varlong(sequence) (0x00 bytes(record) | 0x01 bytes(join))
  * </pre>
  *
  * @param record the result of the visible changes
  * @param weight the approximate size of the row, which stands for the cost of reading it
- * @param preparedCount the number of prepared changes, which is the ordinal of the next one
+ * @param preparedCount the number of prepared changes
  * @param hasHiddenChange whether a prepared change was skipped
  */
 record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasHiddenChange) {
@@ -35,6 +35,15 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
 
   /** Each join decodes and encodes the whole record. */
   private static final int MAX_RETAINED_JOIN_COUNT = 2;
+
+  /** Identifies a prepared change. The ids in a row increase, except where the store repeats. */
+  private record ChangeId(long generation, long sequence) {
+    boolean follows(ChangeId other) {
+      return generation == other.generation
+          ? sequence > other.sequence
+          : generation > other.generation;
+    }
+  }
 
   /** Returns the chain of a row that has only {@code record}. */
   static DeltaChain of(CrdtRecord record) {
@@ -62,10 +71,19 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
     DeltaChain chain = of(CrdtRecord.fromBytes(reader.readBytes()));
     // The store may repeat changes. The deltas of one actor have increasing sequences.
     VersionVector applied = VersionVector.EMPTY;
+    var lastId = new ChangeId(0, 0);
     while (reader.hasRemaining()) {
       byte[] encodedDelta = reader.readBytes();
       if (encodedDelta.length == 0) {
-        chain = chain.applyPreparedChange(reader, visibleGeneration.getAsLong());
+        var id = new ChangeId(reader.readVarLong(), reader.readVarLong());
+        boolean isJoin = reader.readBoolean();
+        byte[] content = reader.readBytes();
+        if (id.follows(lastId)) {
+          lastId = id;
+          chain =
+              chain.addPreparedChange(
+                  id.generation > visibleGeneration.getAsLong(), isJoin, content);
+        }
         continue;
       }
       Delta delta = Delta.fromBytes(encodedDelta);
@@ -95,11 +113,14 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
     return prependLength(delta.toBytes());
   }
 
-  /** Encodes {@code join} as the next prepared change of this chain's row. */
-  byte[] encodeSuffix(RecordJoin join, long generation) {
+  /**
+   * {@code sequence} must be positive, and exceed those of the row's earlier joins in {@code
+   * generation}.
+   */
+  static byte[] encodeSuffix(RecordJoin join, long generation, long sequence) {
     var content = new ByteWriter(join.diff().length + 128);
     join.encode(content);
-    return encodePreparedChange(generation, preparedCount, true, content.toByteArray());
+    return encodePreparedChange(generation, sequence, true, content.toByteArray());
   }
 
   /** Returns whether to replace the row by the record alone, for speed or to drop erased data. */
@@ -117,28 +138,21 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
         || weight > 2 * record.getSizeBytes();
   }
 
-  private DeltaChain applyPreparedChange(ByteReader reader, long visibleGeneration) {
-    long generation = reader.readVarLong();
-    int ordinal = reader.readVarInt();
-    boolean isJoin = reader.readBoolean();
-    byte[] content = reader.readBytes();
-    if (ordinal < preparedCount) {
-      return this;
-    }
-    if (generation > visibleGeneration) {
-      return new DeltaChain(record, weight, ordinal + 1, true);
+  private DeltaChain addPreparedChange(boolean isHidden, boolean isJoin, byte[] content) {
+    if (isHidden) {
+      return new DeltaChain(record, weight, preparedCount + 1, true);
     }
     CrdtRecord after =
         isJoin
             ? RecordJoin.decode(new ByteReader(content)).applyTo(record)
             : CrdtRecord.fromBytes(content);
-    return new DeltaChain(after, weight + content.length, ordinal + 1, false);
+    return new DeltaChain(after, weight + content.length, preparedCount + 1, false);
   }
 
   private static byte[] encodePreparedChange(
-      long generation, int ordinal, boolean isJoin, byte[] content) {
+      long generation, long sequence, boolean isJoin, byte[] content) {
     var writer = new ByteWriter(content.length + 16).writeByte(0).writeVarLong(generation);
-    return writer.writeVarInt(ordinal).writeBoolean(isJoin).writeBytes(content).toByteArray();
+    return writer.writeVarLong(sequence).writeBoolean(isJoin).writeBytes(content).toByteArray();
   }
 
   private static byte[] prependLength(byte[] bytes) {

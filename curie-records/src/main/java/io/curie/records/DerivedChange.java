@@ -1,9 +1,11 @@
 package io.curie.records;
 
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import io.curie.records.WriteBackEntry.Tagged;
-import com.google.common.collect.Iterables;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+
 /**
  * What a change of one record does to the {@link DerivedData}. Any thread may compute it.
  *
@@ -13,7 +15,17 @@ import java.util.ArrayList;
 record DerivedChange(
     Move conflict, Move orphanFloor, List<IndexLayout> layouts, List<PostingChanges> postings) {
   /** The change of the record's entry in a {@link RecordList}. */
-  record Move(Visibility from, Visibility to) {}
+  @SuppressWarnings("EnumOrdinal") // Visibility documents that its ordinals are stored.
+  record Move(Visibility from, Visibility to) {
+    void encode(ByteWriter writer) {
+      writer.writeByte(from.ordinal()).writeByte(to.ordinal());
+    }
+
+    static Move decode(ByteReader reader) {
+      Visibility[] values = Visibility.values();
+      return new Move(values[reader.readByte()], values[reader.readByte()]);
+    }
+  }
 
   /** Returns the entries that only one version of the record has afterward. */
   WriteBackEntry toWriteBackEntry(boolean needsRewrite) {
@@ -22,16 +34,5 @@ record DerivedChange(
       postings.get(index).collectTagged(layouts.get(index).getId(), tagged);
     }
     return new WriteBackEntry(needsRewrite, conflict.to(), orphanFloor.to(), tagged);
-  }
-
-  /** Returns the size of the postings' keys. */
-  long getPostingBytes() {
-    long byteCount = 0;
-    for (PostingChanges changes : postings) {
-      for (Posting posting : Iterables.concat(changes.changes(), changes.postings())) {
-        byteCount += posting.key().length;
-      }
-    }
-    return byteCount;
   }
 }

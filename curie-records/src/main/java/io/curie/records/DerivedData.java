@@ -1,9 +1,9 @@
 package io.curie.records;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.curie.crdt.CrdtRecord;
 import io.curie.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The indexes and lists that a shard derives from its records. */
 record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFloors) {
@@ -37,7 +37,10 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
       postings.add(PostingChanges.compute(layout, storeKey, before, after));
     }
     return new DerivedChange(
-        conflicts.computeMove(before, after), orphanFloors.computeMove(before, after), layouts, postings);
+        conflicts.computeMove(before, after),
+        orphanFloors.computeMove(before, after),
+        layouts,
+        postings);
   }
 
   void applyChange(byte[] storeKey, DerivedChange change) {

@@ -34,7 +34,7 @@ public final class IndexStore {
    * Version 1, which the state does not name, had no terms for the objects in an array, and no
    * {@link ConflictPostings}.
    */
-  private static final int TERMS_VERSION = 2;
+  static final int TERMS_VERSION = 2;
 
   /** Lower ids are reserved for each {@link RecordList}. */
   private static final int FIRST_INDEX_ID = 16;
@@ -216,6 +216,10 @@ public final class IndexStore {
     List<IndexDefinition> definitions = getDefinitions();
     setDefinitions(definitions.stream().filter(other -> !other.equals(definition)).toList());
     setDefinitions(definitions);
+  }
+
+  List<IndexLayout> listAllLayouts() {
+    return writers.stream().map(IndexWriter::getLayout).toList();
   }
 
   /** Returns the indexes that follow the changes of the record with {@code storeKey}. */

@@ -1,7 +1,6 @@
 package io.curie.records;
 
 import io.curie.crdt.CrdtRecord;
-import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermRange;
 import io.curie.records.WriteBackEntry.Tagged;
 import io.curie.storage.ReadAhead;
@@ -10,7 +9,6 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -157,6 +155,4 @@ final class IndexWriter {
     byte[] start = layout.encodeRecordPrefix(partition);
     return StoreKeys.isBelow(storeKey, start) ? start : layout.encodeRecordPrefix(partition + 1);
   }
-
-  
 }

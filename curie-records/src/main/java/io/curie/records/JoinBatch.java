@@ -1,60 +1,80 @@
 package io.curie.records;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.ArrayList;
 import io.curie.storage.KeySnapshot;
-/**
- * Joins whose reading, decoding and indexing another thread does ahead of {@link
- * PreparedRecords#join}. This is optimistic: a plan is used only if its record and its other inputs
- * are unchanged by then, so no result depends on a batch. See journal/heal-throughput.md.
- */
-public final class JoinBatch {
-  /** Bounds the heap, because a small diff can change many postings. Later joins get no plan. */
-  private static final int MAX_POSTING_BYTES = 128 << 10;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-  private final List<JoinPlan.Inputs> inputs;
+/** Joins, with a snapshot of their records, for which another thread computes {@link JoinPlans}. */
+public final class JoinBatch implements AutoCloseable {
+  /** Bounds a log entry, because a small diff can change many postings. */
+  private static final int MAX_PLAN_BYTES = 64 << 10;
+
+  private final Store store;
+  private final List<KeyedJoin> joins;
   private final List<byte[]> storeKeys;
-  private final KeySnapshot rows;
+  private final long generation;
   private final DerivedData derived;
-  private final List<JoinPlan> plans = new ArrayList<>();
-  private boolean isFinished;
+  private final List<IndexLayout> shardLayouts;
+  private final KeySnapshot snapshot;
 
-  JoinBatch(
-      List<JoinPlan.Inputs> inputs, List<byte[]> storeKeys, KeySnapshot rows, DerivedData derived) {
-    this.inputs = inputs;
-    this.storeKeys = storeKeys;
-    this.rows = rows;
+  JoinBatch(RecordRows rows, DerivedData derived, int partition, List<KeyedJoin> joins) {
+    this.joins = joins;
     this.derived = derived;
+    store = rows.store();
+    storeKeys = joins.stream().map(join -> RecordKeys.encode(partition, join.key())).toList();
+    generation = rows.generations().get(partition).getVisibleNumber() + 1;
+    // An index that is being built here may be complete on another replica.
+    shardLayouts = derived.indexes().listAllLayouts();
+    snapshot = store.openSnapshot(StoreTable.RECORDS, storeKeys);
   }
 
-  /** Reads the records and plans the joins, on any thread. Returns this batch. */
-  public JoinBatch computePlans() {
-    IntFunction<byte @Nullable []> values = rows.readValues();
-    long postingBytes = 0;
-    for (int index = 0; index < inputs.size() && postingBytes < MAX_POSTING_BYTES; index++) {
-      JoinPlan plan =
-          JoinPlan.compute(inputs.get(index), storeKeys.get(index), values.apply(index), derived);
+  /** See {@link Store#readInBackground}. */
+  public <T> void readInBackground(Supplier<T> read, Consumer<T> onRead) {
+    store.readInBackground(read, onRead);
+  }
+
+  /** Reads the records and plans the joins. Any thread may call it. */
+  public JoinPlans computePlans() {
+    List<IndexLayout> layouts =
+        shardLayouts.stream()
+            .filter(layout -> storeKeys.stream().anyMatch(layout::isInTable))
+            .toList();
+    IntFunction<byte @Nullable []> rows = snapshot.readValues();
+    List<byte[]> plans = new ArrayList<>(joins.size());
+    long byteCount = 0;
+    for (int index = 0; index < joins.size(); index++) {
+      byte[] plan = computePlan(index, rows.apply(index), layouts);
+      byteCount += plan.length;
+      if (byteCount > MAX_PLAN_BYTES) {
+        break;
+      }
       plans.add(plan);
-      postingBytes += plan.writes() == null ? 0 : plan.writes().derivedChange().getPostingBytes();
     }
-    return this;
+    return new JoinPlans(
+        IndexStore.TERMS_VERSION, layouts.stream().map(IndexLayout::getDefinition).toList(), plans);
   }
 
-  /** Makes the plans usable. Must follow {@link #computePlans}, on the store's thread. */
-  public void finishPlanning() {
-    rows.close();
-    isFinished = true;
+  /** Releases the snapshot, on the store's thread. */
+  @Override
+  public void close() {
+    snapshot.close();
   }
 
-  /** Returns the plan at {@code index}, or null unless it holds for {@code currentInputs}. */
-  @Nullable JoinPlan findPlan(int index, JoinPlan.Inputs currentInputs) {
-    boolean isValid =
-        isFinished
-            && index < plans.size()
-            && inputs.get(index).equals(currentInputs)
-            && rows.isUnchanged(index);
-    return isValid ? plans.get(index) : null;
+  private byte[] computePlan(int index, byte @Nullable [] row, List<IndexLayout> layouts) {
+    if (row == null) {
+      return JoinPlans.encodeAbsentRow();
+    }
+    byte[] storeKey = storeKeys.get(index);
+    List<IndexLayout> tableLayouts = new ArrayList<>(layouts);
+    tableLayouts.removeIf(layout -> !layout.isInTable(storeKey));
+    var target = new JoinPlan.Target(storeKey, generation, tableLayouts);
+    return JoinPlans.encodePlan(
+        JoinPlan.compute(target, row, joins.get(index).join(), derived), layouts);
   }
 }

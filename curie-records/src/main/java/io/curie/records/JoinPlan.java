@@ -1,53 +1,48 @@
 package io.curie.records;
 
 import io.curie.crdt.CrdtRecord;
-import io.curie.crdt.RecordKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
- * What one {@link RecordJoin} does to the prepared version of a record. It is a function of the
- * arguments of {@link #compute}, which any thread may call.
+ * What one {@link RecordJoin} does to the prepared version of a record. Any thread may compute it.
  *
  * @param isErased whether the prepared version is erased afterward
- * @param writes null if the join has no effect
+ * @param needsRewrite see {@link WriteBackEntry}
+ * @param change null if the join has no effect
+ * @param newRecord the prepared version of a record that has no row yet, or null if it has one
  */
-record JoinPlan(boolean isErased, @Nullable Writes writes) {
+record JoinPlan(
+    boolean isErased,
+    boolean needsRewrite,
+    @Nullable DerivedChange change,
+    @Nullable CrdtRecord newRecord) {
+
   /**
-   * The arguments of a plan, other than the record's row.
+   * The record that a join applies to.
    *
    * @param generation the number of the {@link Generation} that is or will be prepared
-   * @param layouts the indexes that cover the record
+   * @param layouts the indexes whose postings the plan needs
    */
-  record Inputs(RecordKey key, RecordJoin join, long generation, List<IndexLayout> layouts) {}
-
-  /**
-   * The writes of a join.
-   *
-   * @param rowBytes the whole row if {@code isNewRow}, and otherwise its suffix
-   */
-  record Writes(
-      byte[] rowBytes, boolean isNewRow, DerivedChange derivedChange, byte[] writeBackEntry) {}
+  record Target(byte[] storeKey, long generation, List<IndexLayout> layouts) {}
 
   static JoinPlan compute(
-      Inputs inputs, byte[] storeKey, byte @Nullable [] row, DerivedData derived) {
-    long generation = inputs.generation();
-    DeltaChain current = DeltaChain.decode(row, () -> generation - 1);
+      Target target, byte @Nullable [] row, RecordJoin join, DerivedData derived) {
+    DeltaChain current = DeltaChain.decode(row, () -> target.generation - 1);
     DeltaChain prepared = current.hasHiddenChange() ? DeltaChain.decodePrepared(row) : current;
-    CrdtRecord joined = inputs.join().applyTo(prepared.record());
+    CrdtRecord joined = join.applyTo(prepared.record());
     if (joined.equals(prepared.record())) {
-      return new JoinPlan(joined.isErased(), null);
+      return new JoinPlan(joined.isErased(), false, null, null);
     }
-
-    var before = new RecordVersions(current.record(), prepared.record());
-    var after = new RecordVersions(current.record(), joined);
-    byte[] rowBytes =
-        row == null
-            ? DeltaChain.encodeRow(after, generation)
-            : prepared.encodeSuffix(inputs.join(), generation);
-    int weight = row == null ? joined.getSizeBytes() : prepared.weight() + rowBytes.length;
-    var chain = new DeltaChain(joined, weight, prepared.preparedCount() + 1, false);
-    DerivedChange change = derived.computeChange(inputs.layouts(), storeKey, before, after);
-    byte[] entry = change.toWriteBackEntry(chain.needsRewrite()).toBytes();
-    return new JoinPlan(joined.isErased(), new Writes(rowBytes, row == null, change, entry));
+    int weight = row == null ? joined.getSizeBytes() : prepared.weight() + join.diff().length;
+    return new JoinPlan(
+        joined.isErased(),
+        new DeltaChain(joined, weight, prepared.preparedCount() + 1, false).needsRewrite(),
+        derived.computeChange(
+            target.layouts,
+            target.storeKey,
+            new RecordVersions(current.record(), prepared.record()),
+            new RecordVersions(current.record(), joined)),
+        row == null ? joined : null);
   }
 }

@@ -1,9 +1,5 @@
 package io.curie.records;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
@@ -11,6 +7,9 @@ import io.curie.records.Generation.Phase;
 import io.curie.storage.Store;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 
 /**
@@ -40,36 +39,46 @@ public final class PreparedRecords {
     generations = rows.generations();
   }
 
-  /** Starts a batch that can speed up a later {@link #join} of {@code joins}. */
+  /** Starts to plan a later {@link #join} of {@code joins}, on this replica or on any other. */
   public JoinBatch openBatch(int partition, List<KeyedJoin> joins) {
-    List<JoinPlan.Inputs> inputs = new ArrayList<>(joins.size());
-    List<byte[]> storeKeys = new ArrayList<>(joins.size());
-    for (KeyedJoin join : joins) {
-      storeKeys.add(RecordKeys.encode(partition, join.key()));
-      inputs.add(getInputs(partition, storeKeys.getLast(), join));
-    }
-    return new JoinBatch(
-        inputs, storeKeys, store.openSnapshot(StoreTable.RECORDS, storeKeys), derived);
+    return new JoinBatch(rows, derived, partition, joins);
   }
 
   /**
-   * Applies each of {@code joins} to the prepared version of its record, with the plans of {@code
-   * batch} that are still valid. It does not fill the cache.
+   * Applies each of {@code joins} to the prepared version of its record. It does not fill the
+   * cache.
+   *
+   * @param sequence positive, and higher than in the partition's earlier calls of this generation
+   * @param plans only for records that have not changed since their {@link #openBatch}
    */
-  public List<JoinResult> join(int partition, List<KeyedJoin> joins, @Nullable JoinBatch batch) {
+  public List<JoinResult> join(
+      int partition, long sequence, List<KeyedJoin> joins, JoinPlans plans) {
+    long generation = generations.get(partition).getVisibleNumber() + 1;
     List<JoinResult> results = new ArrayList<>(joins.size());
-    for (KeyedJoin join : joins) {
+    for (int index = 0; index < joins.size(); index++) {
+      KeyedJoin join = joins.get(index);
       byte[] storeKey = RecordKeys.encode(partition, join.key());
-      JoinPlan.Inputs inputs = getInputs(partition, storeKey, join);
-      JoinPlan plan = batch == null ? null : batch.findPlan(results.size(), inputs);
+      var target =
+          new JoinPlan.Target(storeKey, generation, derived.indexes().listLayouts(storeKey));
+      JoinPlan plan = plans.findPlan(index, target);
       if (plan == null) {
-        plan = JoinPlan.compute(inputs, storeKey, store.get(StoreTable.RECORDS, storeKey), derived);
+        byte[] row = plans.isRowAbsent(index) ? null : store.get(StoreTable.RECORDS, storeKey);
+        plan = JoinPlan.compute(target, row, join.join(), derived);
       }
-      if (plan.writes() != null) {
+      DerivedChange change = plan.change();
+      if (change != null) {
         startGeneration(partition);
-        writeJoin(join.key(), storeKey, plan.writes());
+        if (plan.newRecord() == null) {
+          appendToRow(storeKey, DeltaChain.encodeSuffix(join.join(), generation, sequence));
+        } else {
+          var versions = new RecordVersions(CrdtRecord.EMPTY, plan.newRecord());
+          store.insert(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(versions, generation));
+        }
+        cache.markPrepared(join.key());
+        derived.applyChange(storeKey, change);
+        putWriteBackEntry(storeKey, change, plan.needsRewrite());
       }
-      results.add(new JoinResult(plan.writes() != null, plan.isErased()));
+      results.add(new JoinResult(change != null, plan.isErased()));
     }
     return results;
   }
@@ -142,25 +151,11 @@ public final class PreparedRecords {
         prepared.needsRewrite());
   }
 
-  private JoinPlan.Inputs getInputs(int partition, byte[] storeKey, KeyedJoin join) {
-    return new JoinPlan.Inputs(
-        join.key(),
-        join.join(),
-        generations.get(partition).getVisibleNumber() + 1,
-        derived.indexes().listLayouts(storeKey));
-  }
-
-  private void writeJoin(RecordKey key, byte[] storeKey, JoinPlan.Writes writes) {
-    if (writes.isNewRow()) {
-      store.insert(StoreTable.RECORDS, storeKey, writes.rowBytes());
-    } else if (!store.tryAppend(StoreTable.RECORDS, storeKey, writes.rowBytes())) {
+  private void appendToRow(byte[] storeKey, byte[] suffix) {
+    if (!store.tryAppend(StoreTable.RECORDS, storeKey, suffix)) {
       byte[] bufferedRow = Objects.requireNonNull(store.get(StoreTable.RECORDS, storeKey));
-      store.put(
-          StoreTable.RECORDS, storeKey, StoreKeys.concatenate(bufferedRow, writes.rowBytes()));
+      store.put(StoreTable.RECORDS, storeKey, StoreKeys.concatenate(bufferedRow, suffix));
     }
-    cache.markPrepared(key);
-    derived.applyChange(storeKey, writes.derivedChange());
-    store.put(StoreTable.STAGING, storeKey, writes.writeBackEntry());
   }
 
   private RecordVersions getVersions(int partition, RecordKey key, CrdtRecord current) {
@@ -193,7 +188,10 @@ public final class PreparedRecords {
 
   private void updateDerivedData(
       byte[] storeKey, RecordVersions before, RecordVersions after, boolean needsRewrite) {
-    DerivedChange change = derived.update(storeKey, before, after);
+    putWriteBackEntry(storeKey, derived.update(storeKey, before, after), needsRewrite);
+  }
+
+  private void putWriteBackEntry(byte[] storeKey, DerivedChange change, boolean needsRewrite) {
     store.put(StoreTable.STAGING, storeKey, change.toWriteBackEntry(needsRewrite).toBytes());
   }
 

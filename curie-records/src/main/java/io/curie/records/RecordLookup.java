@@ -1,14 +1,15 @@
 package io.curie.records;
 
-import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
-import io.curie.storage.StoreTable;
-import java.util.stream.IntStream;
 import io.curie.crdt.RecordKey;
-import java.util.function.LongSupplier;
-import java.util.List;
 import io.curie.storage.StoreReader;
+import io.curie.storage.StoreTable;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Reads many records of one partition without the cache, for example from a snapshot. */
 public final class RecordLookup {
   private RecordLookup() {}

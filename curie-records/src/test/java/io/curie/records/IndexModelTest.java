@@ -63,6 +63,7 @@ final class IndexModelTest {
   private Random random;
   private boolean hasMultiValuedRecords;
   private int verifiedHitCount;
+  private long joinCount;
 
   static IntStream listSeeds() {
     return IntStream.range(0, 32);
@@ -91,9 +92,7 @@ final class IndexModelTest {
         durableModel = new TreeMap<>(model);
         durablePreparedModel = new TreeMap<>(preparedModel);
       } else if (choice < 1995) {
-        records
-            .getIndexes()
-            .setDefinitions(DEFINITIONS.stream().filter(_ -> random.nextInt(5) > 0).toList());
+        defineRandomIndexes();
       } else if (choice < 1998) {
         store = storage.openStore(Runnable::run);
         records = new RecordStore(store, 5000 << random.nextInt(8));
@@ -120,7 +119,8 @@ final class IndexModelTest {
     assertThat(before.getDigest()).isEqualTo(model.getOrDefault(key, CrdtRecord.EMPTY).getDigest());
     CrdtRecord prepared = preparedModel.getOrDefault(key, before);
     int choice = random.nextInt(1000);
-    if (choice < 400) { applyToBothVersions(key);
+    if (choice < 400) {
+      applyToBothVersions(key);
     } else if (choice < 403) {
       copyPartition(partition);
     } else if (choice < 420) {
@@ -138,29 +138,34 @@ final class IndexModelTest {
       CrdtRecord source = writer.mutate(prepared, observed, createMutation());
       VersionVector known = prepared.getFrontier();
       joinWithBatch(
-          key, RecordJoin.of(known, source.diff(known).toBytes(), known.max(source.getFrontier())));
+          key,
+          new RecordJoin(known, source.diff(known).toBytes(), known.max(source.getFrontier())));
     }
   }
 
-  /** Sometimes changes an input of the join between its plan and its use. */
+  /** Sometimes changes the indexes between a plan and its use, as if another replica used it. */
   private void joinWithBatch(RecordKey key, RecordJoin join) {
     int partition = writer.getPartition(key);
     List<KeyedJoin> joins = List.of(new KeyedJoin(key, join));
-    JoinBatch batch = records.getPrepared().openBatch(partition, joins);
     int choice = random.nextInt(400);
-    if (choice < 40) {
-      applyToBothVersions(key);
-    } else if (choice < 80) {
-      records.getIndexes().buildStep();
-    } else if (choice < 81) {
-      endGeneration(partition, true);
-      records.getWriteBack().writeNext(partition, Integer.MAX_VALUE);
+    try (JoinBatch batch = records.getPrepared().openBatch(partition, joins)) {
+      if (choice == 0) {
+        defineRandomIndexes();
+      }
+      if (choice < 40) {
+        records.getIndexes().buildStep();
+      }
+      JoinPlans plans = choice < 300 ? batch.computePlans() : JoinPlans.NONE;
+      records.getPrepared().join(partition, ++joinCount, joins, plans);
     }
-    batch.computePlans().finishPlanning();
-
-    records.getPrepared().join(partition, joins, batch);
     CrdtRecord current = model.getOrDefault(key, CrdtRecord.EMPTY);
     preparedModel.put(key, join.applyTo(preparedModel.getOrDefault(key, current)));
+  }
+
+  private void defineRandomIndexes() {
+    records
+        .getIndexes()
+        .setDefinitions(DEFINITIONS.stream().filter(_ -> random.nextInt(5) > 0).toList());
   }
 
   private void applyToBothVersions(RecordKey key) {

@@ -1,8 +1,5 @@
 package io.curie.records;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
 import static io.curie.records.RecordWriter.TABLE;
 import static io.curie.storage.StoreTable.RECORDS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -28,9 +25,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -179,7 +179,10 @@ final class RocksStorageTest {
           .isInstanceOf(StoreCorruptedException.class);
     }
     try (StoreSnapshot snapshot = store.openSnapshot()) {
-      assertThatThrownBy(() -> IntStream.range(0, 100).forEach(snapshot.getAll(RECORDS, listKeys(450, 550))::apply))
+      assertThatThrownBy(
+              () ->
+                  IntStream.range(0, 100)
+                      .forEach(snapshot.getAll(RECORDS, listKeys(450, 550))::apply))
           .isInstanceOf(StoreCorruptedException.class);
     }
   }

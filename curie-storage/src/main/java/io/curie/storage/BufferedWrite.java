@@ -2,7 +2,7 @@ package io.curie.storage;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
+
 /**
  * The net effect of some write buffers on one key.
  *
@@ -34,9 +34,5 @@ record BufferedWrite(byte @Nullable [] bytes, boolean isSuffix) {
       return bytes;
     }
     return bytes == null ? olderValue : StoreKeys.concatenate(olderValue, bytes);
-  }
-
-  boolean hasSameEffect(BufferedWrite other) {
-    return isSuffix == other.isSuffix && Arrays.equals(bytes, other.bytes);
   }
 }

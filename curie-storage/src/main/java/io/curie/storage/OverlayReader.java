@@ -1,7 +1,7 @@
 package io.curie.storage;
 
-import java.util.function.IntFunction;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads {@code base} as if {@code buffers}, oldest first, had been applied to it. */

@@ -1,6 +1,5 @@
 package io.curie.storage;
 
-import java.util.function.IntFunction;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -208,7 +208,7 @@ public final class Store implements StoreReader, AutoCloseable {
 
   /** Opens a snapshot of only {@code keys}, which does not slow reads. */
   public KeySnapshot openSnapshot(StoreTable table, List<byte[]> keys) {
-    return new KeySnapshot(table, keys, buffers, openFrozenData());
+    return new KeySnapshot(table, keys, activeBuffer, openFrozenData());
   }
 
   /** Returns how many writes this store has received. */

@@ -6,8 +6,6 @@ import java.util.Arrays;
 final class WriteBuffer {
   private final TableBuffer[] tables = new TableBuffer[StoreTable.values().length];
 
-  private final Object identity = new Object();
-
   WriteBuffer() {
     Arrays.setAll(tables, _ -> new TableBuffer());
   }
@@ -15,11 +13,6 @@ final class WriteBuffer {
   @SuppressWarnings("EnumOrdinal") // An in-memory array index on the path of every read and write.
   TableBuffer getTable(StoreTable table) {
     return tables[table.ordinal()];
-  }
-
-  /** Returns an object that stands for this buffer without retaining its contents. */
-  Object getIdentity() {
-    return identity;
   }
 
   long getSizeBytes() {

@@ -1,6 +1,5 @@
 package io.curie.bench.workload;
 
-import io.curie.records.KeyedJoin;
 import com.sun.management.OperatingSystemMXBean;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
@@ -11,6 +10,9 @@ import io.curie.crdt.VersionVector;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Update;
 import io.curie.records.IndexDefinition;
+import io.curie.records.JoinBatch;
+import io.curie.records.JoinPlans;
+import io.curie.records.KeyedJoin;
 import io.curie.records.RecordJoin;
 import io.curie.records.RecordStore;
 import io.curie.storage.RocksStorage;
@@ -156,7 +158,11 @@ final class ReplicaBenchmark {
   private void applyCatchUp(Map<RecordKey, RecordJoin> rows) throws InterruptedException {
     for (Map.Entry<RecordKey, RecordJoin> row : rows.entrySet()) {
       RecordKey key = row.getKey();
-      runTimed(() -> records.getPrepared().join(getPartition(key), List.of(new KeyedJoin(key, row.getValue())), null));
+      List<KeyedJoin> joins = List.of(new KeyedJoin(key, row.getValue()));
+      try (JoinBatch batch = records.getPrepared().openBatch(getPartition(key), joins)) {
+        JoinPlans plans = batch.computePlans();
+        runTimed(() -> records.getPrepared().join(getPartition(key), 1, joins, plans));
+      }
     }
     System.out.printf("join shard %5.2f us/write%n", shardNanos / 1e3 / rows.size());
     for (int index = 0; index < PARTITION_COUNT; index++) {

@@ -10,36 +10,31 @@ import io.curie.partition.stream.DeltaLogView;
 import io.curie.partition.stream.PeerLink;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Environment;
-import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Drives one round of a catch-up on a partition's leader: requests its rows. */
 public final class CatchUpReceiver {
-  /** Appends to the partition's log. Each callback runs when its entry is applied. */
-  public interface Proposer {
-    void proposeStage(RowChunk chunk, Runnable onApplied);
-  }
 
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private static final int CHUNKS_PER_ACKNOWLEDGMENT = 8;
+  private static final int CHUNKS_PER_ACKNOWLEDGMENT = 2;
 
   private final Environment environment;
-  private final WorkScheduler work;
+
   private final int partition;
   private final long catchUpId;
   private final long pinId;
   private final DeltaLogView deltas;
   private final StagedRowsView rows;
   private final @Nullable PeerLink source;
-  private final Proposer proposer;
+  private final ChunkProposer proposer;
   private long generation;
   private Position proposedPosition;
   private long lastProgressNanos;
   private long remainingRowCount = -1;
-  private int pendingChunkCount;
+
   private int unacknowledgedChunkCount;
   private boolean isPinLost;
 
@@ -54,14 +49,14 @@ public final class CatchUpReceiver {
       DeltaLogView deltas,
       StagedRowsView rows,
       @Nullable PeerLink source,
-      Proposer proposer) {
+      ChunkProposer.Host host) {
     this.environment = environment;
-    this.work = work;
+
     this.partition = partition;
     this.deltas = deltas;
     this.rows = rows;
     this.source = source;
-    this.proposer = proposer;
+    proposer = new ChunkProposer(work, host, rows, this::recordStagedChunk);
     catchUpId = rows.getCatchUpId();
     pinId = rows.getTransfer().getPinId();
     generation = environment.random().nextInt(1 << 20);
@@ -111,7 +106,7 @@ public final class CatchUpReceiver {
   /** Repeats the request, and restarts a transfer that has stalled. */
   public void sendHeartbeat() {
     if (environment.clock().getMonotonicNanos() - lastProgressNanos > STALL_TIMEOUT_NANOS
-        && pendingChunkCount == 0) {
+        && !proposer.hasPendingChunks()) {
       restart();
     }
     sendRequest();
@@ -134,19 +129,19 @@ public final class CatchUpReceiver {
     }
     proposedPosition = chunk.end();
     remainingRowCount = chunk.remainingRowCount();
-    pendingChunkCount++;
+
     // Acknowledgments wait for background time too, so a busy receiver slows its source.
-    work.submit(
-        WorkClass.CATCH_UP_RECEIVE, () -> proposer.proposeStage(chunk, this::recordStagedChunk));
+    proposer.addChunk(chunk);
   }
 
   private void recordStagedChunk() {
-    pendingChunkCount--;
+
     Transfer transfer = rows.getTransfer();
     if (transfer.getPinId() == pinId && transfer.isComplete()) {
       // The source counts a large last chunk until it is acknowledged.
       sendPosition();
-    } else if (++unacknowledgedChunkCount >= CHUNKS_PER_ACKNOWLEDGMENT || pendingChunkCount == 0) {
+    } else if (++unacknowledgedChunkCount >= CHUNKS_PER_ACKNOWLEDGMENT
+        || !proposer.hasPendingChunks()) {
       sendRequest();
     }
   }

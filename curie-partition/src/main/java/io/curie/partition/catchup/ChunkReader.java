@@ -1,16 +1,15 @@
 package io.curie.partition.catchup;
 
-import io.curie.records.KeyedRecord;
-import java.util.Iterator;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
+import io.curie.records.KeyedRecord;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the chunks that answer one request from a pinned state. It waits for the disk, so it runs
@@ -29,7 +28,8 @@ final class ChunkReader {
   private final boolean isFullSync;
   private final KeyCursor sentKeys;
   private final KeyCursor countedKeys;
-  private final Iterator<KeyedRecord> records; private Position position;
+  private final Iterator<KeyedRecord> records;
+  private Position position;
   private long totalRowCount;
   private boolean isCounted;
 
@@ -46,7 +46,8 @@ final class ChunkReader {
     position = request.position();
     sentKeys = keys.get();
     countedKeys = keys.get();
-    records = state.readRecords(sentKeys); totalRowCount = position.rowCount();
+    records = state.readRecords(sentKeys);
+    totalRowCount = position.rowCount();
   }
 
   /** Returns at least one chunk, and ends with the last one or the one that reaches the limit. */

@@ -1,19 +1,18 @@
 package io.curie.partition.catchup;
 
-import io.curie.records.RecordLookup;
-import java.util.Iterator;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterators;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.stream.DeltaLogView;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordCursor;
-import io.curie.records.RecordStore;
+import io.curie.records.RecordLookup;
 import io.curie.storage.Store;
 import io.curie.storage.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;

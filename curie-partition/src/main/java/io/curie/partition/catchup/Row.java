@@ -23,7 +23,9 @@ public record Row(RecordKey key, RecordDiff diff) {
     return rows;
   }
 
-  
+  public static List<RecordKey> decodeKeys(byte[] bytes) {
+    return new ByteReader(bytes).readList(RecordKey::decode);
+  }
 
   /** Visits each key of encoded rows, with its diff still encoded. */
   static void forEachEncoded(byte[] bytes, BiConsumer<RecordKey, byte[]> visitor) {

@@ -1,11 +1,5 @@
 package io.curie.partition.catchup;
 
-import java.util.ArrayList;
-import io.curie.runtime.work.WorkScheduler;
-import io.curie.runtime.work.WorkClass;
-import io.curie.records.JoinBatch;
-import io.curie.records.KeyedJoin;
-import com.google.common.collect.Lists;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordDiff;
@@ -15,11 +9,16 @@ import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.records.JoinBatch;
+import io.curie.records.JoinPlans;
+import io.curie.records.KeyedJoin;
 import io.curie.records.PreparedRecords;
 import io.curie.records.RecordJoin;
 import io.curie.records.RecordStore;
 import io.curie.storage.Store;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,13 +66,15 @@ public final class StagedRows implements StagedRowsView {
   private final DeltaLog deltas;
   private final ChangeIndex changes;
   private final Listener listener;
-  private final FullSyncSweep sweep; private final ChunkPlans plans = new ChunkPlans();
+  private final FullSyncSweep sweep;
   private long catchUpId;
   private long appliedCatchUpId;
   private Transfer transfer = new Transfer();
   private boolean isAdmitted;
   private long appliedKeyCount;
+  private long joinBatchCount;
   private @Nullable Version1Rows version1Rows;
+  private RecentChanges recentChanges;
 
   /** Opens the state from what {@link #save} wrote to {@code saved}, or idle if that is null. */
   public StagedRows(
@@ -92,12 +93,13 @@ public final class StagedRows implements StagedRowsView {
     store = records.getStore();
     boolean isVersion2 = saved != null && readFields(saved);
     sweep = new FullSyncSweep(store, partition, chunkBytes, isVersion2 ? saved : null);
+    recentChanges = new RecentChanges(getLogicalTime() + 1);
   }
 
   public void save(ByteWriter writer) {
     writer.writeString(VERSION_2_MARKER).writeLong(catchUpId).writeLong(appliedCatchUpId);
     transfer.encode(writer);
-    writer.writeBoolean(isAdmitted).writeVarLong(appliedKeyCount);
+    writer.writeBoolean(isAdmitted).writeVarLong(appliedKeyCount).writeVarLong(joinBatchCount);
     sweep.save(writer.writeNullable(version1Rows, Version1Rows::save));
   }
 
@@ -162,30 +164,24 @@ public final class StagedRows implements StagedRowsView {
     transfer.expectPin(pinId);
   }
 
-  /**
-   * Lets another thread do most of the work of a later {@link #stage}, and then runs {@code
-   * onPlanned}. It changes neither the state nor any result.
-   */
-  public void plan(RowChunk chunk, WorkScheduler work, Runnable onPlanned) {
-    List<KeyedJoin> joins = listJoins(chunk, plans.recordChunk(chunk, transfer));
-    if (plans.isFull()) {
-      records.load(partition, Lists.transform(joins, KeyedJoin::key), onPlanned);
-      return;
-    }
-    JoinBatch batch = records.getPrepared().openBatch(partition, joins);
-    plans.addBatch(chunk, batch);
-    work.runOffThread(
-        WorkClass.CATCH_UP_RECEIVE,
-        store::readInBackground,
-        batch::computePlans,
-        planned -> {
-          planned.finishPlanning();
-          onPlanned.run();
-        });
+  @Override
+  public JoinBatch openBatch(RowChunk chunk, VersionVector pinSequences) {
+    boolean isExpected = getPhase() == Phase.TRANSFERRING && chunk.pinId() == transfer.getPinId();
+    return records
+        .getPrepared()
+        .openBatch(partition, isExpected ? listJoins(chunk, pinSequences) : List.of());
   }
 
-  /** Prepares the rows of {@code chunk} if it continues the transfer, and ignores it otherwise. */
-  public void stage(RowChunk chunk) { JoinBatch batch = plans.removeBatch(chunk);
+  @Override
+  public long getLogicalTime() {
+    return deltas.getAppliedSequences().getSum() + transfer.getRowCount();
+  }
+
+  /**
+   * Prepares the rows of {@code planned} if it continues the transfer, and ignores it otherwise.
+   */
+  public void stage(PlannedChunk planned) {
+    RowChunk chunk = planned.chunk();
     if (version1Rows != null) {
       stageVersion1(chunk); // The source has taken the same pin again, by replaying its log.
       return;
@@ -197,7 +193,8 @@ public final class StagedRows implements StagedRowsView {
       sweep.reset();
     }
     List<KeyedJoin> joins = listJoins(chunk, transfer.getSequences());
-    prepare(joins, batch);
+    Predicate<RecordKey> isChanged = recentChanges.pollChangesSince(planned.planTime());
+    prepare(joins, planned.plans().without(index -> isChanged.test(joins.get(index).key())));
     for (KeyedJoin join : joins) {
       recordJoin(join.key());
       if (transfer.isFullSyncRound()) {
@@ -250,6 +247,9 @@ public final class StagedRows implements StagedRowsView {
 
   /** Like {@link #read}, but makes that the stored record. It must precede each change to it. */
   public CrdtRecord readForUpdate(RecordKey key) {
+    if (catchUpId != 0 && !transfer.isComplete()) {
+      recentChanges.recordChange(key, getLogicalTime());
+    }
     CrdtRecord stored = records.getForUpdate(partition, key);
     Version1Rows rows = isAdmitted ? version1Rows : null;
     CrdtRecord joined = rows == null ? null : rows.join(key, stored);
@@ -300,7 +300,7 @@ public final class StagedRows implements StagedRowsView {
           sweep.listNextAbsentKeys(keyCount).stream()
               .map(key -> createJoin(key, EMPTY_DIFF, sweep.getSequences()))
               .toList(),
-          null);
+          JoinPlans.NONE);
       return;
     }
     records.getWriteBack().writeNext(partition, keyCount);
@@ -345,11 +345,13 @@ public final class StagedRows implements StagedRowsView {
 
   private KeyedJoin createJoin(RecordKey key, byte[] diff, VersionVector sourceSequences) {
     VersionVector sequences = deltas.getAppliedSequences().max(transfer.getStagedSequences(key));
-    return new KeyedJoin(key, RecordJoin.of(sequences, diff, sourceSequences));
+    return new KeyedJoin(key, new RecordJoin(sequences, diff, sourceSequences));
   }
 
-  private void prepare(List<KeyedJoin> joins, @Nullable JoinBatch batch) {
-    List<PreparedRecords.JoinResult> results = records.getPrepared().join(partition, joins, batch);
+  private void prepare(List<KeyedJoin> joins, JoinPlans plans) {
+    joinBatchCount++;
+    List<PreparedRecords.JoinResult> results =
+        records.getPrepared().join(partition, joinBatchCount, joins, plans);
     for (int index = 0; index < joins.size(); index++) {
       if (results.get(index).isErased()) {
         listener.onErasedRecord();
@@ -376,6 +378,7 @@ public final class StagedRows implements StagedRowsView {
       transfer = Transfer.decode(saved);
       isAdmitted = saved.readBoolean();
       appliedKeyCount = saved.readVarLong();
+      joinBatchCount = saved.readVarLong();
       version1Rows =
           saved.readNullable(input -> new Version1Rows(store, partition, transfer, input));
       return true;
@@ -397,5 +400,6 @@ public final class StagedRows implements StagedRowsView {
     transfer = new Transfer();
     isAdmitted = false;
     appliedKeyCount = 0;
+    recentChanges = new RecentChanges(0);
   }
 }

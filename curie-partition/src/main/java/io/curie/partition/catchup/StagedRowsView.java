@@ -2,7 +2,9 @@ package io.curie.partition.catchup;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.records.JoinBatch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,12 @@ public interface StagedRowsView {
 
   /** Underestimates if rows have changed nothing. */
   double getAppliedFraction();
+
+  /** Starts to plan the staging of {@code chunk}, without changing any state. */
+  JoinBatch openBatch(RowChunk chunk, VersionVector pinSequences);
+
+  /** Never decreases within one catch-up, and is equal on all replicas at one log position. */
+  long getLogicalTime();
 
   /** Returns whether {@code chunk} was staged, now or earlier. */
   boolean hasStaged(RowChunk chunk);

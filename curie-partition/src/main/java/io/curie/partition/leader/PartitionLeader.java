@@ -12,6 +12,8 @@ import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
 import io.curie.partition.catchup.CatchUpReceiver;
 import io.curie.partition.catchup.CatchUpSource;
+import io.curie.partition.catchup.ChunkProposer;
+import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.catchup.StagedRowsView;
 import io.curie.partition.catchup.StepProposer;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * One period of a replica's leadership: it decides what enters the partition's log, and speaks for
  * the partition to the coordinator and to other sites. Once closed, it proposes nothing.
  */
-public final class PartitionLeader implements CatchUpReceiver.Proposer {
+public final class PartitionLeader implements ChunkProposer.Host {
 
   private final LeaderServices services;
   private final Group<Optional<ApplyResult>> group;
@@ -136,7 +138,10 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
         && listed.id() == chunk.catchUpId()
         && group.hasDiskSpace()
         && !claimsUnwrittenDeltas(chunk)) {
-      propose(new Command.StageRows(chunk).toBytes(), _ -> reply.run(), reply);
+      propose(
+          new Command.StageRows(PlannedChunk.withoutPlans(chunk)).toBytes(),
+          _ -> reply.run(),
+          reply);
     } else {
       reply.run();
     }
@@ -215,7 +220,12 @@ public final class PartitionLeader implements CatchUpReceiver.Proposer {
   }
 
   @Override
-  public void proposeStage(RowChunk chunk, Runnable onApplied) {
+  public boolean hasUnmergedDeltas() {
+    return state.hasUnfinishedCommand();
+  }
+
+  @Override
+  public void proposeStage(PlannedChunk chunk, Runnable onApplied) {
     propose(new Command.StageRows(chunk).toBytes(), _ -> onApplied.run(), () -> {});
   }
 

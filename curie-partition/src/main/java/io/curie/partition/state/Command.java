@@ -7,7 +7,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.ChangeIndex;
-import io.curie.partition.catchup.Row;
+import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.DeltaRunCodec;
@@ -58,7 +58,7 @@ public sealed interface Command {
 
   /** Stages rows of a catch-up. */
   @Tag(8)
-  record StageRows(RowChunk chunk) implements Command {}
+  record StageRows(PlannedChunk chunk) implements Command {}
 
   /** Like {@link StageRows}, as format version 1 proposed it. */
   @Tag(3)
@@ -149,11 +149,6 @@ public sealed interface Command {
     };
   }
 
-  /** Returns the chunk of an encoded {@link StageRows}, or null for any other command. */
-  static @Nullable RowChunk findRowChunk(byte[] bytes) {
-    return bytes[0] == CommandCodec.STAGE_ROWS_TAG ? ((StageRows) fromBytes(bytes)).chunk() : null;
-  }
-
   /** Returns the keys whose records the encoded command reads, now or at its admission. */
   static List<RecordKey> listReadKeys(byte[] bytes) {
     var reader = new ByteReader(bytes);
@@ -164,7 +159,8 @@ public sealed interface Command {
               .map(entry -> StreamEntry.readKey(new ByteReader(entry)))
               .toList();
       case CommandCodec.PRUNE_FLOORS_TAG -> ((PruneFloors) fromBytes(bytes)).keys();
-      
+      case CommandCodec.STAGE_ROWS_TAG ->
+          ((StageRows) fromBytes(bytes)).chunk().listUnplannedKeys();
       default -> List.of();
     };
   }

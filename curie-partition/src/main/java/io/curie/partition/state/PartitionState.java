@@ -1,7 +1,5 @@
 package io.curie.partition.state;
 
-import io.curie.partition.catchup.CatchUpMessage.RowChunk;
-import io.curie.runtime.work.WorkScheduler;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochCodec;
@@ -322,11 +320,6 @@ public final class PartitionState implements PartitionView {
     return next.number() <= getEpochNumber()
         || rows.getPhase() != StagedRows.Phase.APPLYING
         || (listed != null && listed.isAdmitted());
-  }
-
-  /** See {@link StagedRows#plan}. */
-  public void planRows(RowChunk chunk, WorkScheduler work, Runnable onPlanned) {
-    rows.plan(chunk, work, onPlanned);
   }
 
   /** Applies {@code command}, and returns its result if it is a write. */

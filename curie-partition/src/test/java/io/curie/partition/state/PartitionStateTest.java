@@ -9,6 +9,7 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.PinnedState;
+import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.StagedRows.Phase;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Tuning;
@@ -35,8 +36,17 @@ final class PartitionStateTest implements PartitionState.Listener {
     var end = new Position(0, null, false, true);
     state.apply(
         new Command.StageRows(
-            new RowChunk(
-                0, CATCH_UP_ID, CATCH_UP_ID, 0, VersionVector.EMPTY, null, end, 0, new byte[1])));
+            PlannedChunk.withoutPlans(
+                new RowChunk(
+                    0,
+                    CATCH_UP_ID,
+                    CATCH_UP_ID,
+                    0,
+                    VersionVector.EMPTY,
+                    null,
+                    end,
+                    0,
+                    new byte[1]))));
   }
 
   @Test
