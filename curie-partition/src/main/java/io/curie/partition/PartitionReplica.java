@@ -202,7 +202,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void continueCommand(BooleanSupplier hasTime) {
-    state.continueCommand(hasTime);
+    long startNanos = getNowNanos();
+    int deltaCount = state.continueCommand(hasTime);
+    if (leader != null) {
+      leader.recordMerge(deltaCount, getNowNanos() - startNanos);
+    }
     if (!state.hasUnfinishedCommand()) {
       releaseReads.run();
       updateLeader();

@@ -1,5 +1,7 @@
 package io.curie.partition.leader;
 
+import io.curie.partition.stream.ReplayCredit;
+
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
@@ -50,7 +52,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private final EpochGrant grant;
   private final FloorPruner floorPruner;
   private final StepProposer stepProposer;
-  private final Runnable update;
+  private final ReplayCredit replayCredit;
+private final Runnable update;
   private final WriteHolds writeHolds;
   private final WriteBackpressure backpressure;
   private Epoch latestEpoch;
@@ -78,7 +81,10 @@ public final class PartitionLeader implements ChunkProposer.Host {
     writeHolds = new WriteHolds(services.environment().scheduler());
     backpressure = new WriteBackpressure(services.environment().clock(), group);
     grant = new EpochGrant(services.epochs(), latestEpoch, update);
-    sealer = new Sealer(group, update);
+
+    replayCredit = new ReplayCredit(services.work(), update);
+sealer = new Sealer(group, update);
+    
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);
     branchStarter = new BranchStarter(group, restartDetector, services.environment().random());
     var floorArchive = new FloorArchive(services.environment(), group.getId(), this::write);
@@ -181,6 +187,11 @@ public final class PartitionLeader implements ChunkProposer.Host {
       default -> {}
     }
     update.run();
+  }
+
+  /** Called after each part of an admission is merged. */
+  public void recordMerge(int deltaCount, long durationNanos) {
+    replayCredit.recordMerge(deltaCount, durationNanos);
   }
 
   /** Called after each command is applied. */
@@ -362,11 +373,9 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
   private PartitionProgress getProgress() {
     StagedRowsView rows = state.getRows();
-    // A further admission would make every later entry wait for the rest of the running one.
-    VersionVector admissibleEpochs =
-        state.hasUnfinishedCommand()
-            ? VersionVector.EMPTY
-            : streams.getAdmissibleEpochs(services.work().getShare());
+    VersionVector windowEpochs = streams.pollAdmissibleEpochs(replayCredit);
+// A further admission would make every later entry wait for the rest of the running one.
+    VersionVector admissibleEpochs = state.hasUnfinishedCommand() ? VersionVector.EMPTY : windowEpochs;
     boolean hasWork =
         state.getLastWriteEpoch() >= latestEpoch.number()
             || streams.isAwaitingAdmission()

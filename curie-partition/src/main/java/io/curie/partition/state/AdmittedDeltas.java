@@ -38,14 +38,13 @@ final class AdmittedDeltas {
     return !isEmpty() && deltasByKey.containsKey(key);
   }
 
-  /** Merges one key, and further ones while {@code hasTime}. */
-  void merge(BooleanSupplier hasTime) {
+  /** Merges one key, and further ones while {@code hasTime}; returns the number of deltas. */
+ int merge(BooleanSupplier hasTime) { int deltaCount = 0;
     for (boolean isFirst = true;
         !isEmpty() && (isFirst || hasTime.getAsBoolean());
         isFirst = false) {
       Map.Entry<RecordKey, List<Delta>> first = deltasByKey.pollFirstEntry();
-      first.getValue().forEach(delta -> merger.accept(first.getKey(), delta));
-    }
+      first.getValue().forEach(delta -> merger.accept(first.getKey(), delta)); deltaCount += first.getValue().size(); } return deltaCount;
   }
 
   void mergeKey(RecordKey key) {

@@ -149,7 +149,8 @@ public final class PartitionState implements PartitionView {
     return !admittedDeltas.isEmpty();
   }
 
-  public void continueCommand(BooleanSupplier hasTime) {
+  /** Continues the running admission, and returns the number of merged deltas. */
+ public int continueCommand(BooleanSupplier hasTime) { return
     admittedDeltas.merge(hasTime);
   }
 

@@ -147,8 +147,8 @@ public final class StreamExchange {
   }
 
   /** Returns, per remote actor, the last epoch that the coordinator may admit. */
-  public VersionVector getAdmissibleEpochs(double backgroundShare) {
-    return collect(receiver -> receiver.getAdmissibleEpoch(backgroundShare));
+  public VersionVector pollAdmissibleEpochs(ReplayCredit credit) {
+    return collect(receiver -> receiver.pollAdmissibleEpoch(credit));
   }
 
   /** Returns {@link PartitionProgress#peerMatches}, without those that {@code admitted} covers. */

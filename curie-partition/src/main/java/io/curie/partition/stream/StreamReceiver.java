@@ -17,15 +17,6 @@ final class StreamReceiver {
   /** The bound on one actor's deltas in a partition, as a multiple of the backlog bound. */
   private static final int STAGING_BOUND_FACTOR = 1024;
 
-  /** Two thirds of the shortest epoch. */
-  private static final long NANOS_PER_WINDOW_EPOCH = Duration.ofMillis(67).toNanos();
-
-  /** Beyond the window of epochs, at most this many deltas are admissible at a time. */
-  private static final int MAX_ADMISSION_DELTA_COUNT = 64;
-
-  /** An admission holds its deltas in memory, so it ends with the epoch that reaches this size. */
-  private static final int MAX_ADMISSION_BYTES = 1 << 20;
-
   /** Deltas that stay staged this long wait for something else than a new epoch. */
   private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -33,6 +24,7 @@ final class StreamReceiver {
   private final int actor;
   private final DeltaLogView deltas;
   private final Consumer<DeltaRun> stager;
+  private final AdmissionWindow window;
   private @Nullable PeerLink source;
   private long generation;
   private long proposedSequence;
@@ -52,7 +44,7 @@ final class StreamReceiver {
   private long waitingSequence;
 
   private long waitingSinceNanos;
-  private long lastWaitNanos;
+  
 
   StreamReceiver(
       Environment environment, int actor, DeltaLogView deltas, Consumer<DeltaRun> stager) {
@@ -60,6 +52,7 @@ final class StreamReceiver {
     this.actor = actor;
     this.deltas = deltas;
     this.stager = stager;
+ window = new AdmissionWindow(environment.clock(), actor, deltas);
     // A random start keeps the generations of successive leaders apart.
     generation = environment.random().nextInt(1 << 20);
   }
@@ -94,44 +87,17 @@ final class StreamReceiver {
     return sealedEpoch;
   }
 
+
   /** Returns the last sealed epoch that has the same deltas as in the actor's own site. */
   long getOriginEpoch() {
     return Math.min(originEpoch, getSealedEpoch());
   }
 
-  /**
-   * Returns the last epoch that the coordinator may admit. It moves on as admissions are applied,
-   * so a partition that cannot keep up slows the replay of a backlog.
-   */
-  long getAdmissibleEpoch(double backgroundShare) {
-    long epoch = getEpochWithinDeltaCount(backgroundShare);
-    long endSequence = deltas.findUnappliedEnd(actor, MAX_ADMISSION_BYTES);
-    return endSequence > deltas.getStagedSequence(actor)
-        ? epoch
-        : Math.min(epoch, deltas.getEpoch(actor, endSequence));
-  }
+  
+  /** Returns the last epoch that the coordinator may admit. */
+  long pollAdmissibleEpoch(ReplayCredit credit) {
+    return window.pollAdmissibleEpoch(getSealedEpoch(), credit);
 
-  /**
-   * Requests wait while an admission is merged, so it covers little more than the origin can write
-   * during one admission.
-   */
-  private long getWindowEpochCount() {
-    updateWait();
-    return Math.min(
-        1 + lastWaitNanos / NANOS_PER_WINDOW_EPOCH, PartitionProgress.WINDOW_EPOCH_COUNT);
-  }
-
-  private long getEpochWithinDeltaCount(double backgroundShare) {
-    int deltaCount = (int) (MAX_ADMISSION_DELTA_COUNT * backgroundShare);
-    long nextSequence = deltas.getAppliedSequences().get(actor) + 1;
-    if (deltas.getStagedSequence(actor) < nextSequence + deltaCount) {
-      return getSealedEpoch();
-    }
-    long endEpoch =
-        Math.max(
-            deltas.getEpoch(actor, nextSequence + deltaCount),
-            deltas.getEpoch(actor, nextSequence) + getWindowEpochCount());
-    return Math.min(getSealedEpoch(), endEpoch - 1);
   }
 
   /**
@@ -151,12 +117,9 @@ final class StreamReceiver {
             && deltas.getEpoch(actor, nextSequence) <= getSealedEpoch();
     long sequence = isAdmissible ? nextSequence : 0;
     if (sequence != waitingSequence) {
-      long nowNanos = environment.clock().getMonotonicNanos();
-      if (waitingSequence != 0) {
-        lastWaitNanos = nowNanos - waitingSinceNanos;
-      }
+      
       waitingSequence = sequence;
-      waitingSinceNanos = nowNanos;
+      waitingSinceNanos = environment.clock().getMonotonicNanos();
     }
   }
 

@@ -12,6 +12,8 @@ public enum WorkClass {
   REMOTE_APPLY(0, true),
   /** The later slices of a request that needs more than one. */
   LONG_REQUEST(16, false),
+  /** The expected time to merge a backlog of deltas, which is {@link #REMOTE_APPLY} later. */
+  REPLAY(16, true),
   /** Reading the rows of a catch-up for another site. */
   CATCH_UP_SEND(8, false),
   /** Staging and preparing the rows of a catch-up or restore. */

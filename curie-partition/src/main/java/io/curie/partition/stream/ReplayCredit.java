@@ -1,0 +1,49 @@
+package io.curie.partition.stream;
+
+import io.curie.runtime.work.WorkClass;
+import io.curie.runtime.work.WorkScheduler;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Charges the backlogs of a partition's streams to the background share, before their admission.
+ */
+public final class ReplayCredit {
+  private static final int STEP_DELTA_COUNT = 16;
+
+  /** A shard follows two partitions for each that it leads, and all replay the same epochs. */
+  private static final int REPLICAS_PER_LEADER = 3;
+
+  private static final int AVERAGED_DELTA_COUNT = 1024;
+  private static final long INITIAL_NANOS_PER_DELTA = 20_000;
+
+  private final WorkScheduler work;
+  private final Runnable onGranted;
+  private long mergedDeltaCount = STEP_DELTA_COUNT;
+  private long mergeNanos = STEP_DELTA_COUNT * INITIAL_NANOS_PER_DELTA;
+
+  public ReplayCredit(WorkScheduler work, Runnable onGranted) {
+    this.work = work;
+    this.onGranted = onGranted;
+  }
+
+  /** Updates the expected cost of a delta. */
+  public void recordMerge(long deltaCount, long durationNanos) {
+    mergedDeltaCount += deltaCount;
+    mergeNanos += durationNanos;
+    if (mergedDeltaCount > AVERAGED_DELTA_COUNT) {
+      mergedDeltaCount /= 2;
+      mergeNanos /= 2;
+    }
+  }
+
+  /** Offers {@code consumer} a number of deltas in a later step. It returns how many it takes. */
+  void request(LongUnaryOperator consumer) {
+    work.submit(
+        WorkClass.REPLAY,
+        () -> {
+          long deltaCount = REPLICAS_PER_LEADER * consumer.applyAsLong(STEP_DELTA_COUNT);
+          work.charge(WorkClass.REPLAY, deltaCount * mergeNanos / mergedDeltaCount);
+          onGranted.run();
+        });
+  }
+}
