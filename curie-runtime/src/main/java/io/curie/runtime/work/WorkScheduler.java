@@ -191,14 +191,14 @@ public final class WorkScheduler {
   private void scheduleSlice() {
     if (!isSliceScheduled) {
       isSliceScheduled = true;
-      long nowNanos = clock.getMonotonicNanos();
-      scheduler.scheduleAfterOutput(Math.max(resumeNanos, nowNanos), () -> runSlice(nowNanos));
+      long dueNanos = Math.max(resumeNanos, clock.getMonotonicNanos());
+ scheduler.scheduleAfterOutput(dueNanos, () -> runSlice(dueNanos));
     }
   }
 
-  private void runSlice(long scheduledNanos) {
+  private void runSlice(long dueNanos) {
     long nowNanos = clock.getMonotonicNanos();
-    long guaranteedNanos = (long) ((nowNanos - scheduledNanos) * controller.getShare(nowNanos));
+    long guaranteedNanos = (long) ((nowNanos - dueNanos) * controller.getShare(nowNanos));
     sliceEndNanos = nowNanos + Math.clamp(guaranteedNanos, SLICE_NANOS, MAX_SLICE_NANOS);
     ClassQueue queue = selectQueue();
     for (int count = 0; queue != null && count < MAX_SLICE_STEP_COUNT; count++) {

@@ -1,5 +1,7 @@
 package io.curie.runtime.work;
 
+import java.util.Random;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -91,6 +93,23 @@ final class WorkSchedulerTest implements Clock {
     assertThat(workNanos).containsOnlyKeys(WorkClass.SCRUB);
     runRequests(1, () -> 5);
     assertThat(workNanos).containsOnlyKeys(WorkClass.BACKUP);
+  }
+
+  @Test
+  void slicesDoNotGrowWithTheirOwnPauses() {
+    var random = new Random(1);long[] maxGapNanos = {0};
+    long[] lastInputNanos = {0};
+    work.submitUntilDone(WorkClass.INDEX_BUILD, () -> { nowNanos += random.nextLong(100_000, 500_000); return false; }, () -> {});
+
+    runRequests(
+        5,
+        () -> {
+          maxGapNanos[0] = Math.max(maxGapNanos[0], nowNanos - lastInputNanos[0]);
+          lastInputNanos[0] = nowNanos;
+          return 1;
+        });
+
+    assertThat(maxGapNanos[0]).isLessThan(MILLISECOND_NANOS);
   }
 
   @Test
