@@ -20,26 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The thread of one shard. Each iteration reads all ready sockets, runs the scheduler's tasks, and
- * then flushes every socket that has output, so batches grow with the load. Only a {@link
- * FlushPacer} delays output. Methods are confined to this thread unless they state otherwise.
+ * then flushes every socket that has output, so batches grow with the load.  Methods are confined to this thread unless they state otherwise.
  */
 public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
-  /** What a flush writes to, which decides whether a pause can save its packets. */
-  public enum Output {
-    PEER,
-    CLIENT;
-
-    /** A client that awaits each response before its next request gains nothing from a pause. */
-    boolean isPaced(int messageCount) {
-      return this == PEER || (this == CLIENT && messageCount > 1);
-    }
-  }
-
   private static final long START_NANOS = System.nanoTime();
 
   private final Scheduler scheduler = new Scheduler(this);
   private final Queue<FlushTrigger> pendingFlushes = new ArrayDeque<>();
-  private final FlushPacer pacer;
+  
   private final Consumer<Throwable> fatalErrorHandler;
   private @Nullable Future<?> wakeUp;
   private long wakeUpNanos;
@@ -51,13 +39,10 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
 
   /** {@code fatalErrorHandler} receives exceptions that leave the shard in an unknown state. */
   public ShardLoop(int shardIndex, Consumer<Throwable> fatalErrorHandler) {
-    this(shardIndex, fatalErrorHandler, new FlushPacer());
-  }
-
-  ShardLoop(int shardIndex, Consumer<Throwable> fatalErrorHandler, FlushPacer pacer) {
+    
     super(null, new DefaultThreadFactory("shard" + shardIndex), Sockets.createIoHandlerFactory());
     this.fatalErrorHandler = fatalErrorHandler;
-    this.pacer = pacer;
+    
   }
 
   /**
@@ -118,17 +103,14 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     };
   }
 
-  /** Measures the site's network by {@code channel}, which has just connected to a local node. */
-  public void recordRoundTrip(Channel channel) {
-    pacer.recordRoundTrip(Sockets.getRoundTripNanos(channel));
-  }
+  
 
   /**
    * Returns a trigger that runs {@code flush} once, with the loop's next flush. The owner runs it
    * for each message.
    */
-  public Runnable createFlushTrigger(Output output, Runnable flush) {
-    return new FlushTrigger(output, flush);
+  public Runnable createFlushTrigger(Runnable flush) {
+    return new FlushTrigger(flush);
   }
 
   /** Moves {@code channel} to this loop and then runs {@code task}. Call on the channel's loop. */
@@ -163,10 +145,8 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   }
 
   private void finishIteration() {
-    long deadlineNanos = scheduler.runTasks(this::flushUnlessPaced);
-    if (!pendingFlushes.isEmpty()) {
-      deadlineNanos = Math.min(deadlineNanos, pacer.getNextFlushNanos());
-    }
+    long deadlineNanos = scheduler.runTasks(this::runFlushes);
+    
     if (deadlineNanos != Long.MAX_VALUE && (wakeUp == null || deadlineNanos < wakeUpNanos)) {
       if (wakeUp != null) {
         wakeUp.cancel(false);
@@ -182,38 +162,27 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     }
   }
 
-  private void flushUnlessPaced() {
-    long nowNanos = getMonotonicNanos();
-    if (!pendingFlushes.isEmpty() && nowNanos >= pacer.getNextFlushNanos()) {
-      pacer.recordFlush(runFlushes(), nowNanos);
-    }
-  }
-
-  /** Returns the number of sockets that count for the {@link FlushPacer}. */
-  private int runFlushes() {
-    int socketCount = 0;
+  private void runFlushes() {
     while (!pendingFlushes.isEmpty()) {
       FlushTrigger trigger = pendingFlushes.remove();
-      socketCount += trigger.output.isPaced(trigger.messageCount) ? 1 : 0;
-      trigger.messageCount = 0;
+      trigger.isPending = false;
       trigger.flush.run();
     }
-    return socketCount;
   }
 
   private final class FlushTrigger implements Runnable {
-    private final Output output;
+    
     private final Runnable flush;
-    private int messageCount;
+    private boolean isPending;
 
-    FlushTrigger(Output output, Runnable flush) {
-      this.output = output;
+    FlushTrigger(Runnable flush) {
+      
       this.flush = flush;
     }
 
     @Override
     public void run() {
-      if (messageCount++ == 0) {
+      if (!isPending) { isPending = true;
         pendingFlushes.add(this);
       }
     }

@@ -79,15 +79,7 @@ public final class Sockets {
     channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
 
-  /**
-   * Returns the kernel's estimate of the round trip, or 0 with NIO. It is exact only before any
-   * data is sent, since acknowledgments of data are delayed.
-   */
-  static long getRoundTripNanos(Channel channel) {
-    return channel instanceof EpollSocketChannel socket
-        ? MICROSECONDS.toNanos(socket.tcpInfo().rtt())
-        : 0;
-  }
+  
 
   private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
     return new ChannelInitializer<>() {

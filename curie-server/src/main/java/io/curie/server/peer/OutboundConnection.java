@@ -48,9 +48,7 @@ final class OutboundConnection extends PeerConnection {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    if (route.source().site() == route.destination().site()) {
-      transport.getNetwork(route.source().shard()).getLoop().recordRoundTrip(channel);
-    }
+    
     sendHandshakeFrame(hello);
   }
 

@@ -4,7 +4,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Message;
 import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.net.ShardLoop;
-import io.curie.server.net.ShardLoop.Output;
+
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ final class OutboundLink {
     dialer = new Dialer(transport, loop, route, this::useConnection, this::onAttemptFailed);
     onUnreachable =
         () -> transport.getNetwork(route.source().shard()).reportUnreachable(route.destination());
-    flushTrigger = loop.createFlushTrigger(Output.PEER, this::flush);
+    flushTrigger = loop.createFlushTrigger( this::flush);
   }
 
   void send(Message message) {
