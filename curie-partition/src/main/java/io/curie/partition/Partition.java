@@ -1,5 +1,7 @@
 package io.curie.partition;
 
+import io.curie.storage.StoreReader;
+
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -23,6 +25,12 @@ public interface Partition {
   long CURRENT_EPOCH = Long.MAX_VALUE;
 
   int getId();
+
+  /**
+   * Like {@link #CURRENT_EPOCH}, for a read of records but not of postings or lists. It need not
+   * wait for a running admission, because it merges the keys that it reads.
+   */
+  long CURRENT_RECORDS = CURRENT_EPOCH - 1;
 
   boolean isLeader();
 
@@ -52,7 +60,7 @@ public interface Partition {
    * Waits until all records and postings of this replica reflect the local writes that were visible
    * before this call, and the admissions up to {@code minEpoch}.
    *
-   * @param minEpoch a published epoch, or {@link #CURRENT_EPOCH}
+   * @param minEpoch a published epoch, {@link #CURRENT_EPOCH} or {@link #CURRENT_RECORDS}
    */
   void awaitEpoch(long minEpoch, Consumer<Freshness> callback);
 
@@ -78,6 +86,9 @@ public interface Partition {
    * absent or empty.
    */
   RecordBatch scanRecords(String table, @Nullable RecordKey after, int limit);
+
+  /** Like the other overload, through a {@code reader} of the live store. */
+  RecordBatch scanRecords(StoreReader reader, String table, @Nullable RecordKey after, int limit);
 
   /** Returns the position of the last change, which is the same on all replicas. */
   long getChangePosition();

@@ -1,5 +1,7 @@
 package io.curie.partition;
 
+import io.curie.storage.StoreReader;
+
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
@@ -352,7 +354,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public RecordBatch scanRecords(String table, @Nullable RecordKey after, int limit) {
-    return state.scanRecords(table, after, limit);
+    return scanRecords(services.records().getStore(), table, after, limit); }
+
+  @Override
+  public RecordBatch scanRecords(StoreReader reader, String table, @Nullable RecordKey after, int limit) {
+    return state.scanRecords(reader, table, after, limit);
   }
 
   @Override

@@ -22,8 +22,8 @@ final class ReadGate {
   private final ShardServices services;
   private final Group<?> group;
   private final PartitionView state;
-  private final Queue<Read> waitingKeyReads = new ArrayDeque<>();
-  private final Queue<Read> waitingRangeReads = new ArrayDeque<>();
+  private final Queue<Read> waitingRecordReads = new ArrayDeque<>();
+  private final Queue<Read> waitingPostingReads = new ArrayDeque<>();
 
   /** While an admission is being merged, the epoch before it. */
   private long previousEpochNumber;
@@ -41,7 +41,7 @@ final class ReadGate {
     var read = new Read(key, minEpoch, callback);
     group.awaitReadBarrier(read);
     if (!isClosed
-        && minEpoch == Partition.CURRENT_EPOCH
+        && minEpoch >= Partition.CURRENT_RECORDS
         && state.mayHaveStagedChange(key)
         && !isGrantLikely()) {
       read.requestEpoch();
@@ -57,8 +57,8 @@ final class ReadGate {
 
   /** Completes the reads whose epoch the state has reached, or whose deadline has passed. */
   void releaseReads() {
-    releaseReads(waitingKeyReads);
-    releaseReads(waitingRangeReads);
+    releaseReads(waitingRecordReads);
+    releaseReads(waitingPostingReads);
   }
 
   private void releaseReads(Queue<Read> reads) {
@@ -83,7 +83,7 @@ final class ReadGate {
    * of a catch-up.
    */
   private boolean includesEpoch(long minEpoch) {
-    if (minEpoch == Partition.CURRENT_EPOCH
+    if (minEpoch >= Partition.CURRENT_RECORDS
         || state.getRows().getPhase() == StagedRows.Phase.STAGED) {
       return false;
     }
@@ -180,18 +180,20 @@ final class ReadGate {
         requestEpoch();
       } else {
         deadlineNanos = getNowNanos() + TIMEOUT_NANOS;
-        (key == null ? waitingRangeReads : waitingKeyReads).add(this);
+        (readsPostings() ? waitingPostingReads : waitingRecordReads).add(this);
       }
     }
 
-    /** The read of one key merges that key itself, if the order of merges is free. */
+    private boolean readsPostings() { return key == null && minEpoch != Partition.CURRENT_RECORDS; }
+
+/** A read of records merges their keys itself, if the order of merges is free. */
     private boolean isBehind() {
       return (currentEpoch != null
               && state.mayHaveStagedChange(key)
               && state.isChangedBy(currentEpoch))
           || (state.hasUnfinishedCommand()
               && requiredEpochNumber > previousEpochNumber
-              && (key == null || !state.mayMergeInAnyOrder()));
+              && (readsPostings() || !state.mayMergeInAnyOrder()));
     }
   }
 }

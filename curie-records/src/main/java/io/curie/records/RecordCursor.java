@@ -22,8 +22,9 @@ public final class RecordCursor implements AutoCloseable {
   public RecordCursor(
       StoreReader reader, int partition, @Nullable String table, @Nullable RecordKey after) {
     KeyRange range = RecordKeys.getRange(new byte[0], partition, table, after);
-    cursor = range.openCursor(reader, StoreTable.RECORDS, false);
     generation = Generation.read(reader, partition);
+cursor = range.openCursor(reader, StoreTable.RECORDS, false);
+    
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.curie.records;
 
+import io.curie.storage.NonBlockingReader;
+
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
@@ -91,6 +93,11 @@ public final class RecordStore {
     store.prefetch(StoreTable.RECORDS, listUncachedKeys(partition, keys), onLoaded);
   }
 
+  /** Prepares a {@link #get} of each of {@code keys}; see {@link NonBlockingReader#requireLoaded}. */
+  public void requireLoaded(NonBlockingReader reader, int partition, List<RecordKey> keys) {
+    reader.requireLoaded(StoreTable.RECORDS, listUncachedKeys(partition, keys));
+  }
+
   /** Returns the record, or {@link CrdtRecord#EMPTY}. */
   public CrdtRecord get(int partition, RecordKey key) {
     return rows.get(partition, key, /* cachesPrepared= */ false);
@@ -146,8 +153,7 @@ public final class RecordStore {
   }
 
   /** Returns up to {@code limit} records of a {@link RecordCursor}. */
-  public RecordBatch scan(int partition, String table, @Nullable RecordKey after, int limit) {
-    try (var cursor = new RecordCursor(store, partition, table, after)) {
+  public static RecordBatch scan(StoreReader reader, int partition, String table, @Nullable RecordKey after, int limit) { try (var cursor = new RecordCursor(reader, partition, table, after)) {
       return RecordBatch.collect(
           limit, () -> cursor.next() ? new KeyedRecord(cursor.getKey(), cursor.getRecord()) : null);
     }

@@ -87,7 +87,7 @@ final class RocksStorageTest {
 
     int partition = writer.getPartition(key);
     assertThat(records.get(partition, key).isEmpty()).isTrue();
-    RecordBatch scanned = records.scan(partition, TABLE, null, 10_000);
+    RecordBatch scanned = RecordStore.scan(records.getStore(), partition, TABLE, null, 10_000);
     assertThat(scanned.isLast()).isTrue();
     assertThat(scanned.records()).extracting(KeyedRecord::key).isNotEmpty().doesNotContain(key);
     assertThat(RecordWriter.readPage(queryOpenCases(records), HitOrder.UNORDERED, null, 10_000))

@@ -139,7 +139,7 @@ public final class RequestRouter {
             new SiteCounter(siteClient, epochs),
             new TermDirectory(siteClient, epochs),
             new TermExecutor(environment, readBatcher, records.getIndexes()),
-            new ChangeExecutor(readBatcher, renderer, limits, environment.random()),
+            new ChangeExecutor(readBatcher, records, renderer, limits, environment.random()),
             new CatalogExecutor(readBatcher, siteNames, catalogs, indexBuilder),
             new ShardVerifier(work, readBatcher, store, records.getIndexes()),
             new MaintenanceExecutor(maintenance, readBatcher));

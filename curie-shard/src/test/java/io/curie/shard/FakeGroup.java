@@ -1,5 +1,7 @@
 package io.curie.shard;
 
+import io.curie.storage.StoreReader;
+
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -157,8 +159,10 @@ final class FakeGroup {
     }
 
     @Override
-    public RecordBatch scanRecords(String table, RecordKey after, int limit) {
-      return getRecords(node).scan(id, table, after, limit);
+    public RecordBatch scanRecords(StoreReader reader, String table, RecordKey after, int limit) { return scanRecords(table, after, limit); }
+
+ @Override public RecordBatch scanRecords(String table, RecordKey after, int limit) {
+      return RecordStore.scan(getRecords(node).getStore(), id, table, after, limit);
     }
 
     @Override

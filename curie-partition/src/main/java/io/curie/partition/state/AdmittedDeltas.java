@@ -1,5 +1,7 @@
 package io.curie.partition.state;
 
+import java.util.function.Predicate;
+
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.stream.StreamEntry;
@@ -52,6 +54,13 @@ final class AdmittedDeltas {
     if (deltas != null) {
       deltas.forEach(delta -> merger.accept(key, delta));
     }
+  }
+
+  /** Merges the first {@code limit} keys that match {@code filter}, and returns whether there were any. */
+  boolean mergeKeys(Predicate<RecordKey> filter, int limit) {
+    List<RecordKey> keys = deltasByKey.keySet().stream().filter(filter).sorted().limit(limit).toList();
+    keys.forEach(this::mergeKey);
+    return !keys.isEmpty();
   }
 
   void mergeAll() {

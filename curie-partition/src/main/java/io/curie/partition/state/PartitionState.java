@@ -1,5 +1,9 @@
 package io.curie.partition.state;
 
+import java.util.function.Predicate;
+
+import io.curie.storage.StoreReader;
+
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochCodec;
@@ -186,10 +190,22 @@ public final class PartitionState implements PartitionView {
     return rows.read(key);
   }
 
-  /** Finishes the last command, and then calls {@link RecordStore#scan}. */
-  public RecordBatch scanRecords(String table, @Nullable RecordKey after, int limit) {
-    admittedDeltas.mergeAll();
-    return records.scan(partition, table, after, limit);
+  /** Like {@link RecordStore#scan}, but merges the admitted changes in the scanned range. */
+  public RecordBatch scanRecords(StoreReader reader, String table, @Nullable RecordKey after, int limit) {
+    if (!mayMergeInAnyOrder()) {
+      admittedDeltas.mergeAll();
+    }
+    while (true) {
+      RecordBatch batch = RecordStore.scan(reader, partition, table, after, limit);
+      Predicate<RecordKey> isInRange =
+          key ->
+              key.getTable().equals(table)
+                  && (after == null || key.compareTo(after) > 0)
+                  && (batch.isLast() || key.compareTo(batch.records().getLast().key()) <= 0);
+      if (!admittedDeltas.mergeKeys(isInRange, limit)) {
+        return batch;
+      }
+    }
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.curie.shard.replica;
 
+import io.curie.records.RecordStore;
+import java.util.BitSet;
+
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.protocol.ErrorCode;
@@ -28,80 +31,128 @@ public final class ChangeExecutor {
   private static final int STEP_CHANGE_COUNT = 16;
   private static final int MAX_SLICE_STEP_COUNT = 256;
 
-  private final ReadBatcher readBatcher;
+  private final ReadBatcher readBatcher; private final RecordStore records;
   private final RecordRenderer renderer;
   private final ReplyLimits limits;
   private final RandomGenerator random;
 
   public ChangeExecutor(
-      ReadBatcher readBatcher,
+      ReadBatcher readBatcher, RecordStore records,
       RecordRenderer renderer,
       ReplyLimits limits,
       RandomGenerator random) {
-    this.readBatcher = readBatcher;
+    this.readBatcher = readBatcher; this.records = records;
     this.renderer = renderer;
     this.limits = limits;
     this.random = random;
   }
 
   public void readChanges(ReadChanges request, Consumer<ReplicaReply> callback) {
-    readBatcher.read(request.partitions(), callback, replicas -> readSlice(request, replicas));
+    readBatcher.await(
+        request.partitions(),
+        Partition.CURRENT_RECORDS,
+        callback,
+        replicas -> new Slice(request, replicas, callback).readSteps());
   }
 
   /** Takes turns among the partitions from a random one, so that none expires for lack of turns. */
-  private ReplicaReply readSlice(ReadChanges request, Replicas readable) {
-    Partition[] replicas =
-        request.partitions().stream().mapToObj(readable::get).toArray(Partition[]::new);
-    if (request.positions().isEmpty()) {
-      List<Long> positions = Arrays.stream(replicas).map(Partition::getChangePosition).toList();
-      return new ReplicaReply.Changes(
-          List.of(), positions, false, 0, sumBranchIds(replicas, positions));
+  private final class Slice {
+    final ReadChanges request;
+    final Replicas readable;
+    final Consumer<ReplicaReply> callback;
+    final List<Integer> partitions;
+    final List<Long> positions;
+    final long startDigest;
+    final List<Change> changes = new ArrayList<>();
+    long remainingBytes;
+    int stepCount;
+    int idleCount;
+    int index;
+
+    /** A slice ends here, so that a key in {@link #seenKeys} was rendered after all its changes. */
+ final List<Long> endPositions;
+
+
+    final Set<RecordKey> seenKeys = new HashSet<>();
+
+    Slice(ReadChanges request, Replicas readable, Consumer<ReplicaReply> callback) {
+      this.request = request;
+      this.readable = readable;
+      this.callback = callback;
+      partitions = request.partitions().stream().boxed().toList();
+      endPositions = partitions.stream().map(id -> readable.get(id).getChangePosition()).toList();
+ positions = new ArrayList<>(request.positions().isEmpty() ? endPositions : request.positions());
+ startDigest = request.positions().isEmpty() ? 0 : sumBranchIds();
+      remainingBytes = limits.getMaxSliceBytes(request.partitions());
+      index = random.nextInt(Math.max(1, partitions.size()));
     }
-    long startDigest = sumBranchIds(replicas, request.positions());
-    List<Long> positions = new ArrayList<>(request.positions());
-    List<Change> changes = new ArrayList<>();
-    Set<RecordKey> seenKeys = new HashSet<>();
-    long remainingBytes = limits.getMaxSliceBytes(request.partitions());
-    int stepCount = 0;
-    int idleCount = 0;
-    for (int index = random.nextInt(replicas.length);
-        idleCount < replicas.length;
-        index = (index + 1) % replicas.length) {
-      Partition replica = replicas[index];
-      if (positions.get(index) > replica.getChangePosition()) {
-        return new ReplicaReply.Failed(CURSOR_EXPIRED);
-      } else if (positions.get(index) == replica.getChangePosition()) {
-        idleCount++;
-        continue;
+
+    void readSteps() {
+      while (idleCount < partitions.size()) {
+        index = (index + 1) % partitions.size();
+        long remainingCount = endPositions.get(index) - positions.get(index);
+        idleCount = remainingCount == 0 ? idleCount + 1 : 0;
+        if (remainingCount == 0) {
+          continue;
+        }
+        int limit = Math.min(request.limit() - changes.size(), STEP_CHANGE_COUNT);
+        if (remainingCount > 0 && (limit <= 0 || remainingBytes <= 0 || ++stepCount > MAX_SLICE_STEP_COUNT)) {
+          reply(/* hasMore= */ true);
+          return;
+        }
+        List<RecordKey> keys = getReplica().readChanges(positions.get(index), (int) Math.min(limit, Math.max(0, remainingCount)));
+        if (keys == null || remainingCount < 0) {
+          callback.accept(new ReplicaReply.Failed(CURSOR_EXPIRED));
+          return;
+        }
+        if (records.isReadSlow()) {
+          records.load(partitions.get(index), keys.stream().filter(this::isInTable).toList(), () -> resumeAfterLoad(keys));
+          return;
+        }
+        addChanges(keys);
       }
-      idleCount = 0;
-      int limit = Math.min(request.limit() - changes.size(), STEP_CHANGE_COUNT);
-      if (limit <= 0 || remainingBytes <= 0 || ++stepCount > MAX_SLICE_STEP_COUNT) {
-        return new ReplicaReply.Changes(
-            changes, positions, true, startDigest, sumBranchIds(replicas, positions));
+      reply(/* hasMore= */ false);
+    }
+
+    void resumeAfterLoad(List<RecordKey> keys) {
+      BitSet unreadable = readable.findUnreadable(request.partitions());
+      if (unreadable.isEmpty()) {
+        addChanges(keys);
+        readSteps();
+      } else {
+        callback.accept(new ReplicaReply.Unreadable(unreadable));
       }
-      List<RecordKey> step = replica.readChanges(positions.get(index), limit);
-      if (step == null) {
-        return new ReplicaReply.Failed(CURSOR_EXPIRED);
-      }
-      Iterator<RecordKey> keys = step.iterator();
-      while (remainingBytes > 0 && keys.hasNext()) {
-        RecordKey key = keys.next();
+    }
+
+    void addChanges(List<RecordKey> keys) {
+      Partition replica = getReplica();
+      for (Iterator<RecordKey> remaining = keys.iterator(); remainingBytes > 0 && remaining.hasNext(); ) {
+        RecordKey key = remaining.next();
         positions.set(index, positions.get(index) + 1);
-        if (key.getTable().equals(request.table()) && seenKeys.add(key)) {
+        if (isInTable(key) && seenKeys.add(key)) {
           RecordData record = renderer.render(replica, key, replica.getRecord(key), null);
           changes.add(new Change(key.getKey(), record));
           remainingBytes -= ReplicaReply.estimateRowBytes(record);
         }
       }
     }
-    return new ReplicaReply.Changes(
-        changes, positions, false, startDigest, sumBranchIds(replicas, positions));
-  }
 
-  private static long sumBranchIds(Partition[] replicas, List<Long> positions) {
-    return IntStream.range(0, replicas.length)
-        .mapToLong(index -> replicas[index].getFeedBranchId(positions.get(index)))
-        .sum();
+    void reply(boolean hasMore) {
+      callback.accept(new ReplicaReply.Changes(changes, positions, hasMore, startDigest, sumBranchIds()));
+    }
+
+    Partition getReplica() {
+      return readable.get(partitions.get(index));
+    }
+
+    boolean isInTable(RecordKey key) {
+      return key.getTable().equals(request.table());
+    }
+
+    long sumBranchIds() {
+      return IntStream.range(0, partitions.size())
+          .mapToLong(each -> readable.get(partitions.get(each)).getFeedBranchId(positions.get(each)))
+          .sum();
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.curie.shard.replica;
 
+import io.curie.storage.NonBlockingReader;
+
 import io.curie.crdt.ConflictFilter;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
@@ -44,7 +46,7 @@ public final class QueryExecutor {
 
   /** Lists up to {@code limit} records of one partition. */
   private interface KeyLister {
-    RecordBatch list(int partition, @Nullable RecordKey after, int limit);
+    RecordBatch list(NonBlockingReader reader, int partition, @Nullable RecordKey after, int limit);
   }
 
   private final WorkScheduler work;
@@ -76,7 +78,7 @@ public final class QueryExecutor {
           new MatchSlice(request, source, callback).start(request.minEpoch());
       case PageSource.AllRecords(String table) ->
           readBatcher.await(
-              partitions, callback, replicas -> readAllRecords(request, table, replicas, callback));
+              partitions, Partition.CURRENT_RECORDS, callback, replicas -> readAllRecords(request, table, replicas, callback));
       case PageSource.Conflicts source ->
           readBatcher.await(
               partitions, callback, replicas -> readConflicts(request, source, replicas, callback));
@@ -96,7 +98,8 @@ public final class QueryExecutor {
 
   private void readAllRecords(
       ReadPage request, String table, Replicas replicas, Consumer<ReplicaReply> callback) {
-    KeyLister lister = (id, after, limit) -> replicas.get(id).scanRecords(table, after, limit);
+    // A small table has only first batches, which would cost two hand-offs for each partition.
+    KeyLister lister = (reader, id, after, limit) -> replicas.get(id).scanRecords(after == null && !records.isReadSlow() ? records.getStore() : reader, table, after, limit);
     new ScanSlice(request, replicas, lister, CrdtRecord::isPresent, callback).readStep();
   }
 
@@ -106,9 +109,10 @@ public final class QueryExecutor {
       Replicas replicas,
       Consumer<ReplicaReply> callback) {
     KeyLister lister =
-        (id, after, limit) -> {
+        (reader, id, after, limit) -> {
           List<RecordKey> keys = records.listConflictKeys(id, source.table(), after, limit);
-          return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getRecord);
+          records.requireLoaded(reader, id, keys);
+return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getRecord);
         };
     Predicate<CrdtRecord> filter =
         source.field() == null ? CrdtRecord::hasConflicts : new ConflictFilter(source.field());
@@ -154,12 +158,12 @@ public final class QueryExecutor {
   /** The rows of a scan, which reads the partitions one after another, each in key order. */
   private final class ScanSlice extends Slice {
     final Replicas replicas;
-    final KeyLister lister;
+    final KeyLister lister; final NonBlockingReader reader = NonBlockingReader.forRequest(records.getStore());
     final Predicate<CrdtRecord> filter;
     final Consumer<ReplicaReply> callback;
     int partition;
     @Nullable RecordKey after;
-    int examinedCount;
+    int examinedCount; int stepEnd = SCAN_STEP_RECORD_COUNT;
 
     ScanSlice(
         ReadPage request,
@@ -184,10 +188,11 @@ public final class QueryExecutor {
         callback.accept(new ReplicaReply.Unreadable(unreadable));
         return;
       }
-      int stepEnd = examinedCount + SCAN_STEP_RECORD_COUNT;
+      
       while (partition >= 0 && examinedCount < stepEnd) {
         int limit = Math.min(request.limit() - rows.size(), SCAN_STEP_RECORD_COUNT);
-        RecordBatch batch = lister.list(partition, after, limit);
+        RecordBatch batch = reader.tryRead(() -> lister.list(reader, partition, after, limit), this::readStep);
+ if (batch == null) { return; }
         for (KeyedRecord keyed : batch.records()) {
           after = keyed.key();
           var hit = new IndexHit(NO_TERM, partition, after);
@@ -209,7 +214,7 @@ public final class QueryExecutor {
       if (partition < 0) {
         callback.accept(finish(null));
       } else {
-        work.submit(WorkClass.LONG_REQUEST, this::readStep);
+        stepEnd = examinedCount + SCAN_STEP_RECORD_COUNT;work.submit(WorkClass.LONG_REQUEST, this::readStep);
       }
     }
   }
