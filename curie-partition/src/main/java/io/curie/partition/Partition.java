@@ -1,7 +1,5 @@
 package io.curie.partition;
 
-import io.curie.storage.StoreReader;
-
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -11,6 +9,7 @@ import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.stream.BranchTip;
 import io.curie.records.RecordBatch;
+import io.curie.storage.StoreReader;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package io.curie.partition;
 
-import io.curie.storage.StoreReader;
-
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
@@ -32,6 +30,7 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.work.WorkClass;
+import io.curie.storage.StoreReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -354,10 +353,12 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public RecordBatch scanRecords(String table, @Nullable RecordKey after, int limit) {
-    return scanRecords(services.records().getStore(), table, after, limit); }
+    return scanRecords(services.records().getStore(), table, after, limit);
+  }
 
   @Override
-  public RecordBatch scanRecords(StoreReader reader, String table, @Nullable RecordKey after, int limit) {
+  public RecordBatch scanRecords(
+      StoreReader reader, String table, @Nullable RecordKey after, int limit) {
     return state.scanRecords(reader, table, after, limit);
   }
 

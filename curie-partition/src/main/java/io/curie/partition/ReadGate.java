@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadGate {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final int MAX_REPLAYED_LAG_ENTRY_COUNT = 16;
+
   private final ShardServices services;
   private final Group<?> group;
   private final PartitionView state;
@@ -28,6 +30,7 @@ final class ReadGate {
   /** While an admission is being merged, the epoch before it. */
   private long previousEpochNumber;
 
+  private boolean hasReplayedLog;
   private boolean isClosed;
 
   ReadGate(ShardServices services, Group<?> group, PartitionView state) {
@@ -38,6 +41,10 @@ final class ReadGate {
 
   /** See {@link Partition#awaitEpoch}. A null {@code key} stands for all keys. */
   void await(@Nullable RecordKey key, long minEpoch, Consumer<Freshness> callback) {
+    if (!checkReplayEnd()) {
+      callback.accept(Freshness.UNREADABLE);
+      return;
+    }
     var read = new Read(key, minEpoch, callback);
     group.awaitReadBarrier(read);
     if (!isClosed
@@ -93,6 +100,18 @@ final class ReadGate {
     Epoch latest = services.epochs().getLatestEpoch();
     return state.getEpochNumber() >= minEpoch
         || (latest != null && latest.number() >= minEpoch && !state.isChangedBy(latest));
+  }
+
+  /**
+   * Returns false while a new or restarted follower replays its log, so that reads go elsewhere.
+   */
+  private boolean checkReplayEnd() {
+    hasReplayedLog =
+        hasReplayedLog
+            || group.isLeader()
+            || (!group.isRecovering()
+                && group.getLastIndex() - group.getAppliedIndex() <= MAX_REPLAYED_LAG_ENTRY_COUNT);
+    return hasReplayedLog;
   }
 
   /** All shards release an epoch at about the same time. */
@@ -184,9 +203,11 @@ final class ReadGate {
       }
     }
 
-    private boolean readsPostings() { return key == null && minEpoch != Partition.CURRENT_RECORDS; }
+    private boolean readsPostings() {
+      return key == null && minEpoch != Partition.CURRENT_RECORDS;
+    }
 
-/** A read of records merges their keys itself, if the order of merges is free. */
+    /** A read of records merges their keys itself, if the order of merges is free. */
     private boolean isBehind() {
       return (currentEpoch != null
               && state.mayHaveStagedChange(key)

@@ -23,8 +23,7 @@ public final class RecordCursor implements AutoCloseable {
       StoreReader reader, int partition, @Nullable String table, @Nullable RecordKey after) {
     KeyRange range = RecordKeys.getRange(new byte[0], partition, table, after);
     generation = Generation.read(reader, partition);
-cursor = range.openCursor(reader, StoreTable.RECORDS, false);
-    
+    cursor = range.openCursor(reader, StoreTable.RECORDS, false);
   }
 
   /**

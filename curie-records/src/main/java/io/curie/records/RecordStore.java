@@ -1,11 +1,10 @@
 package io.curie.records;
 
-import io.curie.storage.NonBlockingReader;
-
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
 import io.curie.runtime.memory.CacheBudget;
+import io.curie.storage.NonBlockingReader;
 import io.curie.storage.ReadAhead;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
@@ -93,7 +92,9 @@ public final class RecordStore {
     store.prefetch(StoreTable.RECORDS, listUncachedKeys(partition, keys), onLoaded);
   }
 
-  /** Prepares a {@link #get} of each of {@code keys}; see {@link NonBlockingReader#requireLoaded}. */
+  /**
+   * Prepares a {@link #get} of each of {@code keys}; see {@link NonBlockingReader#requireLoaded}.
+   */
   public void requireLoaded(NonBlockingReader reader, int partition, List<RecordKey> keys) {
     reader.requireLoaded(StoreTable.RECORDS, listUncachedKeys(partition, keys));
   }
@@ -153,7 +154,9 @@ public final class RecordStore {
   }
 
   /** Returns up to {@code limit} records of a {@link RecordCursor}. */
-  public static RecordBatch scan(StoreReader reader, int partition, String table, @Nullable RecordKey after, int limit) { try (var cursor = new RecordCursor(reader, partition, table, after)) {
+  public static RecordBatch scan(
+      StoreReader reader, int partition, String table, @Nullable RecordKey after, int limit) {
+    try (var cursor = new RecordCursor(reader, partition, table, after)) {
       return RecordBatch.collect(
           limit, () -> cursor.next() ? new KeyedRecord(cursor.getKey(), cursor.getRecord()) : null);
     }

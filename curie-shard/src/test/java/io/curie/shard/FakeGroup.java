@@ -1,7 +1,5 @@
 package io.curie.shard;
 
-import io.curie.storage.StoreReader;
-
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
@@ -16,6 +14,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
+import io.curie.storage.StoreReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -159,9 +158,12 @@ final class FakeGroup {
     }
 
     @Override
-    public RecordBatch scanRecords(StoreReader reader, String table, RecordKey after, int limit) { return scanRecords(table, after, limit); }
+    public RecordBatch scanRecords(StoreReader reader, String table, RecordKey after, int limit) {
+      return scanRecords(table, after, limit);
+    }
 
- @Override public RecordBatch scanRecords(String table, RecordKey after, int limit) {
+    @Override
+    public RecordBatch scanRecords(String table, RecordKey after, int limit) {
       return RecordStore.scan(getRecords(node).getStore(), id, table, after, limit);
     }
 

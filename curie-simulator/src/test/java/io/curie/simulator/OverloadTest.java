@@ -104,11 +104,14 @@ final class OverloadTest {
     sites.cluster.startNodes();
     startLoad(0.6 * capacity);
 
+    maxLatencyNanos = 0;
     sites.runSeconds(12);
 
     assertThat(new SiteOperator(sites, 0).execute("node.ok_to_stop", Map.of("id", 0)))
         .containsEntry("ok", Value.of(true));
     verifyUndisturbed(GroupMessage.SnapshotChunk.class);
+    // A read that waits for a replica's replay of its log takes over half a second.
+    assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofMillis(150));
   }
 
   @Test

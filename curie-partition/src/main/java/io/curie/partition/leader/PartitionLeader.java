@@ -1,7 +1,5 @@
 package io.curie.partition.leader;
 
-import io.curie.partition.stream.ReplayCredit;
-
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.PartitionProgress;
@@ -25,6 +23,7 @@ import io.curie.partition.state.FloorArchive;
 import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.stream.DeltaRun;
+import io.curie.partition.stream.ReplayCredit;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.ErrorCode;
@@ -53,7 +52,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private final FloorPruner floorPruner;
   private final StepProposer stepProposer;
   private final ReplayCredit replayCredit;
-private final Runnable update;
+  private final Runnable update;
   private final WriteHolds writeHolds;
   private final WriteBackpressure backpressure;
   private Epoch latestEpoch;
@@ -83,8 +82,8 @@ private final Runnable update;
     grant = new EpochGrant(services.epochs(), latestEpoch, update);
 
     replayCredit = new ReplayCredit(services.work(), update);
-sealer = new Sealer(group, update);
-    
+    sealer = new Sealer(group, update);
+
     stepProposer = new StepProposer(state.getRows(), this::proposeStep);
     branchStarter = new BranchStarter(group, restartDetector, services.environment().random());
     var floorArchive = new FloorArchive(services.environment(), group.getId(), this::write);
@@ -374,8 +373,9 @@ sealer = new Sealer(group, update);
   private PartitionProgress getProgress() {
     StagedRowsView rows = state.getRows();
     VersionVector windowEpochs = streams.pollAdmissibleEpochs(replayCredit);
-// A further admission would make every later entry wait for the rest of the running one.
-    VersionVector admissibleEpochs = state.hasUnfinishedCommand() ? VersionVector.EMPTY : windowEpochs;
+    // A further admission would make every later entry wait for the rest of the running one.
+    VersionVector admissibleEpochs =
+        state.hasUnfinishedCommand() ? VersionVector.EMPTY : windowEpochs;
     boolean hasWork =
         state.getLastWriteEpoch() >= latestEpoch.number()
             || streams.isAwaitingAdmission()

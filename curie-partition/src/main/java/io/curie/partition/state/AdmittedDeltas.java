@@ -1,7 +1,5 @@
 package io.curie.partition.state;
 
-import java.util.function.Predicate;
-
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.stream.StreamEntry;
@@ -12,6 +10,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * The deltas of the admission in progress that are not merged yet. All deltas of one key are merged
@@ -41,12 +40,16 @@ final class AdmittedDeltas {
   }
 
   /** Merges one key, and further ones while {@code hasTime}; returns the number of deltas. */
- int merge(BooleanSupplier hasTime) { int deltaCount = 0;
+  int merge(BooleanSupplier hasTime) {
+    int deltaCount = 0;
     for (boolean isFirst = true;
         !isEmpty() && (isFirst || hasTime.getAsBoolean());
         isFirst = false) {
       Map.Entry<RecordKey, List<Delta>> first = deltasByKey.pollFirstEntry();
-      first.getValue().forEach(delta -> merger.accept(first.getKey(), delta)); deltaCount += first.getValue().size(); } return deltaCount;
+      first.getValue().forEach(delta -> merger.accept(first.getKey(), delta));
+      deltaCount += first.getValue().size();
+    }
+    return deltaCount;
   }
 
   void mergeKey(RecordKey key) {
@@ -56,9 +59,13 @@ final class AdmittedDeltas {
     }
   }
 
-  /** Merges the first {@code limit} keys that match {@code filter}, and returns whether there were any. */
+  /**
+   * Merges the first {@code limit} keys that match {@code filter}, and returns whether there were
+   * any.
+   */
   boolean mergeKeys(Predicate<RecordKey> filter, int limit) {
-    List<RecordKey> keys = deltasByKey.keySet().stream().filter(filter).sorted().limit(limit).toList();
+    List<RecordKey> keys =
+        deltasByKey.keySet().stream().filter(filter).sorted().limit(limit).toList();
     keys.forEach(this::mergeKey);
     return !keys.isEmpty();
   }

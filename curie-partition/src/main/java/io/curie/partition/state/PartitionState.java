@@ -1,9 +1,5 @@
 package io.curie.partition.state;
 
-import java.util.function.Predicate;
-
-import io.curie.storage.StoreReader;
-
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochCodec;
@@ -34,12 +30,14 @@ import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Tuning;
 import io.curie.storage.Store;
+import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,8 +152,8 @@ public final class PartitionState implements PartitionView {
   }
 
   /** Continues the running admission, and returns the number of merged deltas. */
- public int continueCommand(BooleanSupplier hasTime) { return
-    admittedDeltas.merge(hasTime);
+  public int continueCommand(BooleanSupplier hasTime) {
+    return admittedDeltas.merge(hasTime);
   }
 
   @Override
@@ -191,7 +189,8 @@ public final class PartitionState implements PartitionView {
   }
 
   /** Like {@link RecordStore#scan}, but merges the admitted changes in the scanned range. */
-  public RecordBatch scanRecords(StoreReader reader, String table, @Nullable RecordKey after, int limit) {
+  public RecordBatch scanRecords(
+      StoreReader reader, String table, @Nullable RecordKey after, int limit) {
     if (!mayMergeInAnyOrder()) {
       admittedDeltas.mergeAll();
     }

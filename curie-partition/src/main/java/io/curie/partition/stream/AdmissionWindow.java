@@ -94,10 +94,10 @@ final class AdmissionWindow {
   }
 
   private long getAppliedSequence() {
- return deltas.getAppliedSequences().get(actor);
- }
+    return deltas.getAppliedSequences().get(actor);
+  }
 
- /** The window stops growing while admissions stall, but always holds one whole epoch. */
+  /** The window stops growing while admissions stall, but always holds one whole epoch. */
   private boolean isFull() {
     long appliedSequence = getAppliedSequence();
     long deltaCount = Math.min(endSequence, deltas.getStagedSequence(actor)) - appliedSequence;

@@ -1,6 +1,5 @@
 package io.curie.partition.stream;
 
-import io.curie.control.api.PartitionProgress;
 import io.curie.partition.stream.StreamMessage.Batch;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.partition.stream.StreamMessage.Unavailable;
@@ -44,7 +43,6 @@ final class StreamReceiver {
   private long waitingSequence;
 
   private long waitingSinceNanos;
-  
 
   StreamReceiver(
       Environment environment, int actor, DeltaLogView deltas, Consumer<DeltaRun> stager) {
@@ -52,7 +50,7 @@ final class StreamReceiver {
     this.actor = actor;
     this.deltas = deltas;
     this.stager = stager;
- window = new AdmissionWindow(environment.clock(), actor, deltas);
+    window = new AdmissionWindow(environment.clock(), actor, deltas);
     // A random start keeps the generations of successive leaders apart.
     generation = environment.random().nextInt(1 << 20);
   }
@@ -87,17 +85,14 @@ final class StreamReceiver {
     return sealedEpoch;
   }
 
-
   /** Returns the last sealed epoch that has the same deltas as in the actor's own site. */
   long getOriginEpoch() {
     return Math.min(originEpoch, getSealedEpoch());
   }
 
-  
   /** Returns the last epoch that the coordinator may admit. */
   long pollAdmissibleEpoch(ReplayCredit credit) {
     return window.pollAdmissibleEpoch(getSealedEpoch(), credit);
-
   }
 
   /**
@@ -117,7 +112,7 @@ final class StreamReceiver {
             && deltas.getEpoch(actor, nextSequence) <= getSealedEpoch();
     long sequence = isAdmissible ? nextSequence : 0;
     if (sequence != waitingSequence) {
-      
+
       waitingSequence = sequence;
       waitingSinceNanos = environment.clock().getMonotonicNanos();
     }

@@ -192,7 +192,7 @@ public final class WorkScheduler {
     if (!isSliceScheduled) {
       isSliceScheduled = true;
       long dueNanos = Math.max(resumeNanos, clock.getMonotonicNanos());
- scheduler.scheduleAfterOutput(dueNanos, () -> runSlice(dueNanos));
+      scheduler.scheduleAfterOutput(dueNanos, () -> runSlice(dueNanos));
     }
   }
 

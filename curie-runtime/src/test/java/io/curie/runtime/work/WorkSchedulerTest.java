@@ -1,7 +1,5 @@
 package io.curie.runtime.work;
 
-import java.util.Random;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -12,6 +10,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
 
@@ -97,9 +96,16 @@ final class WorkSchedulerTest implements Clock {
 
   @Test
   void slicesDoNotGrowWithTheirOwnPauses() {
-    var random = new Random(1);long[] maxGapNanos = {0};
+    var random = new Random(1);
+    long[] maxGapNanos = {0};
     long[] lastInputNanos = {0};
-    work.submitUntilDone(WorkClass.INDEX_BUILD, () -> { nowNanos += random.nextLong(100_000, 500_000); return false; }, () -> {});
+    work.submitUntilDone(
+        WorkClass.INDEX_BUILD,
+        () -> {
+          nowNanos += random.nextLong(100_000, 500_000);
+          return false;
+        },
+        () -> {});
 
     runRequests(
         5,

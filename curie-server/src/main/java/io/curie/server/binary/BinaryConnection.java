@@ -12,7 +12,6 @@ import io.curie.server.api.ClientErrors;
 import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
 import io.curie.server.api.Session;
-
 import io.curie.server.net.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -66,7 +65,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
     output = limits.createOutput(channel);
     readDeadline = limits.createDeadline(channel);
     writeDeadline = limits.createDeadline(channel);
-    flushTrigger = gateway.getLoop().createFlushTrigger( this::flush);
+    flushTrigger = gateway.getLoop().createFlushTrigger(this::flush);
   }
 
   @Override

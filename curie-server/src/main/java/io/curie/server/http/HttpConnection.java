@@ -9,7 +9,6 @@ import io.curie.server.api.ClientErrors;
 import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
 import io.curie.server.api.Session;
-
 import io.curie.server.net.Sockets;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -100,7 +99,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     output = gateway.getLimits().createOutput(channel);
     deadline = gateway.getLimits().createDeadline(channel);
     deadline.startTransferTimeout();
-    flushTrigger = gateway.getLoop().createFlushTrigger( channel::flush);
+    flushTrigger = gateway.getLoop().createFlushTrigger(channel::flush);
   }
 
   /** Appends the HTTP handlers to a channel on {@code gateway}'s loop. */

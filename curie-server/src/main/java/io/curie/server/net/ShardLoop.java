@@ -20,14 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The thread of one shard. Each iteration reads all ready sockets, runs the scheduler's tasks, and
- * then flushes every socket that has output, so batches grow with the load.  Methods are confined to this thread unless they state otherwise.
+ * then flushes every socket that has output, so batches grow with the load. Methods are confined to
+ * this thread unless they state otherwise.
  */
 public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   private static final long START_NANOS = System.nanoTime();
 
   private final Scheduler scheduler = new Scheduler(this);
   private final Queue<FlushTrigger> pendingFlushes = new ArrayDeque<>();
-  
+
   private final Consumer<Throwable> fatalErrorHandler;
   private @Nullable Future<?> wakeUp;
   private long wakeUpNanos;
@@ -39,10 +40,9 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
 
   /** {@code fatalErrorHandler} receives exceptions that leave the shard in an unknown state. */
   public ShardLoop(int shardIndex, Consumer<Throwable> fatalErrorHandler) {
-    
+
     super(null, new DefaultThreadFactory("shard" + shardIndex), Sockets.createIoHandlerFactory());
     this.fatalErrorHandler = fatalErrorHandler;
-    
   }
 
   /**
@@ -103,8 +103,6 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
     };
   }
 
-  
-
   /**
    * Returns a trigger that runs {@code flush} once, with the loop's next flush. The owner runs it
    * for each message.
@@ -146,7 +144,7 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
 
   private void finishIteration() {
     long deadlineNanos = scheduler.runTasks(this::runFlushes);
-    
+
     if (deadlineNanos != Long.MAX_VALUE && (wakeUp == null || deadlineNanos < wakeUpNanos)) {
       if (wakeUp != null) {
         wakeUp.cancel(false);
@@ -171,18 +169,19 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   }
 
   private final class FlushTrigger implements Runnable {
-    
+
     private final Runnable flush;
     private boolean isPending;
 
     FlushTrigger(Runnable flush) {
-      
+
       this.flush = flush;
     }
 
     @Override
     public void run() {
-      if (!isPending) { isPending = true;
+      if (!isPending) {
+        isPending = true;
         pendingFlushes.add(this);
       }
     }

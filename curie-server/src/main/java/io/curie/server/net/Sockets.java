@@ -1,6 +1,5 @@
 package io.curie.server.net;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -78,8 +77,6 @@ public final class Sockets {
   public static void closeAfterFlush(Channel channel) {
     channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
-
-  
 
   private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
     return new ChannelInitializer<>() {

@@ -48,7 +48,7 @@ final class OutboundConnection extends PeerConnection {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    
+
     sendHandshakeFrame(hello);
   }
 

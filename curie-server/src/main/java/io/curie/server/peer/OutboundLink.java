@@ -4,7 +4,6 @@ import io.curie.protocol.ByteWriter;
 import io.curie.runtime.Message;
 import io.curie.runtime.memory.MemoryPool;
 import io.curie.server.net.ShardLoop;
-
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,7 @@ final class OutboundLink {
     dialer = new Dialer(transport, loop, route, this::useConnection, this::onAttemptFailed);
     onUnreachable =
         () -> transport.getNetwork(route.source().shard()).reportUnreachable(route.destination());
-    flushTrigger = loop.createFlushTrigger( this::flush);
+    flushTrigger = loop.createFlushTrigger(this::flush);
   }
 
   void send(Message message) {

@@ -1,20 +1,18 @@
 package io.curie.shard.replica;
 
-import io.curie.records.RecordStore;
-import java.util.BitSet;
-
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Response.Change;
 import io.curie.protocol.Response.Failure;
+import io.curie.records.RecordStore;
 import io.curie.shard.replica.ReadBatcher.Replicas;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest.ReadChanges;
 import io.curie.shard.rpc.ReplyLimits;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -31,17 +29,20 @@ public final class ChangeExecutor {
   private static final int STEP_CHANGE_COUNT = 16;
   private static final int MAX_SLICE_STEP_COUNT = 256;
 
-  private final ReadBatcher readBatcher; private final RecordStore records;
+  private final ReadBatcher readBatcher;
+  private final RecordStore records;
   private final RecordRenderer renderer;
   private final ReplyLimits limits;
   private final RandomGenerator random;
 
   public ChangeExecutor(
-      ReadBatcher readBatcher, RecordStore records,
+      ReadBatcher readBatcher,
+      RecordStore records,
       RecordRenderer renderer,
       ReplyLimits limits,
       RandomGenerator random) {
-    this.readBatcher = readBatcher; this.records = records;
+    this.readBatcher = readBatcher;
+    this.records = records;
     this.renderer = renderer;
     this.limits = limits;
     this.random = random;
@@ -70,8 +71,7 @@ public final class ChangeExecutor {
     int index;
 
     /** A slice ends here, so that a key in {@link #seenKeys} was rendered after all its changes. */
- final List<Long> endPositions;
-
+    final List<Long> endPositions;
 
     final Set<RecordKey> seenKeys = new HashSet<>();
 
@@ -81,8 +81,9 @@ public final class ChangeExecutor {
       this.callback = callback;
       partitions = request.partitions().stream().boxed().toList();
       endPositions = partitions.stream().map(id -> readable.get(id).getChangePosition()).toList();
- positions = new ArrayList<>(request.positions().isEmpty() ? endPositions : request.positions());
- startDigest = request.positions().isEmpty() ? 0 : sumBranchIds();
+      positions =
+          new ArrayList<>(request.positions().isEmpty() ? endPositions : request.positions());
+      startDigest = request.positions().isEmpty() ? 0 : sumBranchIds();
       remainingBytes = limits.getMaxSliceBytes(request.partitions());
       index = random.nextInt(Math.max(1, partitions.size()));
     }
@@ -96,17 +97,24 @@ public final class ChangeExecutor {
           continue;
         }
         int limit = Math.min(request.limit() - changes.size(), STEP_CHANGE_COUNT);
-        if (remainingCount > 0 && (limit <= 0 || remainingBytes <= 0 || ++stepCount > MAX_SLICE_STEP_COUNT)) {
+        if (remainingCount > 0
+            && (limit <= 0 || remainingBytes <= 0 || ++stepCount > MAX_SLICE_STEP_COUNT)) {
           reply(/* hasMore= */ true);
           return;
         }
-        List<RecordKey> keys = getReplica().readChanges(positions.get(index), (int) Math.min(limit, Math.max(0, remainingCount)));
+        List<RecordKey> keys =
+            getReplica()
+                .readChanges(
+                    positions.get(index), (int) Math.min(limit, Math.max(0, remainingCount)));
         if (keys == null || remainingCount < 0) {
           callback.accept(new ReplicaReply.Failed(CURSOR_EXPIRED));
           return;
         }
         if (records.isReadSlow()) {
-          records.load(partitions.get(index), keys.stream().filter(this::isInTable).toList(), () -> resumeAfterLoad(keys));
+          records.load(
+              partitions.get(index),
+              keys.stream().filter(this::isInTable).toList(),
+              () -> resumeAfterLoad(keys));
           return;
         }
         addChanges(keys);
@@ -126,7 +134,8 @@ public final class ChangeExecutor {
 
     void addChanges(List<RecordKey> keys) {
       Partition replica = getReplica();
-      for (Iterator<RecordKey> remaining = keys.iterator(); remainingBytes > 0 && remaining.hasNext(); ) {
+      for (Iterator<RecordKey> remaining = keys.iterator();
+          remainingBytes > 0 && remaining.hasNext(); ) {
         RecordKey key = remaining.next();
         positions.set(index, positions.get(index) + 1);
         if (isInTable(key) && seenKeys.add(key)) {
@@ -138,7 +147,8 @@ public final class ChangeExecutor {
     }
 
     void reply(boolean hasMore) {
-      callback.accept(new ReplicaReply.Changes(changes, positions, hasMore, startDigest, sumBranchIds()));
+      callback.accept(
+          new ReplicaReply.Changes(changes, positions, hasMore, startDigest, sumBranchIds()));
     }
 
     Partition getReplica() {
@@ -151,7 +161,8 @@ public final class ChangeExecutor {
 
     long sumBranchIds() {
       return IntStream.range(0, partitions.size())
-          .mapToLong(each -> readable.get(partitions.get(each)).getFeedBranchId(positions.get(each)))
+          .mapToLong(
+              each -> readable.get(partitions.get(each)).getFeedBranchId(positions.get(each)))
           .sum();
     }
   }

@@ -1,7 +1,5 @@
 package io.curie.shard.replica;
 
-import io.curie.storage.NonBlockingReader;
-
 import io.curie.crdt.ConflictFilter;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
@@ -27,6 +25,7 @@ import io.curie.shard.rpc.ReplicaRequest.CountMatches;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
 import io.curie.shard.rpc.ReplicaRequest.ReadPage;
 import io.curie.shard.rpc.ReplyLimits;
+import io.curie.storage.NonBlockingReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -78,7 +77,10 @@ public final class QueryExecutor {
           new MatchSlice(request, source, callback).start(request.minEpoch());
       case PageSource.AllRecords(String table) ->
           readBatcher.await(
-              partitions, Partition.CURRENT_RECORDS, callback, replicas -> readAllRecords(request, table, replicas, callback));
+              partitions,
+              Partition.CURRENT_RECORDS,
+              callback,
+              replicas -> readAllRecords(request, table, replicas, callback));
       case PageSource.Conflicts source ->
           readBatcher.await(
               partitions, callback, replicas -> readConflicts(request, source, replicas, callback));
@@ -99,7 +101,15 @@ public final class QueryExecutor {
   private void readAllRecords(
       ReadPage request, String table, Replicas replicas, Consumer<ReplicaReply> callback) {
     // A small table has only first batches, which would cost two hand-offs for each partition.
-    KeyLister lister = (reader, id, after, limit) -> replicas.get(id).scanRecords(after == null && !records.isReadSlow() ? records.getStore() : reader, table, after, limit);
+    KeyLister lister =
+        (reader, id, after, limit) ->
+            replicas
+                .get(id)
+                .scanRecords(
+                    after == null && !records.isReadSlow() ? records.getStore() : reader,
+                    table,
+                    after,
+                    limit);
     new ScanSlice(request, replicas, lister, CrdtRecord::isPresent, callback).readStep();
   }
 
@@ -112,7 +122,7 @@ public final class QueryExecutor {
         (reader, id, after, limit) -> {
           List<RecordKey> keys = records.listConflictKeys(id, source.table(), after, limit);
           records.requireLoaded(reader, id, keys);
-return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getRecord);
+          return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getRecord);
         };
     Predicate<CrdtRecord> filter =
         source.field() == null ? CrdtRecord::hasConflicts : new ConflictFilter(source.field());
@@ -158,12 +168,14 @@ return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getR
   /** The rows of a scan, which reads the partitions one after another, each in key order. */
   private final class ScanSlice extends Slice {
     final Replicas replicas;
-    final KeyLister lister; final NonBlockingReader reader = NonBlockingReader.forRequest(records.getStore());
+    final KeyLister lister;
+    final NonBlockingReader reader = NonBlockingReader.forRequest(records.getStore());
     final Predicate<CrdtRecord> filter;
     final Consumer<ReplicaReply> callback;
     int partition;
     @Nullable RecordKey after;
-    int examinedCount; int stepEnd = SCAN_STEP_RECORD_COUNT;
+    int examinedCount;
+    int stepEnd = SCAN_STEP_RECORD_COUNT;
 
     ScanSlice(
         ReadPage request,
@@ -188,11 +200,14 @@ return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getR
         callback.accept(new ReplicaReply.Unreadable(unreadable));
         return;
       }
-      
+
       while (partition >= 0 && examinedCount < stepEnd) {
         int limit = Math.min(request.limit() - rows.size(), SCAN_STEP_RECORD_COUNT);
-        RecordBatch batch = reader.tryRead(() -> lister.list(reader, partition, after, limit), this::readStep);
- if (batch == null) { return; }
+        RecordBatch batch =
+            reader.tryRead(() -> lister.list(reader, partition, after, limit), this::readStep);
+        if (batch == null) {
+          return;
+        }
         for (KeyedRecord keyed : batch.records()) {
           after = keyed.key();
           var hit = new IndexHit(NO_TERM, partition, after);
@@ -214,7 +229,8 @@ return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getR
       if (partition < 0) {
         callback.accept(finish(null));
       } else {
-        stepEnd = examinedCount + SCAN_STEP_RECORD_COUNT;work.submit(WorkClass.LONG_REQUEST, this::readStep);
+        stepEnd = examinedCount + SCAN_STEP_RECORD_COUNT;
+        work.submit(WorkClass.LONG_REQUEST, this::readStep);
       }
     }
   }
