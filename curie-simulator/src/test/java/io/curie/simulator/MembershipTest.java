@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.coordinator.CoordinatorMessage.Announcement;
 import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Order;
@@ -112,6 +113,38 @@ final class MembershipTest {
     operator.increment("case-0", "last");
     writeCount++;
     verifyWrites();
+  }
+
+  /** The other nodes have reduced weights, so each of them wants to give its leaderships away. */
+  @Test
+  void drainedCoordinatorDoesNotRegainItsLeadership() {
+    sites = new ScriptedCluster(1, ClusterSettings.of(1, 4, 4, 1, ScriptedCluster.SMALL_BOUNDS));
+    operator = new SiteOperator(sites, 0);
+    long coordinatorId = operator.getStatus("coordinator").asLong();
+    for (SimulatedNode node : sites.cluster.getNodes(0)) {
+      if (node.getId() != coordinatorId) {
+        node.setPaused(true);
+        sites.runSeconds(2);
+        node.setPaused(false);
+        sites.runSeconds(0.3);
+      }
+    }
+    List<Integer> coordinatorIds = new ArrayList<>(List.of((int) coordinatorId));
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (from, _, message) -> {
+              if (message instanceof Announcement && coordinatorIds.getLast() != from.node()) {
+                coordinatorIds.add(from.node());
+              }
+            });
+
+    operator.execute("node.drain", Map.of("id", coordinatorId));
+    sites.runSeconds(10);
+
+    assertThat(coordinatorIds).hasSizeGreaterThan(1).containsOnlyOnce((int) coordinatorId);
+    assertThat(isSettled()).isTrue();
   }
 
   @Test

@@ -73,7 +73,13 @@ public final class LeaderBalancer {
       Set<Group<?>> assignedGroups = new HashSet<>(listAssignedGroups());
       for (Group<?> group : host.getGroups()) {
         if (group.isLeader() && !assignedGroups.contains(group)) {
-          transferToAny(group, listOtherVoters(group, weightPercent + 1));
+          // A voter that is leaving would hand the leadership back.
+          List<Integer> targets = directory.getLayout().getReplicas(group.getId());
+          transferToAny(
+              group,
+              listOtherVoters(group, weightPercent + 1).stream()
+                  .filter(targets::contains)
+                  .toList());
         }
       }
     }
