@@ -2,7 +2,6 @@ package io.curie.server.peer;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.curie.runtime.Address;
 import io.curie.server.net.Endpoint;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.Sockets;
@@ -11,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * Establishes connections for one link. At most two attempts run: the older one has the whole
@@ -23,13 +21,9 @@ final class Dialer {
   private static final long RETRY_AFTER_SILENCE_NANOS = Duration.ofMillis(700).toNanos();
   private static final int MAX_ATTEMPT_COUNT = 2;
 
-  /** The two ends of a link, and its class of traffic. */
-  record Route(Address source, Address destination, boolean isBulk) {}
-
   private final PeerTransport transport;
   private final ShardLoop loop;
   private final Route route;
-  private final Consumer<OutboundConnection> onEstablished;
   private final Runnable onAttemptFailed;
   private final List<OutboundConnection> attempts = new ArrayList<>();
   private long lastAttemptNanos = -RETRY_AFTER_SILENCE_NANOS;
@@ -38,16 +32,10 @@ final class Dialer {
   /** The attempts since the last established connection. Each tries the next known endpoint. */
   private int attemptCount;
 
-  Dialer(
-      PeerTransport transport,
-      ShardLoop loop,
-      Route route,
-      Consumer<OutboundConnection> onEstablished,
-      Runnable onAttemptFailed) {
+  Dialer(PeerTransport transport, ShardLoop loop, Route route, Runnable onAttemptFailed) {
     this.transport = transport;
     this.loop = loop;
     this.route = route;
-    this.onEstablished = onEstablished;
     this.onAttemptFailed = onAttemptFailed;
   }
 
@@ -62,7 +50,7 @@ final class Dialer {
     if (attempts.size() >= MAX_ATTEMPT_COUNT) {
       attempts.getLast().close();
     }
-    PeerNode peer = transport.getPeer(route.destination());
+    PeerNode peer = transport.getPeer(route.remote());
     Endpoint advertised = peer.chooseEndpoint(attemptCount++);
     if (advertised == null) {
       onAttemptFailed.run();
@@ -95,7 +83,8 @@ final class Dialer {
         loop,
         address,
         channel -> {
-          var attempt = new OutboundConnection(transport, channel, route, this::finishAttempt);
+          var attempt =
+              new OutboundConnection(transport, channel, route, advertised, this::finishAttempt);
           attempts.add(attempt);
           transport.secureOutbound(channel, advertised);
           channel.pipeline().addLast(attempt);
@@ -114,6 +103,5 @@ final class Dialer {
     attempts.remove(established);
     attemptCount = 0;
     cancel();
-    onEstablished.accept(established);
   }
 }

@@ -19,7 +19,7 @@ import javax.crypto.spec.SecretKeySpec;
  * <pre>
  * dialer:   hello     = magic minVersion maxVersion source destination isBulk endpoint processId
  *                       constants nonce
- * acceptor: challenge = version nonce HMAC(secret, 'A' hello version nonce)
+ * acceptor: challenge = version processId nonce HMAC(secret, 'A' hello version processId nonce)
  *           refusal   = 0 reason
  * dialer:   proof     = HMAC(secret, 'D' hello challenge)
  * </pre>
@@ -36,7 +36,7 @@ final class Handshake {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /**
-   * What a dialer states about itself.
+   * One end of a connection, {@code source}, as it presents itself to the other.
    *
    * @param endpoint its own peer listener
    * @param processId a random number that each start of a node draws
@@ -50,6 +50,9 @@ final class Handshake {
       checkMac(expectedProof, proof);
     }
   }
+
+  /** The dialer's view of an authentic challenge. */
+  record Answer(long acceptorProcessId, byte[] proof) {}
 
   /** The two ends must not talk. The message is safe to log and to send. */
   static final class RefusedException extends Exception {
@@ -90,7 +93,8 @@ final class Handshake {
   }
 
   /** Checks a hello that arrived at node {@code node} of {@code site}. */
-  Acceptance acceptHello(byte[] helloBytes, int site, int node) throws RefusedException {
+  Acceptance acceptHello(byte[] helloBytes, int site, int node, long processId)
+      throws RefusedException {
     var reader = new ByteReader(helloBytes);
     if (reader.readInt() != MAGIC) {
       throw new MalformedDataException("hello has an unknown magic number");
@@ -123,18 +127,20 @@ final class Handshake {
           "cluster.sites of node %d of site %d lacks %s".formatted(node, site, hello.source()));
     }
     byte[] secret = cluster.secrets().current();
-    var writer = new ByteWriter().writeVarInt(version).writeRaw(generateNonce());
+    var writer =
+        new ByteWriter().writeVarInt(version).writeLong(processId).writeRaw(generateNonce());
     byte[] challenge =
         writer.writeRaw(computeMac(secret, 'A', helloBytes, writer.toByteArray())).toByteArray();
     return new Acceptance(hello, challenge, computeMac(secret, 'D', helloBytes, challenge));
   }
 
-  /** Authenticates the acceptor and returns the dialer's proof. */
-  byte[] answerChallenge(byte[] helloBytes, byte[] challenge) throws RefusedException {
+  /** Authenticates the acceptor. */
+  Answer answerChallenge(byte[] helloBytes, byte[] challenge) throws RefusedException {
     var reader = new ByteReader(challenge);
     if (reader.readVarInt() == REFUSAL) {
       throw new RefusedException(reader.readString());
     }
+    long acceptorProcessId = reader.readLong();
     reader.skip(NONCE_BYTES);
     byte[] signedPart = new ByteReader(challenge).readRaw(reader.position());
     byte[] mac = reader.readRaw(reader.remaining());
@@ -145,7 +151,7 @@ final class Handshake {
       secret = cluster.secrets().current();
       checkMac(computeMac(secret, 'A', helloBytes, signedPart), mac);
     }
-    return computeMac(secret, 'D', helloBytes, challenge);
+    return new Answer(acceptorProcessId, computeMac(secret, 'D', helloBytes, challenge));
   }
 
   private boolean isInCluster(Address address) {

@@ -1,72 +1,46 @@
 package io.curie.server.peer;
 
-import io.curie.protocol.ByteWriter;
-import io.netty.buffer.ByteBuf;
+import io.curie.server.net.Endpoint;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** The dialer's end of a connection. */
 final class OutboundConnection extends PeerConnection {
   private final byte[] hello;
-  private final Dialer.Route route;
+  private final Route route;
+  private final Endpoint endpoint;
   private final Consumer<OutboundConnection> onEstablished;
-  private boolean isEstablished;
-  private boolean isAwaitingAcknowledgment;
-  private int silentTickCount;
 
   OutboundConnection(
       PeerTransport transport,
       Channel channel,
-      Dialer.Route route,
+      Route route,
+      Endpoint endpoint,
       Consumer<OutboundConnection> onEstablished) {
     super(transport, channel);
     this.route = route;
+    this.endpoint = endpoint;
     this.onEstablished = onEstablished;
-    hello = transport.createHello(route.source(), route.destination(), route.isBulk());
-  }
-
-  ByteBuf encodeFrame(ByteWriter batch, boolean shouldCompress) {
-    return encoder.encode(batch.array(), batch.size(), shouldCompress);
-  }
-
-  ChannelFuture write(ByteBuf frame) {
-    isAwaitingAcknowledgment = true;
-    return channel.write(frame);
-  }
-
-  void flush() {
-    channel.flush();
-  }
-
-  /** Returns for how many ticks, this one included, written frames have had no acknowledgment. */
-  int countSilentTick() {
-    return isAwaitingAcknowledgment ? ++silentTickCount : 0;
+    hello = transport.createHello(route);
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-
-    sendHandshakeFrame(hello);
+    sendFrame(hello);
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
-      throws Handshake.RefusedException {
-    if (isEstablished || !isOpen()) {
-      input.skipBytes(input.readableBytes());
-      isAwaitingAcknowledgment = false;
-      silentTickCount = 0;
-      return;
-    }
-    byte[] challenge = decoder.decode(input, Handshake.MAX_FRAME_BYTES);
-    if (challenge != null) {
-      sendHandshakeFrame(transport.getHandshake().answerChallenge(hello, challenge));
-      cancelHandshakeTimer();
-      isEstablished = true;
-      onEstablished.accept(this);
-    }
+  void receiveHandshakeFrame(byte[] challenge) throws Handshake.RefusedException {
+    Handshake.Answer answer = transport.getHandshake().answerChallenge(hello, challenge);
+    sendFrame(answer.proof());
+    finishHandshake(
+        new Handshake.Hello(
+            route.remote(),
+            route.local(),
+            route.isBulk(),
+            endpoint.toString(),
+            answer.acceptorProcessId()));
+    onEstablished.accept(this);
   }
 }

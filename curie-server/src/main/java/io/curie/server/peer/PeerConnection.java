@@ -2,18 +2,37 @@ package io.curie.server.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.curie.protocol.ByteWriter;
+import io.curie.server.peer.Handshake.RefusedException;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.Future;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** What both ends of a connection share: framing, the handshake timeout and error handling. */
+/**
+ * One end of a connection. After the handshake both ends behave alike. Any bytes acknowledge what
+ * their receiver has written, and an end that has nothing else to write sends an empty frame.
+ */
 abstract class PeerConnection extends ByteToMessageDecoder {
+  private static final byte[] ACKNOWLEDGMENT = {};
+
   final PeerTransport transport;
   final Channel channel;
-  final FrameEncoder encoder;
-  final FrameDecoder decoder = new FrameDecoder();
+  private final FrameEncoder encoder;
+  private final FrameDecoder decoder = new FrameDecoder();
   private final Future<?> handshakeTimer;
+
+  /** Null until the handshake has authenticated the other end. */
+  private @Nullable Link link;
+
+  private boolean hasReceived;
+  private boolean isAcknowledgmentDue;
+  private boolean isAwaitingAcknowledgment;
+  private int silentTickCount;
 
   PeerConnection(PeerTransport transport, Channel channel) {
     this.transport = transport;
@@ -23,6 +42,17 @@ abstract class PeerConnection extends ByteToMessageDecoder {
         channel
             .eventLoop()
             .schedule(this::close, PeerTransport.HANDSHAKE_TIMEOUT.toMillis(), MILLISECONDS);
+  }
+
+  abstract void receiveHandshakeFrame(byte[] payload) throws RefusedException;
+
+  /** Adds this connection to its link. The other end has proved that it is {@code remote}. */
+  final void finishHandshake(Handshake.Hello remote) throws RefusedException {
+    transport.getPeer(remote.source()).addConnection(remote, this);
+    handshakeTimer.cancel(false);
+    ShardNetwork network = transport.getNetwork(remote.destination().shard());
+    link = network.getLink(remote.source(), remote.isBulk());
+    link.addConnection(this);
   }
 
   final boolean isOpen() {
@@ -37,12 +67,68 @@ abstract class PeerConnection extends ByteToMessageDecoder {
     }
   }
 
-  final void sendHandshakeFrame(byte[] payload) {
+  final void sendFrame(byte[] payload) {
     channel.writeAndFlush(encoder.encodePlain(payload));
   }
 
-  final void cancelHandshakeTimer() {
-    handshakeTimer.cancel(false);
+  final ByteBuf encodeFrame(ByteWriter batch, boolean shouldCompress) {
+    return encoder.encode(batch.array(), batch.size(), shouldCompress);
+  }
+
+  final ChannelFuture write(ByteBuf frame) {
+    isAcknowledgmentDue = false;
+    isAwaitingAcknowledgment = true;
+    return channel.write(frame);
+  }
+
+  final void flush() {
+    channel.flush();
+  }
+
+  /** Returns for how many ticks, this one included, written frames have had no acknowledgment. */
+  final int countSilentTick() {
+    return isAwaitingAcknowledgment ? ++silentTickCount : 0;
+  }
+
+  /** Acknowledges the bytes that arrived since the last write, even if no frame is complete. */
+  final void acknowledgeProgress() {
+    if (hasReceived && link != null) {
+      hasReceived = false;
+      transport.getPeer(link.getRoute().remote()).recordReceive();
+    }
+    if (isAcknowledgmentDue && channel.isWritable()) {
+      isAcknowledgmentDue = false;
+      sendFrame(ACKNOWLEDGMENT);
+    }
+  }
+
+  @Override
+  protected final void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+      throws RefusedException {
+    if (!isOpen()) {
+      input.skipBytes(input.readableBytes());
+    } else if (link != null) {
+      receiveFrame(input, link);
+    } else {
+      byte[] payload = decoder.decode(input, Handshake.MAX_FRAME_BYTES);
+      if (payload != null) {
+        receiveHandshakeFrame(payload);
+      }
+    }
+  }
+
+  private void receiveFrame(ByteBuf input, Link receiver) {
+    hasReceived = true;
+    isAwaitingAcknowledgment = false;
+    silentTickCount = 0;
+    int frameStart = input.readerIndex();
+    byte[] payload = decoder.decode(input, FrameEncoder.MAX_PAYLOAD_BYTES);
+    if (payload == null) {
+      isAcknowledgmentDue = true;
+    } else if (payload.length > 0) {
+      isAcknowledgmentDue = true;
+      receiver.receiveBatch(this, payload, input.readerIndex() - frameStart);
+    }
   }
 
   @Override
@@ -53,7 +139,7 @@ abstract class PeerConnection extends ByteToMessageDecoder {
 
   @Override
   protected final void handlerRemoved0(ChannelHandlerContext context) {
-    cancelHandshakeTimer();
+    handshakeTimer.cancel(false);
     encoder.close();
     decoder.close();
   }

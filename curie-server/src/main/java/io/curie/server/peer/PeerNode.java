@@ -24,7 +24,7 @@ final class PeerNode {
   private static final long PROCESS_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Map<EndpointSource, Endpoint> endpoints = new EnumMap<>(EndpointSource.class);
-  private final Set<InboundConnection> connections = new HashSet<>();
+  private final Set<PeerConnection> connections = new HashSet<>();
   private volatile @Nullable Endpoint dialOverride;
   private @Nullable Hello process;
   private long lastReceiveNanos;
@@ -66,11 +66,10 @@ final class PeerNode {
   }
 
   /** Registers an authenticated connection, and closes those of the process that it replaces. */
-  synchronized void addConnection(Hello hello, InboundConnection connection)
-      throws RefusedException {
+  synchronized void addConnection(Hello hello, PeerConnection connection) throws RefusedException {
     checkProcess(hello);
     if (process != null && process.processId() != hello.processId()) {
-      List.copyOf(connections).forEach(InboundConnection::close);
+      List.copyOf(connections).forEach(PeerConnection::close);
     }
     process = hello;
     connections.add(connection);
@@ -82,7 +81,7 @@ final class PeerNode {
     lastReceiveNanos = System.nanoTime();
   }
 
-  private synchronized void removeConnection(InboundConnection connection) {
+  private synchronized void removeConnection(PeerConnection connection) {
     connections.remove(connection);
   }
 }

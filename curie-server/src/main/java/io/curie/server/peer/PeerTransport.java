@@ -108,15 +108,12 @@ public final class PeerTransport {
     channel.pipeline().addLast(new InboundConnection(this, channel));
   }
 
-  /** Registers a connection whose dialer has proved {@code hello}. */
-  void addInbound(Handshake.Hello hello, InboundConnection connection)
-      throws Handshake.RefusedException {
+  /** Records that the dialer of {@code channel} has proved {@code hello}. */
+  void recordAccepted(Handshake.Hello hello, Channel channel) {
+    handshakeQuota.release(channel);
     Address source = hello.source();
-    getPeer(source).addConnection(hello, connection);
-    handshakeQuota.release(connection.channel);
     // A node that is joining needs replies before any configuration lists it.
     setEndpoint(EndpointSource.HANDSHAKE, source.site(), source.node(), hello.endpoint());
-    getNetwork(hello.destination().shard()).addInbound(hello, connection);
   }
 
   void setEndpoint(EndpointSource source, int peerSite, int peerNode, String endpoint) {
@@ -143,13 +140,14 @@ public final class PeerTransport {
     }
   }
 
-  byte[] createHello(Address source, Address destination, boolean isBulk) {
+  byte[] createHello(Route route) {
     return handshake.createHello(
-        new Handshake.Hello(source, destination, isBulk, node.peerEndpoint(), processId));
+        new Handshake.Hello(
+            route.local(), route.remote(), route.isBulk(), node.peerEndpoint(), processId));
   }
 
   Handshake.Acceptance acceptHello(byte[] hello) throws Handshake.RefusedException {
-    Handshake.Acceptance acceptance = handshake.acceptHello(hello, site, node.id());
+    Handshake.Acceptance acceptance = handshake.acceptHello(hello, site, node.id(), processId);
     getPeer(acceptance.hello().source()).checkProcess(acceptance.hello());
     return acceptance;
   }

@@ -19,10 +19,8 @@ import java.util.function.Consumer;
 public final class ShardNetwork implements Network {
   private static final Duration TICK = Duration.ofMillis(250);
 
-  /** Each acknowledgment wakes the dialer, which is a large part of an idle node's work. */
+  /** Each acknowledgment wakes its receiver, which is a large part of an idle node's work. */
   private static final Duration ACKNOWLEDGMENT_PERIOD = Duration.ofMillis(500);
-
-  private record InboundKey(Address source, boolean isBulk) {}
 
   private final PeerTransport transport;
   private final Address address;
@@ -30,10 +28,9 @@ public final class ShardNetwork implements Network {
   private final MemoryPool peerOutput;
   private final MemoryLimit siblingOutputLimit;
   private final AtomicLong siblingOutputBytes = new AtomicLong();
-  private final Map<Address, OutboundLink> liveLinks = new HashMap<>();
-  private final Map<Address, OutboundLink> bulkLinks = new HashMap<>();
+  private final Map<Address, Link> liveLinks = new HashMap<>();
+  private final Map<Address, Link> bulkLinks = new HashMap<>();
   private final Map<Integer, SiblingLink> siblingLinks = new HashMap<>();
-  private final Map<InboundKey, InboundConnection> inboundConnections = new HashMap<>();
   private BiConsumer<Address, Message> receiver = (source, message) -> {};
   private Consumer<Address> unreachableListener = peer -> {};
 
@@ -101,34 +98,23 @@ public final class ShardNetwork implements Network {
     loop.getGuardedExecutor().execute(() -> unreachableListener.accept(peer));
   }
 
-  /** Registers an authenticated connection, and closes the one that its dialer has abandoned. */
-  void addInbound(Handshake.Hello hello, InboundConnection connection) {
-    var key = new InboundKey(hello.source(), hello.isBulk());
-    InboundConnection previous = inboundConnections.put(key, connection);
-    if (previous != null) {
-      previous.close();
-    }
-  }
-
-  private OutboundLink getLink(Address destination, boolean isBulk) {
-    Map<Address, OutboundLink> links = isBulk ? bulkLinks : liveLinks;
-    OutboundLink link = links.get(destination);
+  Link getLink(Address destination, boolean isBulk) {
+    Map<Address, Link> links = isBulk ? bulkLinks : liveLinks;
+    Link link = links.get(destination);
     if (link == null) {
-      link =
-          new OutboundLink(
-              transport, loop, new Dialer.Route(address, destination, isBulk), peerOutput);
+      link = new Link(transport, this, new Route(address, destination, isBulk), peerOutput);
       links.put(destination, link);
     }
     return link;
   }
 
   private void acknowledgeProgress() {
-    inboundConnections.values().removeIf(connection -> !connection.isOpen());
-    inboundConnections.values().forEach(InboundConnection::acknowledgeProgress);
+    liveLinks.values().forEach(Link::acknowledgeProgress);
+    bulkLinks.values().forEach(Link::acknowledgeProgress);
   }
 
   private void tickLinks() {
-    liveLinks.values().forEach(OutboundLink::tick);
-    bulkLinks.values().forEach(OutboundLink::tick);
+    liveLinks.values().forEach(Link::tick);
+    bulkLinks.values().forEach(Link::tick);
   }
 }

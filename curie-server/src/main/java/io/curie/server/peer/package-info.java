@@ -1,7 +1,6 @@
 /**
- * The transport between shards. A connection carries messages in one direction: a {@link
- * io.curie.server.peer.Handshake}, then frames of {@link io.curie.server.peer.FrameEncoder}. The
- * other direction carries only single bytes that acknowledge progress.
+ * The transport between shards. A connection carries a {@link io.curie.server.peer.Handshake}, then
+ * frames of {@link io.curie.server.peer.FrameEncoder}.
  */
 @NullMarked
 package io.curie.server.peer;

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -133,19 +134,26 @@ final class PeerTransportTest {
     return createConfigs("cluster", TestSupport.createSites(2, 1), useTls);
   }
 
+  private List<NodeConfig> createSingleSiteConfigs() throws IOException {
+    return createConfigs("cluster", TestSupport.createSites(1, 2), true);
+  }
+
   private CuttableProxy insertProxy(TestNode sender, NodeConfig receiver) throws IOException {
     var proxy = new CuttableProxy(Endpoint.parse(receiver.node().peerEndpoint()));
     resources.add(proxy);
-    sender.transport.overrideEndpoint(receiver.site(), 0, proxy.getEndpoint());
+    sender.transport.overrideEndpoint(receiver.site(), receiver.node().id(), proxy.getEndpoint());
     return proxy;
   }
 
   private static void sendUntilDelivered(TestNode sender, TestNode receiver, String text)
       throws Exception {
+    // Within a site, the destination is the shard that sends in the other direction.
+    Address firstShard = receiver.transport.getNetwork(0).getAddress();
+    Address destination = firstShard.site() == SENDER.site() ? firstShard : RECEIVER;
     waitUntil(
         text + " is delivered",
         () -> {
-          sender.send(RECEIVER, text.getBytes(UTF_8), false);
+          sender.send(destination, text.getBytes(UTF_8), false);
           Delivery delivery = receiver.deliveries.poll(20, MILLISECONDS);
           return delivery != null && new String(delivery.content(), UTF_8).equals(text);
         });
@@ -274,6 +282,78 @@ final class PeerTransportTest {
 
     original.close();
     sendUntilDelivered(copy, receiver, "copy");
+  }
+
+  @Test
+  void refusesASecondProcessOfANodeThatNeverDialed() throws Exception {
+    List<NodeConfig> configs = createSingleSiteConfigs();
+    NodeConfig config = configs.get(1);
+    var dialer = new TestNode(configs.get(0));
+    var original = new TestNode(config);
+    ClusterConfig.Node otherEndpoints = TestSupport.createSites(1, 2).getFirst().nodes().get(1);
+    var copy = new TestNode(config.withNode(0, otherEndpoints, config.dataDirectory()));
+    CuttableProxy proxy = insertProxy(copy, configs.get(0));
+
+    waitUntil(
+        "the copy was refused twice",
+        () -> {
+          sendUntilDelivered(dialer, original, "original");
+          copy.send(SENDER, new byte[1], false);
+          return proxy.getConnectionCount() >= 3;
+        });
+
+    assertThat(dialer.deliveries).isEmpty();
+  }
+
+  @ParameterizedTest(name = "dialerId={0}")
+  @ValueSource(ints = {0, 1})
+  void repliesOnTheSameConnectionWithinASite(int dialerId) throws Exception {
+    List<NodeConfig> configs = createSingleSiteConfigs();
+    var dialer = new TestNode(configs.get(dialerId));
+    var acceptor = new TestNode(configs.get(1 - dialerId));
+
+    sendUntilDelivered(dialer, acceptor, "request");
+    sendUntilDelivered(acceptor, dialer, "reply");
+
+    assertThat(dialer.getCounter("curie_peer_connections")).isOne();
+    assertThat(acceptor.getCounter("curie_peer_connections")).isZero();
+  }
+
+  @Test
+  void losesNoMessageWhenBothEndsDialAtOnce() throws Exception {
+    List<NodeConfig> configs = createSingleSiteConfigs();
+    var first = new TestNode(configs.get(0));
+    var second = new TestNode(configs.get(1));
+    for (byte number = 0; number < 100; number++) {
+      first.send(SENDER.withNode(1), new byte[] {number}, false);
+      second.send(SENDER, new byte[] {number}, false);
+
+      assertThat(first.takeDelivery().content()).containsExactly(number);
+      assertThat(second.takeDelivery().content()).containsExactly(number);
+    }
+  }
+
+  @ParameterizedTest(name = "dialerId={0} isForwardCut={1} isReturnCut={2}")
+  @CsvSource({"0, true, false", "0, false, true", "1, true, false", "1, true, true"})
+  void replacesATwoWayConnectionThatLostBytes(
+      int dialerId, boolean isForwardCut, boolean isReturnCut) throws Exception {
+    List<NodeConfig> configs = createSingleSiteConfigs();
+    var dialer = new TestNode(configs.get(dialerId));
+    var acceptor = new TestNode(configs.get(1 - dialerId));
+    CuttableProxy proxy = insertProxy(dialer, configs.get(1 - dialerId));
+    sendUntilDelivered(dialer, acceptor, "before the cut");
+
+    proxy.isForwardCut = isForwardCut;
+    proxy.isReturnCut = isReturnCut;
+    waitUntil(
+        "the acceptor has dialed a replacement",
+        () -> {
+          acceptor.send(SENDER.withNode(dialerId), new byte[1], false);
+          return acceptor.getCounter("curie_peer_connections") == 1;
+        });
+
+    sendUntilDelivered(dialer, acceptor, "request");
+    sendUntilDelivered(acceptor, dialer, "reply");
   }
 
   @Test

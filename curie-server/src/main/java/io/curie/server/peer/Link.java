@@ -1,0 +1,156 @@
+package io.curie.server.peer;
+
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.runtime.Message;
+import io.curie.runtime.memory.MemoryPool;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches the messages of one {@link Route} and keeps a working connection for them. Within a site
+ * both ends send on one connection, which either may have dialed. Between sites each end sends only
+ * on the one that it dialed.
+ *
+ * <p>A connection whose acknowledgments stop may be dead, or only its return path may be cut. So it
+ * stays in use until a replacement has completed its handshake; see journal/peer-transport.md.
+ */
+final class Link {
+  /** A larger batch is framed at once, so that the receiver can start on it. */
+  private static final int TARGET_FRAME_BYTES = 256 << 10;
+
+  private static final int MAX_SILENT_TICK_COUNT = 4;
+
+  private final ShardNetwork network;
+  private final Route route;
+  private final PeerTransport.Codec codec;
+  private final PeerMetrics metrics;
+  private final MemoryPool.Account queued;
+  private final Dialer dialer;
+  private final Runnable flushTrigger;
+
+  /** The last connection that each end dialed. Messages may arrive on both. */
+  private final List<PeerConnection> connections = new ArrayList<>(2);
+
+  private @Nullable PeerConnection sendConnection;
+  private ByteWriter batch = new ByteWriter();
+
+  Link(PeerTransport transport, ShardNetwork network, Route route, MemoryPool memory) {
+    this.network = network;
+    this.route = route;
+    queued = memory.openAccount();
+    codec = transport.getCodec();
+    metrics = transport.getMetrics(route.remote().site());
+    dialer = new Dialer(transport, network.getLoop(), route, this::onAttemptFailed);
+    flushTrigger = network.getLoop().createFlushTrigger(this::flush);
+  }
+
+  Route getRoute() {
+    return route;
+  }
+
+  void send(Message message) {
+    if (!queued.hasCapacity(0)) {
+      metrics.droppedMessages().inc();
+      return;
+    }
+    int previousSize = batch.size();
+    codec.encoder().accept(message, batch);
+    queued.add(batch.size() - previousSize);
+    if (batch.size() >= TARGET_FRAME_BYTES && sendConnection != null && sendConnection.isOpen()) {
+      writeFrame(sendConnection);
+    }
+    flushTrigger.run();
+  }
+
+  /** Adds an authenticated connection, and closes the one that its dialer has abandoned. */
+  void addConnection(PeerConnection established) {
+    for (PeerConnection connection : connections) {
+      if (connection.getClass() == established.getClass()) {
+        connection.close();
+      }
+    }
+    connections.add(established);
+    boolean isDialed = established instanceof OutboundConnection;
+    if (isDialed) {
+      metrics.connections().inc();
+    }
+    if (isDialed || route.isWithinSite()) {
+      sendConnection = established;
+      flushTrigger.run();
+    }
+  }
+
+  void receiveBatch(PeerConnection connection, byte[] payload, int wireBytes) {
+    // If both ends dialed at once, the choice of the lower node applies.
+    if (route.isWithinSite() && route.remote().node() < route.local().node()) {
+      sendConnection = connection;
+    }
+    metrics.receivedBytes().inc(wireBytes);
+    List<Message> messages = new ArrayList<>();
+    for (var reader = new ByteReader(payload); reader.hasRemaining(); ) {
+      messages.add(codec.decoder().apply(reader));
+    }
+    network.deliver(route.remote(), messages);
+  }
+
+  void acknowledgeProgress() {
+    connections.forEach(PeerConnection::acknowledgeProgress);
+  }
+
+  void tick() {
+    connections.removeIf(connection -> !connection.isOpen());
+    for (PeerConnection connection : connections) {
+      if (connection != sendConnection && connection.countSilentTick() > MAX_SILENT_TICK_COUNT) {
+        connection.close();
+      }
+    }
+    if (sendConnection == null || !sendConnection.isOpen()) {
+      flush();
+    } else if (sendConnection.countSilentTick() > MAX_SILENT_TICK_COUNT) {
+      dialer.dial();
+    } else {
+      dialer.cancel();
+    }
+  }
+
+  private void flush() {
+    PeerConnection connection = sendConnection;
+    if (connection != null && connection.isOpen()) {
+      writeFrame(connection);
+      connection.flush();
+    } else if (batch.size() > 0) {
+      dialer.dial();
+    }
+  }
+
+  private void writeFrame(PeerConnection target) {
+    if (batch.size() == 0) {
+      return;
+    }
+    ByteBuf frame = target.encodeFrame(batch, /* shouldCompress= */ !route.isWithinSite());
+    int bufferBytes = batch.size();
+    metrics.sentBytes().inc(frame.readableBytes());
+    resetBatch();
+    target.write(frame).addListener(completion -> queued.release(bufferBytes));
+  }
+
+  /** Senders retry by themselves, so messages do not wait for a destination that is down. */
+  private void onAttemptFailed() {
+    if (sendConnection == null || !sendConnection.isOpen()) {
+      queued.release(batch.size());
+      resetBatch();
+      network.reportUnreachable(route.remote());
+    }
+  }
+
+  private void resetBatch() {
+    if (batch.array().length > 2 * TARGET_FRAME_BYTES) {
+      batch = new ByteWriter();
+    } else {
+      batch.truncate(0);
+    }
+  }
+}
