@@ -42,8 +42,10 @@ public final class Benchmark {
     WorkloadOptions.checkRange("--convergence-timeout", options.timeoutSeconds, 1, 1e6);
     workload = createWorkload(options);
     if (options.hasSeveralProcesses()
-        && (!(workload instanceof RegistryWorkload) || options.table == null)) {
-      throw new IllegalArgumentException("--process-count needs --workload registry and --table");
+        && (!(workload instanceof RegistryWorkload || workload instanceof HealWorkload)
+            || options.table == null)) {
+      throw new IllegalArgumentException(
+          "--process-count needs --table, and --workload registry or heal");
     }
     seed = Objects.requireNonNullElse(options.seed, ThreadLocalRandom.current().nextLong(1L << 48));
     table =
@@ -74,7 +76,9 @@ public final class Benchmark {
             options.traceFile == null ? SAMPLED_HITS_PER_PAGE : Integer.MAX_VALUE,
             Duration.ofSeconds(options.timeoutSeconds),
             options.workloadOptions.getProcess(),
-            options.workloadOptions.describeSharedOptions());
+            options.workloadOptions.describeSharedOptions()
+                + " faults="
+                + (testbed.faultInjector() != null));
     Consumer<PhaseResult> resultListener =
         result -> {
           report.phases().add(result);

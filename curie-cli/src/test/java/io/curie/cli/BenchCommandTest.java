@@ -54,7 +54,7 @@ final class BenchCommandTest extends TlsClusterFixture {
   @Test
   void mergesTheResultsOfSeveralProcesses() throws IOException {
     String options =
-        "--workload registry --table joint --records 301 --warmup 0 --duration 1 --rate 300 --process-count 2";
+        "--workload registry --table joint --records 301 --warmup 0 --duration 1 --split 1 --rate 300 --process-count 2";
 
     List<JsonNode> phases =
         Parallel.callWhileRunning(
@@ -63,7 +63,7 @@ final class BenchCommandTest extends TlsClusterFixture {
 
     assertThat(phases)
         .extracting(phase -> phase.path("name").asText())
-        .containsExactly("load", "steady", "verify");
+        .containsExactly("load", "steady", "split", "heal", "verify");
     assertThat(phases.getFirst().get("operation_count")).hasToString("301");
     JsonNode steady = phases.get(1);
     assertThat(
@@ -74,6 +74,26 @@ final class BenchCommandTest extends TlsClusterFixture {
                 .sum())
         .isEqualTo(steady.path("operation_count").asLong());
     execute("bench " + options).assertFailure(2, "--process-index 0 has already been used");
+  }
+
+  @Test
+  void healsTheChangesOfSeveralProcesses() throws IOException {
+    String options =
+        "--workload heal --table joint_heal --records 301 --warmup 0 --duration 1 --split 0"
+            + " --rate 300 --stop-load --process-count 2";
+
+    List<JsonNode> phases =
+        Parallel.callWhileRunning(
+            () -> runBenchmark(options + " --process-index 0"),
+            () -> execute("bench " + options + " --process-index 1").assertSuccess());
+
+    assertThat(phases)
+        .extracting(phase -> phase.path("name").asText())
+        .containsExactly("load", "cohort", "steady", "changes", "heal", "verify");
+    // Each side changes every case, and makes 600 writes to the cohort.
+    assertThat(phases.get(3).path("operation_count").asLong()).isEqualTo(2 * (301 + 600));
+    assertThat(phases.get(4).path("cohort_answer_count").asLong()).isPositive();
+    assertThat(phases.get(4).path("wire_bytes_ratio").asDouble()).isPositive();
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
 import io.curie.protocol.Value;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
@@ -79,7 +81,8 @@ public final class Run implements AutoCloseable {
   private final Convergence convergence;
   private final ProcessGroup processGroup;
   private final List<Driver.Connection> setupConnections = new ArrayList<>();
-  private final List<Session> sessions = new ArrayList<>();
+  private final Map<Integer, Session> sessionsByNumber = new ConcurrentHashMap<>();
+  private final List<Session> loadSessions = new ArrayList<>();
   private final Set<ErrorCode> printedErrorCodes = ConcurrentHashMap.newKeySet();
   private final AtomicLong wrongResultCount = new AtomicLong();
   private final ScheduledExecutorService scheduler =
@@ -119,19 +122,12 @@ public final class Run implements AutoCloseable {
   /** Declares the table in all sites, and starts probing and reporting progress. */
   public void start() throws IOException, InterruptedException {
     ProcessSlot process = settings.process();
-    // Like an application server, a process uses one site if the sites' shares stay equal.
-    boolean usesAllSites = process.count() % getSiteCount() != 0;
-    for (int index = 0; index < settings.sessionsPerSite() * getSiteCount(); index++) {
-      int site = index % getSiteCount();
-      if (usesAllSites || site == getHomeSite()) {
-        sessions.add(new Session(site, this, testbed));
-      }
-    }
+    loadSessions.addAll(listLoadSessions());
     processGroup.join();
     if (process.isFirst()) {
       declareTables();
     }
-    processGroup.exchange("tables");
+    awaitProcesses();
     probe.start(scheduler);
     Phase.scheduleTasks(scheduler, this::getPhase, progress);
   }
@@ -199,7 +195,28 @@ public final class Run implements AutoCloseable {
 
   /** Returns one of the sessions of {@code site}; always the same for one {@code client}. */
   public Session getSession(int site, int client) {
-    return sessions.get(Math.floorMod(client, settings.sessionsPerSite()) * getSiteCount() + site);
+    return sessionsByNumber.computeIfAbsent(
+        Math.floorMod(client, settings.sessionsPerSite()) * getSiteCount() + site,
+        _ -> {
+          try {
+            return new Session(site, this, testbed);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  /** Like an application server, a process uses one site if the sites' shares stay equal. */
+  private List<Session> listLoadSessions() {
+    boolean usesAllSites = settings.process().count() % getSiteCount() != 0;
+    return listSessions(site -> usesAllSites || site == getHomeSite());
+  }
+
+  private List<Session> listSessions(IntPredicate includesSite) {
+    return IntStream.range(0, settings.sessionsPerSite() * getSiteCount())
+        .filter(number -> includesSite.test(number % getSiteCount()))
+        .mapToObj(number -> getSession(number % getSiteCount(), number / getSiteCount()))
+        .toList();
   }
 
   /** Ends the current phase, if there is one, and starts another in all processes. */
@@ -244,10 +261,26 @@ public final class Run implements AutoCloseable {
       phase.addFigure("intended_rate", pacing.requestsPerSecond());
     }
     return new Load(
-        sessions.stream().map(decorator).toList(),
+        loadSessions.stream().map(decorator).toList(),
         source,
         pacing.divide(settings.process().count()),
         random.split());
+  }
+
+  /** Sends the bulks of {@code source} to {@code sites}, and waits for all responses. */
+  public void sendBulks(Load.Source source, List<Integer> sites) throws InterruptedException {
+    Pacing pacing = getBulkPacing().divide(settings.process().count());
+    new Load(listSessions(sites::contains), source, pacing, random.split()).awaitCompletion();
+  }
+
+  /** Waits for all processes, and returns the sum of their values. */
+  public long sumOverProcesses(long value) {
+    return processGroup.exchange(Long.toString(value)).stream().mapToLong(Long::parseLong).sum();
+  }
+
+  /** Waits until all processes have called this method. */
+  public void awaitProcesses() {
+    processGroup.exchange("");
   }
 
   /** Defines an index, and waits until it is ready in every site that can be reached. */
@@ -278,17 +311,31 @@ public final class Run implements AutoCloseable {
     return testbed.faultInjector();
   }
 
+  /** All processes must call this method, and the first one injects the fault. */
   public void cutLinks(List<FaultInjector.Link> links) throws IOException {
-    getFaultInjector().cutLinks(links);
+    awaitProcesses();
+    if (settings.process().isFirst()) {
+      getFaultInjector().cutLinks(links);
+    }
     hasCutLinks = true;
+    awaitProcesses();
     links.forEach(link -> visibility.recordCut(link.sourceSite(), link.targetSite()));
   }
 
+  /** All processes must call this method, and the first one restores the links. */
   public void healLinks() throws IOException {
     visibility.recordHeal();
-    getFaultInjector().healLinks();
-    hasCutLinks = false;
+    awaitProcesses();
+    restoreLinks();
+    awaitProcesses();
     healNanos = Clock.getNanos();
+  }
+
+  private void restoreLinks() throws IOException {
+    if (settings.process().isFirst()) {
+      getFaultInjector().healLinks();
+    }
+    hasCutLinks = false;
   }
 
   /** Returns the time at which {@link #healLinks} last took effect. */
@@ -325,10 +372,7 @@ public final class Run implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns the result of an administrative operation, or throws {@link
-   * java.io.UncheckedIOException}.
-   */
+  /** Returns the result of an administrative operation, or throws {@link UncheckedIOException}. */
   public Value administer(int site, String operation, Map<String, ?> arguments) {
     return ((Response.Admin)
             setupConnections.get(site).call(new Request.Admin(operation, Value.from(arguments))))
@@ -386,10 +430,10 @@ public final class Run implements AutoCloseable {
     }
     processGroup.exit();
     scheduler.shutdownNow();
-    sessions.forEach(Session::close);
+    sessionsByNumber.values().forEach(Session::close);
     setupConnections.forEach(Driver.Connection::close);
     if (hasCutLinks) {
-      healLinks();
+      restoreLinks();
     }
   }
 

@@ -17,13 +17,15 @@ import java.util.stream.IntStream;
 
 /**
  * Cases with a postcode of their own that only the split changes, so that the open ones are known
- * at every instant of a heal. Their keys are spread among those of the other cases.
+ * at every instant of a heal. Their keys are spread among those of the other cases. Only the first
+ * process writes them.
  */
 final class Cohort {
   static final int CASE_COUNT = 800;
 
   private static final Value POSTCODE = Value.of("00000");
   private static final Value CLOSED = Value.of("closed");
+  private static final String KEY_INFIX = "-cohort-";
   private static final int NO_SIDE = -1;
 
   /**
@@ -66,6 +68,10 @@ final class Cohort {
   Cohort(String table, int recordCount) {
     this.table = table;
     this.recordCount = recordCount;
+  }
+
+  static boolean isMember(String key) {
+    return key.contains(KEY_INFIX);
   }
 
   Request.UpdateRecord createCase(int index) {
@@ -128,7 +134,7 @@ final class Cohort {
   }
 
   private String getKey(int index) {
-    return Registry.getKey((int) ((long) index * recordCount / CASE_COUNT)) + "-cohort-" + index;
+    return Registry.getKey((int) ((long) index * recordCount / CASE_COUNT)) + KEY_INFIX + index;
   }
 
   private Request.UpdateRecord createUpdate(int index, FieldEdit... edits) {

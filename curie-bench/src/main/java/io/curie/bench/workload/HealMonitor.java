@@ -80,18 +80,25 @@ final class HealMonitor implements AutoCloseable {
   private final AtomicLong maxCountError = new AtomicLong();
   private volatile boolean isClosed;
 
-  /** Starts the probes. Each side must hold all of its own changes to {@code cohort}. */
+  /**
+   * Starts the probes, in the first process. Each side must hold all of its own changes to {@code
+   * cohort}.
+   */
   HealMonitor(Run run, Cohort cohort) {
     this.run = run;
     this.cohort = cohort;
-    for (int site = 0; site < run.getSiteCount(); site++) {
-      repeat(new SiteProbe(site));
+    if (run.getProcess().isFirst()) {
+      for (int site = 0; site < run.getSiteCount(); site++) {
+        repeat(new SiteProbe(site));
+      }
     }
   }
 
   /** Also evicts the nodes' data files from the page cache, twice a second. */
   void startEviction() {
-    repeat(() -> run.getFaultInjector().evictPageCache(run.getTestbed().dataDirectories()));
+    if (run.getProcess().isFirst()) {
+      repeat(() -> run.getFaultInjector().evictPageCache(run.getTestbed().dataDirectories()));
+    }
   }
 
   /** Stops the probes, and adds their figures to the current phase. */

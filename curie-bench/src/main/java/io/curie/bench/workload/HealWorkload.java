@@ -1,10 +1,13 @@
 package io.curie.bench.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import io.curie.bench.measure.Clock;
 import io.curie.bench.measure.Phase;
 import io.curie.bench.measure.PhaseResult;
 import io.curie.bench.run.Load;
 import io.curie.bench.run.Pacing;
+import io.curie.bench.run.ProcessSlot;
 import io.curie.bench.run.Run;
 import io.curie.bench.run.Session;
 import io.curie.bench.run.Workload;
@@ -13,8 +16,9 @@ import io.curie.protocol.FieldPath;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 
 /**
  * Changes the same cases on both sides of a split, and measures the heal. With {@code --rate}, the
@@ -49,32 +53,35 @@ public final class HealWorkload implements Workload {
     Steps.runBulkPhase(
         run,
         "cohort",
-        Cohort.CASE_COUNT,
+        run.getProcess().isFirst() ? Cohort.CASE_COUNT : 0,
         TEXT_LENGTH,
         (index, _) -> cohort.createCase((int) index));
     Pacing pacing = options.getPacing();
-    Load.Source liveSource = pacing.isOpenLoop() ? registry::createRequest : (_, _) -> null;
     PhaseResult steady = null;
     if (pacing.isOpenLoop()) {
-      Steps.runWarmup(run, liveSource, options);
-      steady = Steps.runTimedPhase(run, "steady", liveSource, pacing, options.durationSeconds);
+      Steps.runWarmup(run, registry::createRequest, options);
+      steady = Steps.runSteadyPhases(run, registry::createRequest, pacing, options);
     }
 
+    boolean hasLiveTraffic = pacing.isOpenLoop() && !options.stopsLoadAtSplit;
+    Load.Source liveSource = hasLiveTraffic ? registry::createRequest : (_, _) -> null;
+    Pacing livePacing = hasLiveTraffic ? pacing : Pacing.createClosedLoop(1);
     changeBothSides(run, registry, cohort);
     if (options.splitSeconds > 0) {
       run.getConvergence().awaitSides();
-      run.beginPhase("split", pacing.isOpenLoop());
-      Steps.applyLoad(run, liveSource, pacing, options.splitSeconds);
+      run.beginPhase("split", hasLiveTraffic);
+      Steps.applyLoad(run, liveSource, livePacing, options.splitSeconds);
     }
+    long changeBytes = run.sumOverProcesses(countDeliveredChangeBytes(run));
     run.beginPhase("heal", true);
     try (var monitor = new HealMonitor(run, cohort);
-        Load _ = run.startLoad(liveSource, pacing)) {
+        Load _ = run.startLoad(liveSource, livePacing)) {
       if (options.evictsPageCache) {
         monitor.startEviction();
       }
-      measureHeal(run, pacing.isOpenLoop());
+      Steps.measureHealOnce(run, () -> measureHeal(run, hasLiveTraffic, changeBytes));
     }
-    if (steady != null) {
+    if (steady != null && hasLiveTraffic) {
       run.getPhase().setBaseline(steady);
     }
     Steps.runVerification(run);
@@ -84,6 +91,24 @@ public final class HealWorkload implements Workload {
       throws IOException, InterruptedException {
     run.cutLinks(Steps.listSplitLinks(run));
     run.beginPhase("changes", false);
+    if (run.getProcess().isFirst()) {
+      changeCohort(run, cohort);
+    }
+    Map<Integer, Load.Source> changesBySite = new HashMap<>();
+    for (int side = 0; side < 2; side++) {
+      List<Integer> sites = listWrittenSites(run, side);
+      for (int site : sites) {
+        changesBySite.put(site, createChangeSource(run, registry, site, sites));
+      }
+    }
+    run.sendBulks(
+        (site, random) -> requireNonNull(changesBySite.get(site)).createRequest(site, random),
+        List.copyOf(changesBySite.keySet()));
+    Steps.recordDiskBytes(run);
+  }
+
+  private static void changeCohort(Run run, Cohort cohort)
+      throws IOException, InterruptedException {
     for (int side = 0; side < 2; side++) {
       Session session = run.getSession(Steps.listSites(run, side).getFirst(), 0);
       Response response =
@@ -93,15 +118,18 @@ public final class HealWorkload implements Workload {
       }
     }
     run.getConvergence().awaitSides();
-    List<Load.Source> changesBySite =
-        IntStream.range(0, run.getSiteCount())
-            .mapToObj(site -> createChangeSource(run, registry, site))
-            .toList();
-    Steps.sendBulks(run, (site, random) -> changesBySite.get(site).createRequest(site, random));
-    Steps.recordDiskBytes(run);
   }
 
-  private void measureHeal(Run run, boolean hasLiveTraffic)
+  /** One of several processes connects to only one site of each side. */
+  private static List<Integer> listWrittenSites(Run run, int side) {
+    List<Integer> sites = Steps.listSites(run, side);
+    ProcessSlot process = run.getProcess();
+    return process.count() < sites.size()
+        ? sites
+        : List.of(sites.get(process.index() % sites.size()));
+  }
+
+  private void measureHeal(Run run, boolean hasLiveTraffic, long changeBytes)
       throws IOException, InterruptedException {
     Phase heal = run.getPhase();
     var cpuSeconds = new CounterIncrease(run, "process_cpu_seconds_total");
@@ -117,7 +145,6 @@ public final class HealWorkload implements Workload {
       double rowCount = (double) getChangedKeyCount() * run.getSiteCount() * REPLICA_COUNT;
       heal.addFigure("cpu_micros_per_row", cpuSeconds.readSum() * 1e6 / rowCount);
       heal.addFigure("disk_bytes_per_row", diskBytes.readSum() / rowCount);
-      long changeBytes = countDeliveredChangeBytes(run);
       heal.addFigure("compressed_change_bytes", changeBytes);
       heal.addFigure("wire_bytes_ratio", (double) wireBytes / changeBytes);
     }
@@ -127,18 +154,21 @@ public final class HealWorkload implements Workload {
     return options.changedKeyCount == 0 ? options.recordCount : options.changedKeyCount;
   }
 
-  /** The sites of a side share the changed keys; each writes its share in rounds. */
-  private Load.Source createChangeSource(Run run, Registry registry, int site) {
+  /** The {@code sites} of a side share this process's keys; each writes its share in rounds. */
+  private Load.Source createChangeSource(
+      Run run, Registry registry, int site, List<Integer> sites) {
     int side = Steps.getSide(run, site);
-    List<Integer> sites = Steps.listSites(run, side);
-    int keyCount = Math.ceilDiv(getChangedKeyCount() - sites.indexOf(site), sites.size());
+    ProcessSlot process = run.getProcess();
+    int ownedCount = process.countOwnedNumbers(getChangedKeyCount());
+    int keyCount = Math.ceilDiv(ownedCount - sites.indexOf(site), sites.size());
     long writeCount = (long) keyCount * options.writesPerKey;
     return Steps.createBulkSource(
         run,
         writeCount,
         TEXT_LENGTH,
         (number, random) -> {
-          int id = (int) (number % keyCount) * sites.size() + sites.indexOf(site);
+          int position = (int) (number % keyCount) * sites.size() + sites.indexOf(site);
+          int id = process.getOwnedNumber(position);
           FieldEdit.SetValue status = registry.editStatus(id, random);
           String text = Text.generate(TEXT_LENGTH, random);
           if (number >= writeCount - keyCount) {

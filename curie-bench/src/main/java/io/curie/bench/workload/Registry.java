@@ -86,6 +86,7 @@ public final class Registry {
   private final String table;
   private final Mix mix;
   private final boolean hasUniformKeys;
+  private final boolean isFirstProcess;
   private final int notesLength;
   private final CasePopulation population;
   private final List<Value> postcodes;
@@ -98,6 +99,7 @@ public final class Registry {
     population =
         new CasePopulation(options.recordCount, options.getProcess(), new SplittableRandom(~seed));
     hasUniformKeys = options.hasUniformKeys;
+    isFirstProcess = options.getProcess().isFirst();
     int postcodeCount = Math.max(10, options.recordCount / RECORDS_PER_POSTCODE);
     postcodes = listValues(postcodeCount, rank -> Integer.toString(30_000 + rank));
     postcodeRanks = new Zipf(postcodeCount, POSTCODE_EXPONENT);
@@ -115,12 +117,14 @@ public final class Registry {
 
   /** Returns whether only this process writes {@code key}. */
   boolean isExclusiveKey(String key) {
-    return population.isExclusive(parseId(key));
+    return Cohort.isMember(key) ? isFirstProcess : population.isExclusive(parseId(key));
   }
 
   /** Checks a read of a case that all processes edit, but that none deletes. */
   @Nullable String findSharedCaseFault(Request request, Response response) {
-    if (!(request instanceof Request.Get get) || !population.isShared(parseId(get.key()))) {
+    if (!(request instanceof Request.Get get)
+        || Cohort.isMember(get.key())
+        || !population.isShared(parseId(get.key()))) {
       return null;
     }
     // The set of symptoms is absent when it is empty.

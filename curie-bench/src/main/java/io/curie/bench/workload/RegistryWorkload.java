@@ -22,17 +22,8 @@ public final class RegistryWorkload implements Workload {
     Load.Source source = Steps.loadRegistry(run, options)::createRequest;
     Steps.runWarmup(run, source, options);
     Pacing pacing = options.findsRate ? findPacing(run, source) : options.getPacing();
-    PhaseResult steady =
-        Steps.runTimedPhase(run, "steady", source, pacing, options.durationSeconds);
-    for (long rate : options.extraRates) {
-      Steps.runTimedPhase(
-          run,
-          "steady-" + rate,
-          source,
-          Pacing.createOpenLoop((double) rate),
-          options.durationSeconds);
-    }
-    if (options.splitSeconds > 0 && run.getProcess().isAlone() && Steps.canSplit(run)) {
+    PhaseResult steady = Steps.runSteadyPhases(run, source, pacing, options);
+    if (options.splitSeconds > 0 && Steps.canSplit(run)) {
       // A closed loop would leave the heal no capacity, and would hide its effect on latency.
       double halfRate = Math.max(1, steady.operationsPerSecond() / 2);
       runSplit(run, source, pacing.isOpenLoop() ? pacing : Pacing.createOpenLoop(halfRate));
@@ -70,7 +61,7 @@ public final class RegistryWorkload implements Workload {
     Steps.applyLoad(run, source, pacing, options.splitSeconds);
     run.beginPhase("heal", true);
     try (Load _ = run.startLoad(source, pacing)) {
-      Steps.healSplit(run);
+      Steps.measureHealOnce(run, () -> Steps.healSplit(run));
     }
     run.endPhase();
   }

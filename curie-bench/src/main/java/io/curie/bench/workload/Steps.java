@@ -32,6 +32,11 @@ final class Steps {
     Request.RecordWrite createWrite(long number, RandomGenerator random);
   }
 
+  /** Calls {@link #healSplit} once, and adds figures to the current phase. */
+  interface HealMeasurement {
+    void execute() throws IOException, InterruptedException;
+  }
+
   private Steps() {}
 
   /** Loads the registry's indexes and cases. */
@@ -63,7 +68,7 @@ final class Steps {
     run.getConvergence().awaitAllSites();
     recordDiskBytes(run);
     PhaseResult result = run.endPhase();
-    long totalCount = writeCount * run.getProcess().count();
+    long totalCount = run.sumOverProcesses(writeCount);
     if (result.errorCount() > totalCount / 100) {
       throw new IOException(
           "%d of the %d writes of phase %s failed"
@@ -111,6 +116,18 @@ final class Steps {
     PhaseResult result = run.endPhase();
     run.getConvergence().awaitAllSites();
     return result;
+  }
+
+  /** Runs the steady phase, whose result it returns, and one for each extra rate. */
+  static PhaseResult runSteadyPhases(
+      Run run, Load.Source source, Pacing pacing, WorkloadOptions options)
+      throws IOException, InterruptedException {
+    PhaseResult steady = runTimedPhase(run, "steady", source, pacing, options.durationSeconds);
+    for (long rate : options.extraRates) {
+      Pacing extraPacing = Pacing.createOpenLoop((double) rate);
+      runTimedPhase(run, "steady-" + rate, source, extraPacing, options.durationSeconds);
+    }
+    return steady;
   }
 
   static void applyLoad(Run run, Load.Source source, Pacing pacing, int seconds)
@@ -164,6 +181,20 @@ final class Steps {
 
   static List<FaultInjector.Link> listSplitLinks(Run run) {
     return FaultInjector.Link.listBetween(List.of(listSites(run, 0), listSites(run, 1)));
+  }
+
+  /**
+   * Runs {@code measurement} in the first process, so that only one polls the nodes. The others
+   * wait for its end.
+   */
+  static void measureHealOnce(Run run, HealMeasurement measurement)
+      throws IOException, InterruptedException {
+    if (run.getProcess().isFirst()) {
+      measurement.execute();
+    } else {
+      run.healLinks();
+    }
+    run.awaitProcesses();
   }
 
   /** Restores the links and waits for convergence; returns the bytes sent across the split. */

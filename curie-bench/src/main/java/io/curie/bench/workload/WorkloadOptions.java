@@ -86,6 +86,9 @@ public final class WorkloadOptions {
       description = "heal: writes to each changed key on each side (default: ${DEFAULT-VALUE}).")
   int writesPerKey = 1;
 
+  @Option(names = "--stop-load", description = "heal: apply --rate only before the split.")
+  boolean stopsLoadAtSplit;
+
   @Option(
       names = "--evict-page-cache",
       description = "heal: keep the nodes' data files out of the page cache during the heal.")
@@ -107,13 +110,13 @@ public final class WorkloadOptions {
       names = "--extra-rates",
       paramLabel = "N",
       split = ",",
-      description = "registry: after the steady phase, run one more at each of these rates.")
+      description = "registry, heal: after the steady phase, run one more at each of these rates.")
   List<Long> extraRates = new ArrayList<>();
 
   @Option(
       names = "--process-count",
       paramLabel = "N",
-      description = "registry: share the load among N processes, which you start with one --table.")
+      description = "registry, heal: share the load among N processes, started with one --table.")
   int processCount = 1;
 
   @Option(
@@ -138,7 +141,11 @@ public final class WorkloadOptions {
                 warmupSeconds,
                 durationSeconds)
         + " rate=%s extra-rates=%s concurrency=%d find-rate=%b p99-limit-ms=%s"
-            .formatted(rate, extraRates, concurrency, findsRate, p99LimitMillis);
+            .formatted(rate, extraRates, concurrency, findsRate, p99LimitMillis)
+        + " split=%d changed-keys=%d writes-per-key=%d"
+            .formatted(splitSeconds, changedKeyCount, writesPerKey)
+        + " stop-load="
+        + stopsLoadAtSplit;
   }
 
   /** Returns the pacing of measured phases. */
