@@ -81,7 +81,11 @@ final class ShardProcess implements Clock, Network {
     return shard.isReady();
   }
 
-  Store getStore() {
+  boolean isSlow() {
+ return shard.isSlow();
+}
+
+Store getStore() {
     return store;
   }
 

@@ -73,7 +73,11 @@ final class SimulatedNode {
     return isRunning() && processes.stream().allMatch(ShardProcess::isReady);
   }
 
-  boolean isPaused() {
+  boolean isSlow() {
+ return processes.stream().anyMatch(ShardProcess::isSlow);
+}
+
+ boolean isPaused() {
     return isPaused;
   }
 

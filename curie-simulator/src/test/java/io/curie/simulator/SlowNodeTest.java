@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One of six nodes is slow, or returns after an outage, under load. Node 0 is the coordinator. */
+/** One node is slow, or returns after an outage, under load. Node 0 is the coordinator. */
 final class SlowNodeTest {
   /** About 60% of the capacity. */
   private static final int REQUESTS_PER_SECOND = 2500;
@@ -85,6 +85,22 @@ final class SlowNodeTest {
     runSeconds(5);
     assertThat(load.stopLoad()).isSubsetOf(ErrorCode.OVERLOADED);
     assertThat(voteRequestCount).isZero();
+  }
+
+  @ParameterizedTest(name = "nodeId={0}")
+  @ValueSource(ints = {0, 1})
+  void slowNodeOfThreeDoesNotDelayReplication(int nodeId) {
+    var twoSites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 6, 1, Tuning.DEFAULT).withCosts(COSTS));
+    var load = new RoutedLoad(twoSites.cluster, REQUESTS_PER_SECOND / 3.0);
+    SimulatedNode slowNode = twoSites.cluster.getNodes(1).get(nodeId);
+    slowNode.setCpuSlowdown(10);
+    twoSites.runSeconds(10);
+
+    var operator = new SiteOperator(twoSites, 1);
+    assertThat(operator.getStatus("peers", 0, "lag_ms").asLong()).isLessThan(1000);
+    assertThat(operator.getStatus("nodes", nodeId, "weight_percent").asLong()).isZero();
+    assertThat(twoSites.cluster.getNodes(1)).filteredOn(SimulatedNode::isSlow).containsExactly(slowNode);
+    assertThat(load.stopLoad()).isEmpty();
   }
 
   private void countVoteRequests() {
