@@ -180,6 +180,11 @@ public final class GroupHost {
     }
   }
 
+  /** Names the peers that serve no requests, and so do not set the pace of background entries. */
+  public void setUnloadedNodes(List<Integer> nodes) {
+    peers.setUnloadedNodes(nodes);
+  }
+
   /** Returns the local replica of a group, or null if there is none. */
   public @Nullable Group<?> getGroup(int groupId) {
     return replicasById.get(groupId);

@@ -48,6 +48,7 @@ final class Peers {
   private final Map<Integer, Peer> peers = new TreeMap<>();
   private final List<Peer> duePeers = new ArrayList<>();
   private final KnownGenerations generations = new KnownGenerations();
+  private List<Integer> unloadedNodes = List.of();
 
   Peers(Environment environment, ShardLog log) {
     this.environment = environment;
@@ -61,6 +62,17 @@ final class Peers {
       peer.outbox.add(new Envelope(groupId, message));
     }
     requestBatch(peer);
+  }
+
+  void setUnloadedNodes(List<Integer> nodes) {
+    unloadedNodes = nodes;
+  }
+
+  /** Returns this node, and the other members that serve requests. */
+  List<Integer> listServingMembers(Membership membership) {
+    return membership.getMembers().stream()
+        .filter(node -> node == environment.address().node() || !unloadedNodes.contains(node))
+        .toList();
   }
 
   /** Makes the next flush exchange marks with every other node of {@code membership}. */

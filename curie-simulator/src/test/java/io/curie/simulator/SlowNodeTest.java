@@ -1,5 +1,7 @@
 package io.curie.simulator;
 
+import io.curie.protocol.Update;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.multiraft.GroupMessage;
@@ -101,6 +103,31 @@ final class SlowNodeTest {
     assertThat(operator.getStatus("nodes", nodeId, "weight_percent").asLong()).isZero();
     assertThat(twoSites.cluster.getNodes(1)).filteredOn(SimulatedNode::isSlow).containsExactly(slowNode);
     assertThat(load.stopLoad()).isEmpty();
+  }
+
+  @Test
+  void slowFollowerDoesNotSetThePaceOfACatchUp() {
+    assertThat(measureHealSeconds(10)).isLessThan(2 * measureHealSeconds(1));
+  }
+
+  /** Heals into a loaded site, one of whose nodes is {@code cpuSlowdown} times slower. */
+  private static double measureHealSeconds(int cpuSlowdown) {
+    var bounds = new Tuning(32 << 20, 32 << 20, 512, 1 << 20, 64 << 10, 128, 2000, 128 << 20, Duration.ofDays(1));
+    var twoSites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 6, 1, bounds).withCosts(COSTS));
+    twoSites.isolate(1);
+    for (int index = 0; index < 1000; index++) {
+      twoSites.update(1, "remote" + index, Update.builder().set("note", "text"));
+    }
+    var load = new RoutedLoad(twoSites.cluster, REQUESTS_PER_SECOND / 5.0);
+    twoSites.cluster.getNodes(0).get(2).setCpuSlowdown(cpuSlowdown);
+    twoSites.runSeconds(4);
+    twoSites.heal();
+    double seconds = 0;
+    for (; seconds < 120 && twoSites.get(0, "remote999") == null; seconds += 0.25) {
+      twoSites.runSeconds(0.25);
+    }
+    load.stopLoad();
+    return seconds;
   }
 
   private void countVoteRequests() {
