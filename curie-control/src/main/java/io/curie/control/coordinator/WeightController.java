@@ -45,7 +45,7 @@ final class WeightController {
     /** The other replicas of each of its partitions, which would take its load. */
     final List<Shard> peers = new ArrayList<>();
 
-    int percent = FULL;
+    int percent;
     boolean isSlow;
     long delayMicros;
     List<Integer> laggingNodeIds = List.of();
@@ -64,8 +64,7 @@ final class WeightController {
      */
     int holdRoundCount;
 
-    Shard(Address address) {
-      this.address = address;
+    Shard(Address address, int percent) { this.address = address; this.percent = percent;
     }
 
     boolean isResponsive() {
@@ -190,7 +189,6 @@ final class WeightController {
   }
 
   private void indexLayout(SiteLayout layout) {
-    layoutVersion = layout.version();
     shards.values().forEach(shard -> shard.peers.clear());
     for (int partition = 0; partition < cluster.partitionCount(); partition++) {
       int shardIndex = cluster.getShardIndex(partition);
@@ -201,9 +199,11 @@ final class WeightController {
       }
     }
     shards.values().removeIf(shard -> shard.peers.isEmpty());
+ layoutVersion = layout.version();
   }
 
+  /** A shard that gets its first replica during this term is a new process. */
   private Shard getShard(int node, int shardIndex) {
-    return shards.computeIfAbsent(new Address(site, node, shardIndex), Shard::new);
+    return shards.computeIfAbsent(new Address(site, node, shardIndex), address -> new Shard(address, layoutVersion < 0 ? FULL : 0));
   }
 }

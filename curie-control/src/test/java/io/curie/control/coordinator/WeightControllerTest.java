@@ -1,5 +1,8 @@
 package io.curie.control.coordinator;
 
+import io.curie.control.layout.Rebalancer;
+import io.curie.control.layout.LayoutEditor;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.ShardWeight;
@@ -27,9 +30,8 @@ final class WeightControllerTest {
           20,
           1,
           new byte[32]);
-  private static final SiteLayout LAYOUT = Placement.createLayout(CLUSTER, 0);
-
-  private WeightController controller = new WeightController(CLUSTER, 0, List.of());
+  private SiteLayout layout = Placement.createLayout(CLUSTER, 0);
+private WeightController controller = new WeightController(CLUSTER, 0, List.of());
   private List<Integer> laggingNodeIds = List.of();
 
   @Test
@@ -89,6 +91,17 @@ final class WeightControllerTest {
     assertThat(slowRoundCount).isBetween(30, 50);
   }
 
+  @Test
+  void addedNodeStartsWithoutLoad() {
+    runRounds(1, 1, 1, 1, 1, 1);
+    var editor = new LayoutEditor(layout);
+    editor.putNode(new ClusterConfig.Node(5, "zone5", "host5:1", "host5:2"));
+    new Rebalancer(editor, Set.of(), Set.of()).planMoves(/* mayBalance= */ true);
+    layout = editor.build();
+    runRounds(2, 1, 1, 1, 1, 1, 1);
+    assertThat(controller.listReducedWeights()).containsExactly(new ShardWeight(5, 0, 6, false));
+  }
+
   /** Returns the only reduced weight, if there is one. */
   private int getPercent() {
     List<ShardWeight> weights = controller.listReducedWeights();
@@ -103,7 +116,7 @@ final class WeightControllerTest {
               new Address(0, node, 0), delayMillis[node] * 1000L, laggingNodeIds);
         }
       }
-      controller.updateWeights(LAYOUT);
+      controller.updateWeights(layout);
     }
   }
 }
