@@ -238,7 +238,15 @@ public final class ControlPlane implements EpochService {
             .filter(weight -> weight.shard() == 0)
             .map(ShardWeight::node)
             .toList());
-    getGroups().host().setUnloadedNodes(reducedWeights.stream().filter(weight -> weight.shard() == environment.address().shard() && weight.percent() == 0).map(ShardWeight::node).toList());
+    getGroups()
+        .host()
+        .setUnloadedNodes(
+            reducedWeights.stream()
+                .filter(
+                    weight ->
+                        weight.shard() == environment.address().shard() && weight.percent() == 0)
+                .map(ShardWeight::node)
+                .toList());
     getGroups().leaderBalancer().shedLeaderships();
   }
 

@@ -393,7 +393,8 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   private void appendBackgroundCommands() {
     while (leadership != null && credit.isActive()) {
       BackgroundCredit.WaitingCommand<R> next =
-          credit.poll(leadership, peers.listServingMembers(getLatestMembership()), getLastIndex() + 1);
+          credit.poll(
+              leadership, peers.listServingMembers(getLatestMembership()), getLastIndex() + 1);
       if (next == null) {
         return;
       }

@@ -82,10 +82,10 @@ final class ShardProcess implements Clock, Network {
   }
 
   boolean isSlow() {
- return shard.isSlow();
-}
+    return shard.isSlow();
+  }
 
-Store getStore() {
+  Store getStore() {
     return store;
   }
 

@@ -74,10 +74,10 @@ final class SimulatedNode {
   }
 
   boolean isSlow() {
- return processes.stream().anyMatch(ShardProcess::isSlow);
-}
+    return processes.stream().anyMatch(ShardProcess::isSlow);
+  }
 
- boolean isPaused() {
+  boolean isPaused() {
     return isPaused;
   }
 

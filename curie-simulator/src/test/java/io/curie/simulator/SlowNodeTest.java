@@ -1,14 +1,14 @@
 package io.curie.simulator;
 
-import io.curie.protocol.Update;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.multiraft.GroupMessage;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.raft.RaftMessage;
 import io.curie.runtime.Tuning;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -92,7 +92,8 @@ final class SlowNodeTest {
   @ParameterizedTest(name = "nodeId={0}")
   @ValueSource(ints = {0, 1})
   void slowNodeOfThreeDoesNotDelayReplication(int nodeId) {
-    var twoSites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 6, 1, Tuning.DEFAULT).withCosts(COSTS));
+    var twoSites =
+        new ScriptedCluster(1, ClusterSettings.of(2, 3, 6, 1, Tuning.DEFAULT).withCosts(COSTS));
     var load = new RoutedLoad(twoSites.cluster, REQUESTS_PER_SECOND / 3.0);
     SimulatedNode slowNode = twoSites.cluster.getNodes(1).get(nodeId);
     slowNode.setCpuSlowdown(10);
@@ -101,7 +102,9 @@ final class SlowNodeTest {
     var operator = new SiteOperator(twoSites, 1);
     assertThat(operator.getStatus("peers", 0, "lag_ms").asLong()).isLessThan(1000);
     assertThat(operator.getStatus("nodes", nodeId, "weight_percent").asLong()).isZero();
-    assertThat(twoSites.cluster.getNodes(1)).filteredOn(SimulatedNode::isSlow).containsExactly(slowNode);
+    assertThat(twoSites.cluster.getNodes(1))
+        .filteredOn(SimulatedNode::isSlow)
+        .containsExactly(slowNode);
     assertThat(load.stopLoad()).isEmpty();
   }
 
@@ -112,7 +115,9 @@ final class SlowNodeTest {
 
   /** Heals into a loaded site, one of whose nodes is {@code cpuSlowdown} times slower. */
   private static double measureHealSeconds(int cpuSlowdown) {
-    var bounds = new Tuning(32 << 20, 32 << 20, 512, 1 << 20, 64 << 10, 128, 2000, 128 << 20, Duration.ofDays(1));
+    var bounds =
+        new Tuning(
+            32 << 20, 32 << 20, 512, 1 << 20, 64 << 10, 128, 2000, 128 << 20, Duration.ofDays(1));
     var twoSites = new ScriptedCluster(1, ClusterSettings.of(2, 3, 6, 1, bounds).withCosts(COSTS));
     twoSites.isolate(1);
     for (int index = 0; index < 1000; index++) {

@@ -7,7 +7,6 @@ import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import io.netty.channel.ConnectTimeoutException;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
@@ -92,9 +91,10 @@ public final class ApiClient {
                     + e.getMessage(),
                 e);
         throw mayHaveApplied ? describeUnknownOutcome(request, refusal) : refusal;
-      } catch (InterruptedIOException e) {
-        throw new IOException(url + ": " + e.getMessage(), e);
       } catch (IOException e) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw new IOException(url + ": " + e.getMessage(), e);
+        }
         boolean isRefused =
             e instanceof ConnectException && !(e instanceof ConnectTimeoutException);
         String reason = isRefused ? "cannot connect" : e.getMessage();
@@ -181,9 +181,10 @@ public final class ApiClient {
     var request = HttpClient.createRequest("GET", path, Map.of(), "");
     try {
       return httpClient.send(urls.getFirst(), request, FIRST_ATTEMPT_TIMEOUT).status() == 200;
-    } catch (InterruptedIOException e) {
-      throw e;
     } catch (IOException e) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
       return false;
     }
   }

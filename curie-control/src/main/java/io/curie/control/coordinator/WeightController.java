@@ -64,7 +64,9 @@ final class WeightController {
      */
     int holdRoundCount;
 
-    Shard(Address address, int percent) { this.address = address; this.percent = percent;
+    Shard(Address address, int percent) {
+      this.address = address;
+      this.percent = percent;
     }
 
     boolean isResponsive() {
@@ -199,11 +201,13 @@ final class WeightController {
       }
     }
     shards.values().removeIf(shard -> shard.peers.isEmpty());
- layoutVersion = layout.version();
+    layoutVersion = layout.version();
   }
 
   /** A shard that gets its first replica during this term is a new process. */
   private Shard getShard(int node, int shardIndex) {
-    return shards.computeIfAbsent(new Address(site, node, shardIndex), address -> new Shard(address, layoutVersion < 0 ? FULL : 0));
+    return shards.computeIfAbsent(
+        new Address(site, node, shardIndex),
+        address -> new Shard(address, layoutVersion < 0 ? FULL : 0));
   }
 }

@@ -1,16 +1,16 @@
 package io.curie.control.coordinator;
 
-import io.curie.control.layout.Rebalancer;
-import io.curie.control.layout.LayoutEditor;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteLayout;
+import io.curie.control.layout.LayoutEditor;
 import io.curie.control.layout.Placement;
+import io.curie.control.layout.Rebalancer;
 import io.curie.runtime.Address;
 import io.curie.runtime.ClusterConfig;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +31,7 @@ final class WeightControllerTest {
           1,
           new byte[32]);
   private SiteLayout layout = Placement.createLayout(CLUSTER, 0);
-private WeightController controller = new WeightController(CLUSTER, 0, List.of());
+  private WeightController controller = new WeightController(CLUSTER, 0, List.of());
   private List<Integer> laggingNodeIds = List.of();
 
   @Test
