@@ -145,10 +145,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public void load(byte[] command, Runnable onLoaded) {
-    boolean isReadSlow = services.records().isReadSlow();
-    services
-        .records()
-        .load(partition, isReadSlow ? Command.listReadKeys(command) : List.of(), onLoaded);
+    if (isIntact()) {
+      state.load(command, onLoaded);
+    } else {
+      onLoaded.run();
+    }
   }
 
   @Override

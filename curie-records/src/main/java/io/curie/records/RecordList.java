@@ -69,6 +69,7 @@ final class RecordList {
 
   /** Returns the first keys that are visible in {@code generation}, in order. */
   List<RecordKey> listKeys(
+      StoreReader reader,
       int partition,
       Generation generation,
       @Nullable String table,
@@ -76,10 +77,10 @@ final class RecordList {
       int limit) {
     boolean isPublished = generation.phase() == Generation.Phase.PUBLISHED;
     List<Visibility> visible =
-        generation.phase() == Generation.Phase.COMPLETE
-            ? List.of(Visibility.BOTH)
-            : listVisibilities(isPublished);
-    return readKeys(store, listId, visible, partition, table, after, limit);
+        listVisibilities(isPublished).stream()
+            .filter(visibility -> entryCounts.contains(new Sublist(partition, visibility)))
+            .toList();
+    return readKeys(reader, listId, visible, partition, table, after, limit);
   }
 
   /** Returns the number of keys of all tables that are visible in {@code generation}. */

@@ -166,8 +166,10 @@ public final class RecordStore {
    * Returns, in order, up to {@code limit} keys after {@code after} whose records have conflicts.
    */
   public List<RecordKey> listConflictKeys(
-      int partition, String table, @Nullable RecordKey after, int limit) {
-    return derived.conflicts().listKeys(partition, generations.get(partition), table, after, limit);
+      StoreReader reader, int partition, String table, @Nullable RecordKey after, int limit) {
+    return derived
+        .conflicts()
+        .listKeys(reader, partition, generations.get(partition), table, after, limit);
   }
 
   /** Returns the number of records with conflicts in {@code partition}, in constant time. */
@@ -176,10 +178,11 @@ public final class RecordStore {
   }
 
   /** Returns, in order, up to {@code limit} keys after {@code after} that have orphan floors. */
-  public List<RecordKey> listOrphanFloorKeys(int partition, @Nullable RecordKey after, int limit) {
+  public List<RecordKey> listOrphanFloorKeys(
+      StoreReader reader, int partition, @Nullable RecordKey after, int limit) {
     return derived
         .orphanFloors()
-        .listKeys(partition, generations.get(partition), null, after, limit);
+        .listKeys(reader, partition, generations.get(partition), null, after, limit);
   }
 
   /** Starts to fill a cleared partition from a replica; see {@link #getGenerationKey}. */

@@ -330,9 +330,10 @@ final class IndexModelTest {
           expected.add(key);
         }
       }
-      List<RecordKey> actual = new ArrayList<>(records.listConflictKeys(partition, TABLE, null, 2));
+      List<RecordKey> actual =
+          new ArrayList<>(records.listConflictKeys(store, partition, TABLE, null, 2));
       if (!actual.isEmpty()) {
-        actual.addAll(records.listConflictKeys(partition, TABLE, actual.getLast(), 1000));
+        actual.addAll(records.listConflictKeys(store, partition, TABLE, actual.getLast(), 1000));
       }
       assertThat(actual).isEqualTo(expected);
     }

@@ -237,10 +237,10 @@ final class RecordStoreTest {
     int partition = writer.getPartition(KEY);
     writer.write(records, KEY, Update.builder().increment("contacts", 2));
     CrdtRecord deleted = writer.write(records, KEY, Mutation.DELETE);
-    assertThat(records.listOrphanFloorKeys(partition, null, 10)).containsExactly(KEY);
+    assertThat(records.listOrphanFloorKeys(store, partition, null, 10)).containsExactly(KEY);
 
     records.put(partition, KEY, deleted, deleted.pruneFloors((_, _) -> true));
-    assertThat(records.listOrphanFloorKeys(partition, null, 10)).isEmpty();
+    assertThat(records.listOrphanFloorKeys(store, partition, null, 10)).isEmpty();
     assertThat(RecordStore.read(store, partition, KEY).isEmpty()).isTrue();
   }
 

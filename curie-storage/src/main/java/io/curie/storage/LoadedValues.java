@@ -44,6 +44,10 @@ final class LoadedValues implements StoreReader {
         });
   }
 
+  boolean contains(StoreTable table, byte[] key) {
+    return !isEmpty && Math.abs(cache.get().getTag(getCacheKey(table, key))) == generation;
+  }
+
   /** Drops all values, also those of the loads in progress. */
   void invalidate() {
     generation++;

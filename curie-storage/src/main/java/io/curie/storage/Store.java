@@ -80,9 +80,15 @@ public final class Store implements StoreReader, AutoCloseable {
    * usually reads only memory. No result depends on it.
    */
   public void load(StoreTable table, List<byte[]> keys, Runnable onLoaded) {
-    int keysPerTask = Math.clamp(keys.size() / Prefetcher.THREAD_COUNT, 1, KEYS_PER_PREFETCH_TASK);
+    List<byte[]> missingKeys =
+        keys.stream().filter(key -> !loadedValues.contains(table, key)).toList();
+    int keysPerTask =
+        Math.clamp(missingKeys.size() / Prefetcher.THREAD_COUNT, 1, KEYS_PER_PREFETCH_TASK);
     runInParts(
-        keys, keysPerTask, (part, onPart) -> loadedValues.load(table, part, onPart), onLoaded);
+        missingKeys,
+        keysPerTask,
+        (part, onPart) -> loadedValues.load(table, part, onPart),
+        onLoaded);
   }
 
   /**

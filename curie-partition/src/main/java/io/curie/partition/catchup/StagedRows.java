@@ -268,14 +268,20 @@ public final class StagedRows implements StagedRowsView {
     return joined;
   }
 
+  /** Must precede {@link #applyDelta}. Unlike that, it needs the same order on all replicas. */
+  public void recordDelta(RecordKey key, Delta delta) {
+    if (isPrepared(key, delta)) {
+      // The key may have no row, if the source has deleted the record since.
+      listener.onPrepared(key);
+      recordJoin(key);
+    }
+  }
+
   /** Applies {@code delta} as {@link RecordStore#apply} does, but once to each version. */
   public CrdtRecord applyDelta(RecordKey key, CrdtRecord before, Delta delta) {
-    if (isAdmitted || !delta.getDot().isCoveredBy(transfer.getReceivedSequences(key))) {
+    if (!isPrepared(key, delta)) {
       return records.apply(partition, key, before, delta);
     }
-    // The key may have no row, if the source has deleted the record since.
-    listener.onPrepared(key);
-    recordJoin(key);
     return records.getPrepared().applyToCurrent(partition, key, before, delta);
   }
 
@@ -323,6 +329,11 @@ public final class StagedRows implements StagedRowsView {
     try (KeyCursor cursor = KeyCursor.openStored(store, partition, after)) {
       return cursor.listNext(limit);
     }
+  }
+
+  /** Returns whether the prepared version of {@code key} already includes {@code delta}. */
+  private boolean isPrepared(RecordKey key, Delta delta) {
+    return !isAdmitted && delta.getDot().isCoveredBy(transfer.getReceivedSequences(key));
   }
 
   private boolean accept(RowChunk chunk) {

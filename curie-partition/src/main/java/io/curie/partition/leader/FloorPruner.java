@@ -16,6 +16,7 @@ import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.records.RecordStore;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
+import io.curie.storage.NonBlockingReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +36,9 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
   /** Examining or pruning this many records takes about one slice. */
   private static final int STEP_KEY_COUNT = 16;
 
-  /** Even a scan that finds nothing opens a RocksDB iterator, which an idle node would notice. */
-  private static final int SKIPPED_STEPS_WHEN_EMPTY = 9;
-
   private final WorkScheduler work;
   private final RecordStore records;
+  private final NonBlockingReader reader;
   private final Group<Optional<ApplyResult>> group;
   private final int partition;
   private final PartitionView state;
@@ -54,8 +53,6 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
   /** The steps and proposals in progress. */
   private int pendingCount;
 
-  private int stepsToSkip;
-
   FloorPruner(
       LeaderServices services,
       Group<Optional<ApplyResult>> group,
@@ -63,6 +60,7 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
       FloorArchive archive) {
     work = services.work();
     records = services.records();
+    reader = NonBlockingReader.forBackgroundWork(records.getStore());
     this.group = group;
     partition = group.getId();
     this.state = state;
@@ -71,10 +69,7 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
 
   /** Examines the next records that have such floors, and continues for as long as it can prune. */
   void poll(int localActor, StreamExchange streams) {
-    if (stepsToSkip > 0) {
-      stepsToSkip--;
-      return;
-    }
+
     updateReports(localActor, streams);
     startStep();
   }
@@ -87,10 +82,16 @@ final class FloorPruner implements ProposalListener<Optional<ApplyResult>> {
   }
 
   private void loadNextRecords() {
-    List<RecordKey> keys = records.listOrphanFloorKeys(partition, lastKey, STEP_KEY_COUNT);
+    List<RecordKey> keys =
+        reader.tryRead(
+            () -> records.listOrphanFloorKeys(reader, partition, lastKey, STEP_KEY_COUNT),
+            () -> work.submit(WorkClass.CLEANUP, this::loadNextRecords));
+    if (keys == null) {
+      return;
+    }
     lastKey = keys.size() < STEP_KEY_COUNT ? null : keys.getLast();
     if (keys.isEmpty()) {
-      stepsToSkip = SKIPPED_STEPS_WHEN_EMPTY;
+
       pendingCount--;
     } else {
       records.prefetch(

@@ -10,8 +10,6 @@ import io.curie.partition.catchup.ChangeIndex;
 import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.stream.DeltaRun;
-import io.curie.partition.stream.DeltaRunCodec;
-import io.curie.partition.stream.StreamEntry;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
@@ -146,22 +144,6 @@ public sealed interface Command {
       case CommandCodec.PRUNE_FLOORS_TAG -> WorkClass.CLEANUP;
       case CommandCodec.SCRUB_TAG -> WorkClass.SCRUB;
       default -> WorkClass.LOG_APPLY;
-    };
-  }
-
-  /** Returns the keys whose records the encoded command reads, now or at its admission. */
-  static List<RecordKey> listReadKeys(byte[] bytes) {
-    var reader = new ByteReader(bytes);
-    return switch (reader.readByte()) {
-      case CommandCodec.WRITE_TAG -> List.of(RecordKey.decode(reader));
-      case CommandCodec.STAGE_DELTAS_TAG ->
-          DeltaRunCodec.decode(reader).entries().stream()
-              .map(entry -> StreamEntry.readKey(new ByteReader(entry)))
-              .toList();
-      case CommandCodec.PRUNE_FLOORS_TAG -> ((PruneFloors) fromBytes(bytes)).keys();
-      case CommandCodec.STAGE_ROWS_TAG ->
-          ((StageRows) fromBytes(bytes)).chunk().listUnplannedKeys();
-      default -> List.of();
     };
   }
 

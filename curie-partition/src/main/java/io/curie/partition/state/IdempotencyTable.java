@@ -5,6 +5,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,19 @@ final class IdempotencyTable {
       openGroups.put(group, outcomes);
     }
     return outcomes;
+  }
+
+  /** Prepares an {@link #openGroup}; see {@link Store#load}. */
+  void loadGroup(WriteId.Group group, Runnable onLoaded) {
+    if (openGroups.containsKey(group) || !store.isReadSlow(StoreTable.IDEMPOTENCY)) {
+      onLoaded.run();
+      return;
+    }
+    byte[] rowKey = getRowKey(generation, group);
+    store.load(
+        StoreTable.IDEMPOTENCY,
+        hasPreviousRecords ? List.of(rowKey, getRowKey(generation - 1, group)) : List.of(rowKey),
+        onLoaded);
   }
 
   void rotate() {

@@ -70,6 +70,7 @@ public final class PartitionState implements PartitionView {
   private final ChangeIndex changes;
   private final StagedRows rows;
   private final IdempotencyTable idempotency;
+  private final CommandLoader loader;
   private final ChangeFeed feed;
   private final FeedLineage feedLineage;
   private final AppliedBranches branches;
@@ -107,6 +108,7 @@ public final class PartitionState implements PartitionView {
         new StagedRows(
             records, partition, tuning.chunkBytes(), deltas, changes, new RowEffects(), saved);
     idempotency = new IdempotencyTable(store, partition, saved);
+    loader = new CommandLoader(records, partition, deltas, idempotency);
     feedLineage = new FeedLineage(store, partition);
     branches = new AppliedBranches(partition, partitionCount, this::getRecord);
     if (saved != null) {
@@ -158,10 +160,7 @@ public final class PartitionState implements PartitionView {
 
   @Override
   public boolean mayMergeInAnyOrder() {
-    StagedRows.Phase phase = rows.getPhase();
-    return !isVersion1Admission
-        && !rows.hasUnjoinedRows()
-        && (phase == StagedRows.Phase.IDLE || phase == StagedRows.Phase.APPLYING);
+    return !isVersion1Admission && !rows.hasUnjoinedRows();
   }
 
   /** Returns whether the encoded {@code command} may precede the rest of the running admission. */
@@ -338,6 +337,11 @@ public final class PartitionState implements PartitionView {
         || (listed != null && listed.isAdmitted());
   }
 
+  /** See {@link CommandLoader#load}. */
+  public void load(byte[] command, Runnable onLoaded) {
+    loader.load(command, onLoaded);
+  }
+
   /** Applies {@code command}, and returns its result if it is a write. */
   public @Nullable ApplyResult apply(Command command) {
     switch (command) {
@@ -433,6 +437,7 @@ public final class PartitionState implements PartitionView {
       return rejection;
     }
     if (!delta.isEmpty()) {
+      rows.recordDelta(key, delta);
       if (applyDelta(key, before, delta)) {
         feed.append(key);
       }
@@ -520,6 +525,7 @@ public final class PartitionState implements PartitionView {
   private void startAdmission(VersionVector epochs) {
     List<StreamEntry> entries = deltas.admit(epochs);
     admittedDeltas.addAll(entries);
+    entries.forEach(entry -> rows.recordDelta(entry.key(), entry.delta()));
     if (!isVersion1Admission) {
       entries.stream().map(StreamEntry::key).distinct().forEach(feed::append);
     }

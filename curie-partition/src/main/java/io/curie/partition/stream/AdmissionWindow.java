@@ -54,9 +54,10 @@ final class AdmissionWindow {
       long liveCount = countLiveDeltas(newSealedEpoch - sealedEpoch);
       sealedEpoch = newSealedEpoch;
       sealedSequence = deltas.getStagedSequence(actor);
-      extend(isFull() ? 0 : liveCount);
+      extend(isFull(1) ? 0 : liveCount);
     }
-    if (endEpoch < sealedEpoch && !isAwaitingCredit && !isFull()) {
+    // Queries wait while an admission is merged, so on a busy shard credit keeps it small.
+    if (endEpoch < sealedEpoch && !isAwaitingCredit && !isFull(credit.getShare())) {
       isAwaitingCredit = true;
       credit.request(
           deltaCount -> {
@@ -98,15 +99,15 @@ final class AdmissionWindow {
   }
 
   /** The window stops growing while admissions stall, but always holds one whole epoch. */
-  private boolean isFull() {
+  private boolean isFull(double sizeFactor) {
     long appliedSequence = getAppliedSequence();
     long deltaCount = Math.min(endSequence, deltas.getStagedSequence(actor)) - appliedSequence;
     if (deltaCount <= 0) {
       return false;
     }
     long epochCount = endEpoch - deltas.getEpoch(actor, appliedSequence + 1) + 1;
-    return (epochCount >= PartitionProgress.WINDOW_EPOCH_COUNT
-            && deltaCount >= SMALL_ADMISSION_DELTA_COUNT)
+    return (epochCount >= sizeFactor * PartitionProgress.WINDOW_EPOCH_COUNT
+            && deltaCount >= sizeFactor * SMALL_ADMISSION_DELTA_COUNT)
         || (epochCount > 0 && endSequence >= deltas.findUnappliedEnd(actor, MAX_ADMISSION_BYTES));
   }
 }

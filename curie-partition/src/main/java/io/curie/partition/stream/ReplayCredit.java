@@ -36,6 +36,10 @@ public final class ReplayCredit {
     }
   }
 
+  double getShare() {
+    return work.getShare();
+  }
+
   /** Offers {@code consumer} a number of deltas in a later step. It returns how many it takes. */
   void request(LongUnaryOperator consumer) {
     work.submit(

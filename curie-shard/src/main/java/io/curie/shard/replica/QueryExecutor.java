@@ -120,7 +120,7 @@ public final class QueryExecutor {
       Consumer<ReplicaReply> callback) {
     KeyLister lister =
         (reader, id, after, limit) -> {
-          List<RecordKey> keys = records.listConflictKeys(id, source.table(), after, limit);
+          List<RecordKey> keys = records.listConflictKeys(reader, id, source.table(), after, limit);
           records.requireLoaded(reader, id, keys);
           return RecordBatch.load(keys, keys.size() < limit, limit, replicas.get(id)::getRecord);
         };

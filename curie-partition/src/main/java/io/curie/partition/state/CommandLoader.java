@@ -1,0 +1,92 @@
+package io.curie.partition.state;
+
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.stream.DeltaLog;
+import io.curie.partition.stream.DeltaRun;
+import io.curie.partition.stream.StreamEntry;
+import io.curie.protocol.ByteReader;
+import io.curie.records.RecordStore;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Loads the rows that a partition's log entries will read, while those are being committed. */
+final class CommandLoader {
+  /** Behind this many staged deltas, a loaded record would be evicted before its admission. */
+  private static final int MAX_LOADED_DELTA_COUNT = 256;
+
+  private final RecordStore records;
+  private final int partition;
+  private final DeltaLog deltas;
+  private final IdempotencyTable idempotency;
+
+  /** The deltas whose records were loaded for an admission. */
+  private VersionVector loadedSequences = VersionVector.EMPTY;
+
+  CommandLoader(RecordStore records, int partition, DeltaLog deltas, IdempotencyTable idempotency) {
+    this.records = records;
+    this.partition = partition;
+    this.deltas = deltas;
+    this.idempotency = idempotency;
+  }
+
+  /** Runs {@code onLoaded} when the encoded {@code command} need not wait for the disk. */
+  void load(byte[] command, Runnable onLoaded) {
+    Store store = records.getStore();
+    if (!records.isReadSlow() && !store.isReadSlow(StoreTable.IDEMPOTENCY)) {
+      onLoaded.run();
+      return;
+    }
+    switch (Command.fromBytes(command)) {
+      case Command.Write(WriteCommand write, _) ->
+          records.load(
+              partition,
+              List.of(write.key()),
+              () -> idempotency.loadGroup(write.id().group(), onLoaded));
+      case Command.StageDeltas(DeltaRun run) -> {
+        loadAhead(run);
+        onLoaded.run();
+      }
+      case Command.Advance advance ->
+          records.load(partition, pollAdmittedKeys(advance.epoch().vector()), onLoaded);
+      case Command.PruneFloors prune -> records.load(partition, prune.keys(), onLoaded);
+      case Command.StageRows stage ->
+          records.load(partition, stage.chunk().listUnplannedKeys(), onLoaded);
+      default -> onLoaded.run();
+    }
+  }
+
+  /** Staging reads no record, so only the admission waits for this. */
+  private void loadAhead(DeltaRun run) {
+    int actor = run.actor();
+    // Asking about an unknown actor would create its log, outside the order of the commands.
+    long stagedCount =
+        deltas.getActors().contains(actor)
+            ? deltas.getStagedSequence(actor) - deltas.getAppliedSequences().get(actor)
+            : 0;
+    if (stagedCount < MAX_LOADED_DELTA_COUNT) {
+      List<RecordKey> keys =
+          run.entries().stream().map(entry -> StreamEntry.readKey(new ByteReader(entry))).toList();
+      records.load(partition, keys, () -> {});
+    }
+  }
+
+  private List<RecordKey> pollAdmittedKeys(VersionVector epochs) {
+    VersionVector start = loadedSequences.max(deltas.getAppliedSequences());
+    loadedSequences = start;
+    for (int actor : deltas.getActors()) {
+      long sequence = start.get(actor);
+      long stagedSequence = deltas.getStagedSequence(actor);
+      while (sequence < stagedSequence
+          && deltas.getEpoch(actor, sequence + 1) <= epochs.get(actor)) {
+        sequence++;
+      }
+      loadedSequences = loadedSequences.with(actor, sequence);
+    }
+    List<RecordKey> keys = new ArrayList<>();
+    deltas.forEachChange(start, loadedSequences, (key, _) -> keys.add(key));
+    return keys;
+  }
+}
