@@ -26,20 +26,26 @@ import org.jspecify.annotations.Nullable;
  * Collects one page of a query, scan or conflict list.
  *
  * <p>Partitions are visited in groups, and the hits of a group are merged in the source's order. An
- * ordered read has one group of all partitions. An unordered one starts with the partitions of one
- * shard, and then adds as many shards as the hits so far suggest it needs.
+ * ordered read has one group of all partitions. An unordered one starts with the partitions of
+ * {@link Parameters#fanOut} shards, and then adds as many shards as the hits so far suggest it
+ * needs.
  */
 final class PageRead {
-  /** What to read. Rows have the {@code fields} of their records if {@code includesRecords}. */
+  /**
+   * What to read. Rows have the {@code fields} of their records if {@code includesRecords}.
+   *
+   * @param fanOut how many shards probably fill an unordered page
+   */
   record Parameters(
       PageSource source,
       int limit,
       boolean includesRecords,
       @Nullable List<FieldPath> fields,
-      long minEpoch) {
+      long minEpoch,
+      int fanOut) {
     Parameters(
         PageSource source, int limit, boolean includesRecords, @Nullable List<FieldPath> fields) {
-      this(source, limit, includesRecords, fields, Partition.CURRENT_EPOCH);
+      this(source, limit, includesRecords, fields, Partition.CURRENT_EPOCH, /* fanOut= */ 1);
     }
   }
 
@@ -48,11 +54,9 @@ final class PageRead {
    * #MAX_FILTER_ROUND_COUNT} rounds.
    *
    * @param cursor null if no row follows
+   * @param fanOut for an unordered first page, how many shards would very likely fill it
    */
-  record Result(List<Row> rows, @Nullable PageCursor cursor) {}
-
-  /** So few partitions, as after a directory lookup, are not worth a second round. */
-  private static final int MAX_SINGLE_GROUP_PARTITION_COUNT = 4;
+  record Result(List<Row> rows, @Nullable PageCursor cursor, int fanOut) {}
 
   /** Bounds the records that each shard tests for one page of a source with a filter. */
   private static final int MAX_FILTER_ROUND_COUNT = 16;
@@ -71,6 +75,7 @@ final class PageRead {
   private @Nullable IndexHit position;
   private long sizeBytes;
   private int visitedShardCount;
+  private long receivedRowCount;
   private int roundCount;
 
   /** {@code heldBytes} is the size of what the response holds besides this page. */
@@ -149,26 +154,41 @@ final class PageRead {
   }
 
   private BitSet selectGroup() {
-    if (order != HitOrder.UNORDERED
-        || unvisited.cardinality() <= MAX_SINGLE_GROUP_PARTITION_COUNT) {
+    int fanOut =
+        visitedShardCount == 0
+            ? parameters.fanOut()
+            : estimateFanOut(parameters.limit() + 1 - rows.size());
+    int coverSize = siteClient.selector().getCoverSize();
+    if (order != HitOrder.UNORDERED || fanOut >= coverSize) {
+      visitedShardCount = coverSize;
       return (BitSet) unvisited.clone();
     }
     var group = new BitSet();
-    for (var assignment :
-        siteClient.selector().selectReplicas(unvisited, Map.of(), estimateFanOut())) {
+    for (var assignment : siteClient.selector().selectReplicas(unvisited, Map.of(), fanOut)) {
       group.or(assignment.partitions());
       visitedShardCount++;
     }
     return group;
   }
 
-  /** Returns the number of shards that probably hold the missing rows. */
-  private int estimateFanOut() {
-    if (visitedShardCount == 0) {
-      return 1;
-    }
-    int missingCount = parameters.limit() + 1 - rows.size();
-    return Math.ceilDiv(missingCount * visitedShardCount, Math.max(1, rows.size()));
+  /**
+   * Returns the number of shards that very likely hold {@code rowCount} rows. It may exceed the
+   * cover's size, so that it still suffices after a {@link FanOutCache} has lowered it.
+   */
+  private int estimateFanOut(int rowCount) {
+    double rowsPerShard = (double) Math.max(1, receivedRowCount) / Math.max(1, visitedShardCount);
+    // Both the visited shards and the next ones are samples.
+    double requiredCount = rowCount + SPARE_DEVIATION_COUNT * Math.sqrt(2.0 * rowCount);
+    return rowsPerShard >= rowCount
+        ? 1
+        : (int)
+            Math.min(
+                Math.ceil(requiredCount / rowsPerShard),
+                2.0 * siteClient.selector().getCoverSize());
+  }
+
+  private void finishPage(@Nullable PageCursor cursor) {
+    onSuccess.accept(new Result(rows, cursor, estimateFanOut(parameters.limit() + 1)));
   }
 
   private void mergeParts(List<Part<ReplicaReply.Page>> parts) {
@@ -181,6 +201,7 @@ final class PageRead {
       }
       candidates.addAll(part.reply().rows());
     }
+    receivedRowCount += candidates.size();
     if (parts.size() > 1) {
       candidates.sort(Comparator.comparing(Row::hit, order));
     }
@@ -191,7 +212,7 @@ final class PageRead {
       }
       if (rows.size() == parameters.limit()
           || (!rows.isEmpty() && sizeBytes + row.getSizeBytes() > maxBytes)) {
-        onSuccess.accept(new Result(rows, new PageCursor(unvisited, current, position)));
+        finishPage(new PageCursor(unvisited, current, position));
         return;
       }
       rows.add(row);
@@ -201,11 +222,11 @@ final class PageRead {
     position = end;
     reservation.shrinkTo(sizeBytes);
     if (end != null && parameters.source().hasFilter() && ++roundCount == MAX_FILTER_ROUND_COUNT) {
-      onSuccess.accept(new Result(rows, new PageCursor(unvisited, current, position)));
+      finishPage(new PageCursor(unvisited, current, position));
     } else if (end != null) {
       siteClient.schedule(Duration.ZERO, this::startRound); // Other events run between the slices.
     } else if (unvisited.isEmpty()) {
-      onSuccess.accept(new Result(rows, null));
+      finishPage(null);
     } else {
       current = new BitSet();
       startRound();

@@ -48,6 +48,7 @@ public final class QueryService {
   private final Tokens tokens;
   private final SiteCounter counter;
   private final TermRouter router;
+  private final FanOutCache fanOuts = new FanOutCache();
   private @Nullable List<Long> namedTimes;
   private Map<String, Long> timesBySiteName = Map.of();
 
@@ -101,15 +102,25 @@ public final class QueryService {
         };
     boolean includesRecords = request.fields() != null;
     var source = new PageSource.Matches(index, request.where(), order);
+    boolean isRouted =
+        partitions.cardinality() < siteClient.environment().cluster().partitionCount();
+    FanOutCache.Entry cached =
+        isRouted || order != HitOrder.UNORDERED || siteClient.selector().getCoverSize() == 1
+            ? null
+            : fanOuts.getEntry(source, request.limit());
+    int fanOut = cached == null ? Integer.MAX_VALUE : cached.getFanOut();
     readPage(
         new PageRead.Parameters(
-            source, request.limit(), includesRecords, request.fields(), bound.minEpoch()),
+            source, request.limit(), includesRecords, request.fields(), bound.minEpoch(), fanOut),
         openCursor(source, request.cursor(), partitions),
         callback,
         (page, cursor) -> {
           if (cursor != null && page.rows().size() < request.limit() && !source.hasFilter()) {
             // Without a filter, a query's page may be short only at the end.
             return siteClient.replies().getLimits().createTooLargeFailure();
+          }
+          if (request.cursor() == null && cached != null) {
+            cached.recordFanOut(page.fanOut());
           }
           if (request.cursor() == null && isLargeSite()) {
             router.recordResult(

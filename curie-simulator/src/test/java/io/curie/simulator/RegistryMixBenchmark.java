@@ -1,0 +1,65 @@
+package io.curie.simulator;
+
+import io.curie.runtime.Tuning;
+import io.curie.shard.rpc.RequestMessage;
+import io.curie.simulator.RegistryLoad.Operation;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Prints the messages and simulated latencies of a {@link RegistryLoad} in a large site. */
+final class RegistryMixBenchmark {
+  private static final int PARTITIONS_PER_NODE = 4;
+  private static final int CASE_COUNT = 100_000;
+  private static final Duration WARMUP = Duration.ofSeconds(4);
+  private static final Duration WINDOW = Duration.ofSeconds(2);
+
+  private RegistryMixBenchmark() {}
+
+  /** The arguments are the nodes of a site, and the requests per node and second. */
+  static void main(String[] arguments) {
+    int nodeCount = Integer.parseInt(arguments[0]);
+    int requestsPerSecond = nodeCount * Integer.parseInt(arguments[1]);
+    var settings =
+        new ClusterSettings(
+            2,
+            nodeCount,
+            PARTITIONS_PER_NODE * nodeCount,
+            1,
+            Tuning.DEFAULT,
+            700_000,
+            40_000_000,
+            1_500_000,
+            CostModel.of(2),
+            /* hasUncachedData= */ false);
+    var cluster = new SimulatedCluster(1, settings);
+    var load = new RegistryLoad(cluster, CASE_COUNT);
+    load.sendRequests(requestsPerSecond, WARMUP);
+
+    Map<String, Integer> messageCounts = new TreeMap<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            (source, _, message) -> {
+              if (source.site() == 0) {
+                Object content =
+                    message instanceof RequestMessage.Call call ? call.request() : message;
+                messageCounts.merge(content.getClass().getSimpleName(), 1, Integer::sum);
+                messageCounts.merge("total", 1, Integer::sum);
+              }
+            });
+    load.sendRequests(requestsPerSecond, WINDOW);
+
+    double requestCount = (double) requestsPerSecond * WINDOW.toSeconds();
+    messageCounts.forEach(
+        (type, count) -> System.out.printf("%s=%.2f ", type, count / requestCount));
+    for (Operation operation : Operation.values()) {
+      System.out.printf(
+          "%n%s p50=%.1f p99=%.1f ms",
+          operation,
+          load.getQuantileMillis(operation, 0.5),
+          load.getQuantileMillis(operation, 0.99));
+    }
+    System.out.println();
+  }
+}
