@@ -6,10 +6,32 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Update;
 import io.curie.runtime.Tuning;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class LargeAdmissionTest {
   private static final int KEY_COUNT = 3000;
+
+  /** The keys are merged in descending order, and scanned in ascending order. */
+  @Test
+  void scanDuringAnAdmissionReturnsItsUnmergedKeys() {
+    var sites =
+        new ScriptedCluster(
+            1, ClusterSettings.of(2, 3, 1, 1, Tuning.DEFAULT).withCosts(CostModel.of(4)));
+    int keyCount = 600;
+    Update update = Update.builder().set("status", "open").build();
+    for (int index = keyCount; index > 0; index--) {
+      String key = "case-%04d".formatted(index);
+      sites.cluster.submit(1, new Request.UpdateRecord(Schema.TABLE, key, update, null), _ -> {});
+      sites.cluster.getEvents().runFor(Duration.ofNanos(100_000));
+    }
+    sites.cluster.awaitResponses();
+    sites.update(1, "effect", Update.builder().set("status", "open"));
+
+    assertThat(IntStream.range(0, 10_000).anyMatch(_ -> sites.get(0, "effect") != null)).isTrue();
+
+    assertThat(sites.scan(0)).hasSize(keyCount + 1);
+  }
 
   @Test
   void getsAndWritesDoNotWaitForTheMergesOfOtherKeys() {
