@@ -454,6 +454,7 @@ public final class GroupHost {
       }
       driver.schedule(replica);
     }
+    peers.tick(this::suspectNode);
     compactLogs();
     if (!isClearing && !unclearedReplicas.isEmpty()) {
       isClearing = true;

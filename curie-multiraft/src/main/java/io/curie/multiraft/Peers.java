@@ -5,6 +5,7 @@ import io.curie.multiraft.GroupMessage.Batch;
 import io.curie.multiraft.GroupMessage.Envelope;
 import io.curie.multiraft.GroupMessage.NodeGeneration;
 import io.curie.raft.Membership;
+import io.curie.raft.Raft;
 import io.curie.raft.RaftMessage;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 
 /**
  * Batches the Raft messages for each peer shard, and exchanges {@link LogMark}s with it. No Raft
@@ -30,6 +32,7 @@ final class Peers {
     long generation;
     long generationDigest;
     boolean isDiskFull;
+    long silentTickCount;
 
     /** Whether this process has checked the mark that the peer observed of this shard. */
     boolean isChecked;
@@ -62,6 +65,18 @@ final class Peers {
       peer.outbox.add(new Envelope(groupId, message));
     }
     requestBatch(peer);
+  }
+
+  /**
+   * Tells {@code onSilent} of each node whose silence has just reached the least election timeout.
+   */
+  void tick(IntConsumer onSilent) {
+    peers.forEach(
+        (node, peer) -> {
+          if (++peer.silentTickCount == Raft.MIN_ELECTION_TICKS) {
+            onSilent.accept(node);
+          }
+        });
   }
 
   void setUnloadedNodes(List<Integer> nodes) {
@@ -99,6 +114,7 @@ final class Peers {
    */
   boolean acceptBatch(int node, Batch batch) {
     Peer peer = getPeer(node);
+    peer.silentTickCount = 0;
     LogMark mark = batch.senderMark();
     boolean isCurrent = batch.receiverGeneration() == lineage.getGeneration();
     boolean isSenderChecked = mark.position() > 0;

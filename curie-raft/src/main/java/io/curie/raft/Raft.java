@@ -26,6 +26,9 @@ public final class Raft {
   public static final int NO_NODE = -1;
   public static final Duration TICK = Duration.ofMillis(50);
 
+  /** No follower's election timeout is shorter. */
+  public static final int MIN_ELECTION_TICKS = Timeouts.MIN_ELECTION_TICKS;
+
   private static final int MAX_ELECTION_BACKOFF = 8;
 
   private final LocalReplica local;
