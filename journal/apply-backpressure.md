@@ -15,6 +15,8 @@ Read barriers expire after 1.2 s, and the seal's barrier then started again with
 | A fixed number of unapplied entries | Not built. The apply rate varies a thousandfold. |
 | **Queue writes before the log while applying lags by 100 ms** | Chosen |
 
-Without a lag, each applied entry admits two queued writes, so the queue drains in a few commits and cannot refill the log at once. It counts against the
-bound on unapplied bytes. In `SlowStoreTest`, 500 writes/s go to a store that takes about 190, and a read took 339 ms. Writes that are proposed in the first 100 ms of a
-burst are still bounded only by their bytes.
+The queue counts against the bound on unapplied bytes. In `SlowStoreTest`, 500 writes/s go to a store that takes about 190.
+
+At first each applied entry admitted two queued writes, and an empty queue admitted all. A read then took 339 ms. But once slow nodes shed their leaderships, the
+whole queue reached the successor before it could notice a lag, and reads took 1.2 s. So a leader now has a window of 64 unapplied entries. It doubles
+with each commit while writes wait, and a lag resets it.

@@ -10,6 +10,7 @@ import io.curie.control.layout.ReplicaReconciler;
 import io.curie.multiraft.GroupHost;
 import io.curie.multiraft.GroupMessage;
 import io.curie.partition.stream.StreamMessage;
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -44,7 +45,8 @@ final class StaleInputTest {
     List<Runnable> duplicates =
         recordMessages(
             message ->
-                message instanceof AdminRequest request && request.operation().equals("node.add"));
+                message instanceof AdminRequest request
+                    && request.operation() == AdminOperation.NODE_ADD);
     SimulatedNode added = membership.addNode(0, () -> {});
     awaitMoves();
     membership.removeNode(added);

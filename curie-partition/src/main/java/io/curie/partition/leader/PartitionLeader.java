@@ -112,7 +112,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
   public void close() {
     isClosed = true;
     catchUpSource.closeSenders();
-    backpressure.releaseAll();
+    backpressure.close();
     writeHolds.releaseAll();
   }
 
@@ -257,13 +257,17 @@ public final class PartitionLeader implements ChunkProposer.Host {
       byte[] entry =
           new Command.Write(command, services.environment().clock().getWallMillis()).toBytes();
       if (group.hasLogCapacity(backpressure.getDeferredBytes() + entry.length)) {
-        backpressure.submitWrite(entry.length, () -> appendWrite(entry, callback));
+        submitWrite(entry, callback);
       } else {
         callback.accept(
             ApplyResult.reject(
                 ErrorCode.OVERLOADED, "the shard's log has too many pending writes"));
       }
     }
+  }
+
+  private void submitWrite(byte[] entry, Consumer<ApplyResult> callback) {
+    backpressure.submitWrite(entry.length, () -> appendWrite(entry, callback));
   }
 
   private void appendWrite(byte[] entry, Consumer<ApplyResult> callback) {
@@ -278,7 +282,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
           result -> callback.accept(result.orElseThrow()),
           () -> callback.accept(new ApplyResult.Unknown()));
     } else {
-      branchStarter.deferWrite(() -> appendWrite(entry, callback));
+      branchStarter.deferWrite(() -> submitWrite(entry, callback));
     }
   }
 

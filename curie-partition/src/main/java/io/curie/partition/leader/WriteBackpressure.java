@@ -14,14 +14,20 @@ import java.util.Queue;
 final class WriteBackpressure {
   private static final long MAX_APPLY_LAG_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** Doubles the writes in flight with each commit, until the queue is empty or the lag returns. */
-  private static final int WRITES_PER_APPLIED_ENTRY = 2;
+  private static final int MIN_WINDOW_ENTRY_COUNT = 64;
 
   private record DeferredWrite(int sizeBytes, Runnable proposal) {}
 
   private final Clock clock;
   private final Group<?> group;
   private final Queue<DeferredWrite> deferredWrites = new ArrayDeque<>();
+
+  /**
+   * The bound on unapplied entries. It doubles with each commit while writes wait without a lag.
+   */
+  private long windowEntryCount = MIN_WINDOW_ENTRY_COUNT;
+
+  private boolean isClosed;
   private long deferredBytes;
   private long sampledCommitIndex;
   private long sampleNanos;
@@ -35,9 +41,9 @@ final class WriteBackpressure {
     return deferredBytes;
   }
 
-  /** Runs {@code proposal} after the earlier ones; during this call unless applying has lagged. */
+  /** Runs {@code proposal} after the earlier ones; during this call if the log has room. */
   void submitWrite(int sizeBytes, Runnable proposal) {
-    if (deferredWrites.isEmpty() && !isApplyLagging()) {
+    if (deferredWrites.isEmpty() && mayPropose()) {
       proposal.run();
     } else {
       deferredWrites.add(new DeferredWrite(sizeBytes, proposal));
@@ -47,21 +53,25 @@ final class WriteBackpressure {
 
   /** Called after each applied command, and periodically. */
   void releaseWrites() {
-    if (!deferredWrites.isEmpty() && !isApplyLagging()) {
-      runProposals(WRITES_PER_APPLIED_ENTRY);
+    if (!deferredWrites.isEmpty()) {
+      windowEntryCount = isApplyLagging() ? MIN_WINDOW_ENTRY_COUNT : windowEntryCount + 1;
     }
-  }
-
-  void releaseAll() {
-    runProposals(deferredWrites.size());
-  }
-
-  private void runProposals(int maxCount) {
-    for (int count = 0; count < maxCount && !deferredWrites.isEmpty(); count++) {
+    while (!deferredWrites.isEmpty() && mayPropose()) {
       DeferredWrite write = deferredWrites.remove();
       deferredBytes -= write.sizeBytes();
       write.proposal().run();
     }
+  }
+
+  /** Runs all present and later proposals, so that they can fail. */
+  void close() {
+    isClosed = true;
+    releaseWrites();
+  }
+
+  private boolean mayPropose() {
+    long unappliedCount = group.getLastIndex() - group.getAppliedIndex();
+    return isClosed || (!isApplyLagging() && unappliedCount < windowEntryCount);
   }
 
   private boolean isApplyLagging() {
