@@ -118,7 +118,8 @@ final class Peers {
     LogMark mark = batch.senderMark();
     boolean isCurrent = batch.receiverGeneration() == lineage.getGeneration();
     boolean isSenderChecked = mark.position() > 0;
-    if (!isCurrent || !isSenderChecked || !peer.isChecked) {
+    boolean isObserved = batch.observedMark().generation() == lineage.getGeneration();
+    if (!isCurrent || !isObserved || !isSenderChecked || !peer.isChecked) {
       requestBatch(peer);
     }
     peer.generation = mark.generation();

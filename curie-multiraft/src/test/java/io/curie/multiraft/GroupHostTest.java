@@ -51,6 +51,22 @@ final class GroupHostTest {
     }
   }
 
+  /** A replica without a membership sends nothing by itself, so it must repeat its handshake. */
+  @Test
+  void refillsWipedNodeAfterLossesInItsHandshake() {
+    for (int round = 0; round < 50; round++) {
+      TestNode follower = cluster.findLeader(GROUP).equals(third) ? second : third;
+      follower.crash();
+      follower.wipeDisk();
+      cluster.lossPercent = 30;
+      follower.start();
+      cluster.reconcileReplicas();
+      cluster.runFor(300);
+      cluster.lossPercent = 0;
+      cluster.runUntil(15_000, cluster::isConverged);
+    }
+  }
+
   @Test
   void keepsLeaderWhileFollowerIsIsolatedOrDisksAreSlow() {
     cluster.setIsolated(third.id, true);
