@@ -38,7 +38,7 @@ The first 1,000 seeds had 8 failures. A run of 100,800 seeds at `7f12b16` had 9,
 | A salvage stopped the only surviving node. As a deposed leader it had logged the admission of a catch-up that only its successor had staged. | A suspicion, then a scripted test | The salvage ends before that entry | `salvageOfADeposedLeaderEndsBeforeAnEntryThatCannotCommit` |
 | A `set` with a context left a value that it had observed. An opposite discard had restored that value and the displayed one was gone, so no fingerprint showed that the field had been read. | `resurrection`, 4 of 8,000 seeds at `e2c7baf1` | A context also names the type of each resolved register | `writeReplacesAValueThatWasRestoredAfterItsRead` |
 | The coordinator changed eight times a second for good. A node with a reduced weight gave its leadership to a drained voter, which handed it back, and no term lasted long enough to raise the weight. | `liveness`, at `451ccfd7` | A leadership is shed only to a node that stays | `drainedCoordinatorDoesNotRegainItsLeadership` |
-| A wiped replica was never refilled. The one batch that made the leader accept its new process was lost, and a replica without a membership sends nothing by itself. | `liveness`, seed 64044716 at `e0f9288c` | A shard answers until the peer has observed its generation | `refillsWipedNodeAfterLossesInItsHandshake` |
+| A wiped replica was never refilled. The one batch that made the leader accept its new process was lost, and a replica without a membership sends nothing by itself. | `liveness`, seed 64044716 at `e0f9288c` | A shard answers until the peer has observed its generation | `fillsEmptyReplicaAfterLossesInItsHandshake` |
 
 ## Large runs
 

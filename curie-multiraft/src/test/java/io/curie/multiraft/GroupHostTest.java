@@ -53,17 +53,19 @@ final class GroupHostTest {
 
   /** A replica without a membership sends nothing by itself, so it must repeat its handshake. */
   @Test
-  void refillsWipedNodeAfterLossesInItsHandshake() {
-    for (int round = 0; round < 50; round++) {
-      TestNode follower = cluster.findLeader(GROUP).equals(third) ? second : third;
-      follower.crash();
-      follower.wipeDisk();
-      cluster.lossPercent = 30;
-      follower.start();
-      cluster.reconcileReplicas();
-      cluster.runFor(300);
-      cluster.lossPercent = 0;
-      cluster.runUntil(15_000, cluster::isConverged);
+  void fillsEmptyReplicaAfterLossesInItsHandshake() {
+    for (int seed = 0; seed < 100; seed++) {
+      var lossy = new TestCluster(seed, 4);
+      lossy.createGroup(GROUP, List.of(0, 1, 2));
+      lossy.runUntil(1_000, lossy::isConverged);
+      TestNode leader = lossy.findLeader(GROUP);
+      leader.runNow(() -> assertThat(leader.getGroup(GROUP).addLearner(3)).isTrue());
+      lossy.lossPercent = 50;
+      lossy.runFor(10_000);
+      lossy.lossPercent = 0;
+      TestNode learner = lossy.nodes.get(3);
+      learner.runNow(() -> learner.host.createEmptyReplica(GROUP));
+      lossy.runUntil(15_000, () -> learner.getGroup(GROUP).hasState());
     }
   }
 
