@@ -58,6 +58,11 @@ A seed replays only at its own commit.
 | About `d1e31552` | 27,164, of which 5,200 had a rollback in every round | 1: a retry carried the version of a lost write |
 | `5c6451c4` | 124,554 | 6: a graceful stop that forgot its observed marks (1, a wrong answer), [obsolete messages](obsolete-messages.md) (2), [old layouts](layout-confirmation.md) (2), and a [backlog in the log](apply-backpressure.md) (1). All are fixed. |
 | `19aaace8` | 24,000 | 3: old layouts (2), and a wrong answer from a [former leader's seal](obsolete-messages.md#seals-of-a-former-leader). All are fixed. |
+| `8a063139` | 8,000 | None |
+| `e2c7baf1` | 8,000, of which one batch of 1,000 ran out of memory beside the next | 4: a restored value outlived a `set` |
+| `5d1c770d` | 8,000 | 1, the same. All five pass with the fix. |
+| `451ccfd7` | About 3,500; stopped early | 29 of `liveness`. They were not traced one by one, and did not recur once the loop of coordinators was fixed. |
+| `e0f9288c` | 8,000, including those | 1: a lost handshake |
 
 Another 12,000 seeds shortly before that commit, and 1,500 at `698e740`, had no failure.
 
