@@ -26,7 +26,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [layout-confirmation](layout-confirmation.md) | Moves act only on a layout that the coordinator has confirmed |
 | | [obsolete-messages](obsolete-messages.md) | Messages of a previous incarnation, duplicated operations, and a former leader's seals |
 | | [apply-backpressure](apply-backpressure.md) | A backlog of writes waits before the log, where it delays no read |
-| | [load-balance](load-balance.md) | Spreading uneven load over a site's nodes |
+| | [load-balance](load-balance.md) | Moving load away from slow and cold nodes |
 | | [node-changes](node-changes.md) | Restarting, adding and draining nodes under load |
 | | [tail-latency](tail-latency.md) | Thread priorities, pinning, the collector and pacing, against a p99 of 10 ms |
 | | [idle-cpu](idle-cpu.md) | Fewer wake-ups on an idle node |

@@ -100,3 +100,39 @@ partitions do not keep their p99**.
   far a replica lags, so queries probably wait for the restarted node; this was not confirmed.
 - The trial of 3,189 ms had a p99 of 1.5 s before its fault. That run's client did not pre-touch its heap.
 - The run of `42f225b8` was stopped early, because its rate was only 47% of the closed loop's.
+
+## Waiting for the election
+
+A timeline of one pause at 20,000/s showed where the time went. The election ended at about 0.6 s, but writes took until 1.1 s and queries until 2.0 s.
+
+| Cause | Change |
+| --- | --- |
+| An election failed every barrier, and opened the circuit breakers. Each query then went through all replicas every 20 to 100 ms, repeating its other partitions too. Writes polled likewise. | A read or write waits at its replica until that knows a leader, for at most 400 ms. A write follows a newly named leader at once. A planned transfer no longer costs a retry delay either. |
+| The client's retry could reach a node that had not called the silent one. That node waited another 300 to 400 ms. | A call that has not left, because its channel is unconfirmed, moves after 100 to 200 ms. |
+| A follower that asked for pre-votes too early refused its rival, but asked again only 100 to 150 ms later. | It asks the rival again at once. |
+| The lower node won all ties. One survivor led 40 partitions and another 25. | The parity of the last index decides: 30 to 35. |
+| A query waits for the last of 26 random timeouts. | A peer's silence of 400 ms starts all its elections. In the simulator, a scan takes 380 to 436 ms instead of 426 to 533. |
+| The client refreshed its topology once a second, perhaps through the silent node. | A request that is 125 ms late causes refreshes, and the client leaves a late node that has lost its leaderships. |
+| Queries went to a restarted node that was still catching up. | [Weights](load-balance.md) |
+
+Only the fifth change was measured alone, and on machines its gain is within the noise. The setup is again five machines of 2 cores with 3 GiB of heap, one shard each, 128 partitions, 50,000 records, TLS, and two clients. They served about 38,000 requests
+a second in a closed loop, so 27,000 is 70%. A variant of the `failover` workload kept one open loop running and saved every latency, while each machine injected its faults at fixed times. The figures have
+the workload's definitions. Builds also differ by unrelated work.
+
+| Build | Fault, trials | Longest request for a key that the node led | Longest query | p99 of other keys, during over before |
+| --- | --- | --- | --- | --- |
+| `19aaace8` | Pause, 7 | 904 to 1,857 | 1,048 to 2,190 | 1.9x to 14x |
+| | Kill, 2 | 320, 472\* | 383, 514\* | 1.5x, 1.7x\* |
+| All but the fifth change | Pause, 7 | 761 to 964 | 764 to 1,056 | 1.3x to 4.1x |
+| | Kill, 2 | 253, 566\* | 265, 541\* | 1.6x, 2.2x\* |
+| All (`d85646b2`) | Pause, 4 | 683 to 820; 984\* | 723 to 878; 1,029\* | 1.3x to 3.5x |
+
+A star marks the coordinator, which was also paused in each run. No request failed during these faults. The coordinator's 1,990 ms of the last section did not recur in either build; that trial had come after five restarts.
+
+**Other partitions still lose their p99.** It stays normal until the election ends. Then half a second of queries and retried requests runs at once, on four nodes that are near their capacity.
+
+| Attempt | Longest request | p99 of other keys | Verdict |
+| --- | --- | --- | --- |
+| None, at 22,400/s | 773 to 911 | 1.1x to 4.1x | |
+| Ready queries run from one queue, in slices of 2 ms | 686 to 816 | 1.8x to 2.4x | Dropped: at 27,000/s it gave 2.4x to 4.8x, against 2.2x to 3.8x without. Merging, responses and the client's retries are not sliced. |
+| Election timeout of 250 to 300 ms | 534 to 685 | 1.6x to 2.1x | Not adopted. It misses that target too, and stalls during heals already cost leaderships at 400 ms. |

@@ -84,7 +84,8 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 
 ## Failover
 
-- [Failover](failover.md) at 70% load misses 1 s after a pause, and after a kill of the coordinator. Other partitions lose their p99, and queries take seconds while a restarted node catches up.
+- In a [failover](failover.md#waiting-for-the-election) at 70% load, other partitions' p99 is 1.3x to 4.1x. A pause leaves little of the second: 2 of 11 had a query just above it.
+- A whole site [serves 69%](load-balance.md#measurements) of its warm throughput 20 s after its start, against 80%.
 
 ## Import, backups and tokens
 
@@ -92,9 +93,9 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 
 ## Not built
 
-- Moving reads and leaderships away from a slow or cold node; caches off the heap; followers that take the leader's result.
+- Caches off the heap; followers that take the leader's result.
 - One two-way connection per node pair; pages in one round; term-partitioned postings.
-- `FlushPacer`, `BackgroundThreads` and the balancing of leader load have not shown their gains alone. Neither has exempting a node's own shards from the pacer.
+- `BackgroundThreads` has not shown its gain alone.
 
 ## Cost of applying
 
@@ -107,6 +108,6 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 ## Large sites
 
 - 5 x 40 nodes have not run since 0.1.0. [Smaller clusters](large-sites.md#one-table-and-longer-phases) at the same load per node miss the targets for p99 and remote visibility.
-- A node that is short of CPU keeps its leaderships and slows its site's epochs. That caused a lag of 31 s and failed requests.
+- The lag of 31 s from nodes that were short of CPU has not been measured again with [weights](load-balance.md), except in the simulator.
 - The cause of 70 coordinator changes at 5 x 40 is unknown, though they did not recur in smaller clusters.
 - With several processes, `curie bench` has no split, and checks the 256 hottest cases only weakly.
