@@ -44,6 +44,10 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   public PartitionReplicas(ShardServices services, Supplier<List<StoppedReplica>> groupStopper) {
     this.groupStopper = groupStopper;
     this.services = services;
+    services
+        .records()
+        .getTagSweep()
+        .enable(step -> services.work().submit(WorkClass.WRITE_BACK, step));
     replicasByPartition = new PartitionReplica[services.environment().cluster().partitionCount()];
   }
 

@@ -86,7 +86,7 @@ final class AscendingCursor implements PostingCursor {
         if ((posting.getFlags() & stopFlags) != 0 || !posting.isBelow(bound)) {
           return postingCount;
         }
-        postingCount += partitions.get(posting.getPartition()) && view.isVisible(posting) ? 1 : 0;
+        postingCount += partitions.get(posting.getPartition()) && !posting.hasTag() ? 1 : 0;
         posting.advance();
       }
       if (!hasNextLeafBelow(bound)) {
@@ -124,7 +124,7 @@ final class AscendingCursor implements PostingCursor {
       return null;
     }
     BlockReader posting = readLeaf().peek();
-    while (posting != null && !view.isVisible(posting)) {
+    while (posting != null && posting.hasTag()) {
       posting.advance();
       posting = readLeaf().peek();
     }

@@ -88,6 +88,10 @@ final class BlockReader {
     return flags;
   }
 
+  boolean hasTag() {
+    return (flags & Posting.TAGS) != 0;
+  }
+
   /** Returns the offset in the block at which the current entry ends. */
   int getEndOffset() {
     return input.position();

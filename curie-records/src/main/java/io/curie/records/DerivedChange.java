@@ -2,8 +2,6 @@ package io.curie.records;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.records.WriteBackEntry.Tagged;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -27,12 +25,9 @@ record DerivedChange(
     }
   }
 
-  /** Returns the entries that only one version of the record has afterward. */
+  /** Returns the list entries that only one version of the record has afterward. */
   WriteBackEntry toWriteBackEntry(boolean needsRewrite) {
-    List<Tagged> tagged = new ArrayList<>();
-    for (int index = 0; index < layouts.size(); index++) {
-      postings.get(index).collectTagged(layouts.get(index).getId(), tagged);
-    }
-    return new WriteBackEntry(needsRewrite, conflict.to(), orphanFloor.to(), tagged);
+
+    return new WriteBackEntry(needsRewrite, conflict.to(), orphanFloor.to());
   }
 }

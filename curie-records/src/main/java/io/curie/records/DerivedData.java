@@ -49,20 +49,15 @@ record DerivedData(IndexStore indexes, RecordList conflicts, RecordList orphanFl
     indexes.applyChange(change);
   }
 
-  /**
-   * Returns false only if a change of both versions by one delta leaves all entries as they are.
-   */
-  boolean mayDiffer(byte[] storeKey, RecordVersions before, RecordVersions after) {
+  /** Returns whether a change of a record adds, removes or retags an entry of a list. */
+  boolean changesLists(RecordVersions before, RecordVersions after) {
     return conflicts.getVisibility(before) != conflicts.getVisibility(after)
-        || orphanFloors.getVisibility(before) != orphanFloors.getVisibility(after)
-        || indexes.mayDiffer(storeKey, before.current(), after.current())
-        || indexes.mayDiffer(storeKey, before.prepared(), after.prepared());
+        || orphanFloors.getVisibility(before) != orphanFloors.getVisibility(after);
   }
 
-  /** Keeps the entries of the visible version without their tags, and removes the others. */
+  /** Keeps the list entries of the visible version without their tags, and removes the others. */
   void removeTags(byte[] storeKey, WriteBackEntry entry, boolean isPublished) {
     conflicts.moveEntry(storeKey, entry.conflict(), entry.conflict().resolve(isPublished));
     orphanFloors.moveEntry(storeKey, entry.orphanFloor(), entry.orphanFloor().resolve(isPublished));
-    entry.postings().forEach(indexes::removeTag);
   }
 }

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  * The latest set of {@link PreparedRecords} of one partition. Its row in {@link
  * StoreTable#METADATA} has the key {@code 'v' + partition}, so a snapshot of the store includes it.
  *
+ * @param isPublished whether it was published, which its tags need to know after it is complete
  * @param writeBackPosition the last store key that has been written back, or empty
  */
-record Generation(long number, Phase phase, byte[] writeBackPosition) {
+record Generation(long number, Phase phase, boolean isPublished, byte[] writeBackPosition) {
   /** The names are stored. */
   enum Phase {
     /** No record has two versions. */
@@ -25,7 +26,7 @@ record Generation(long number, Phase phase, byte[] writeBackPosition) {
   }
 
   static final byte[] KEY_PREFIX = {'v'};
-  static final Generation INITIAL = new Generation(0, Phase.COMPLETE, new byte[0]);
+  static final Generation INITIAL = new Generation(0, Phase.COMPLETE, false, new byte[0]);
 
   static byte[] encodeKey(int partition) {
     return new ByteWriter().writeRaw(KEY_PREFIX).writeShort(partition).toByteArray();
@@ -41,13 +42,17 @@ record Generation(long number, Phase phase, byte[] writeBackPosition) {
     }
     var reader = new ByteReader(row);
     return new Generation(
-        reader.readVarLong(), Phase.valueOf(reader.readString()), reader.readBytes());
+        reader.readVarLong(),
+        Phase.valueOf(reader.readString()),
+        reader.readBoolean(),
+        reader.readBytes());
   }
 
   byte[] toBytes() {
     return new ByteWriter()
         .writeVarLong(number)
         .writeString(phase.name())
+        .writeBoolean(isPublished)
         .writeBytes(writeBackPosition)
         .toByteArray();
   }
@@ -62,6 +67,14 @@ record Generation(long number, Phase phase, byte[] writeBackPosition) {
   }
 
   Generation withPhase(Phase next) {
-    return new Generation(next == Phase.PREPARING ? number + 1 : number, next, new byte[0]);
+    return new Generation(
+        next == Phase.PREPARING ? number + 1 : number,
+        next,
+        next == Phase.PUBLISHED || (next == Phase.COMPLETE && isPublished),
+        new byte[0]);
+  }
+
+  Generation withWriteBackPosition(byte[] position) {
+    return new Generation(number, phase, isPublished, position);
   }
 }

@@ -5,14 +5,13 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 
 /** The {@link Generation} of each partition of a shard, written through to the store. */
 final class Generations {
   private final Store store;
   private final List<Generation> generationsByPartition = new ArrayList<>();
-  private final BitSet publishedPartitions = new BitSet();
+  private final TagStates tagStates = new TagStates();
 
   Generations(Store store) {
     this.store = store;
@@ -31,9 +30,9 @@ final class Generations {
         : Generation.INITIAL;
   }
 
-  /** Returns a live view of the partitions in {@link Generation.Phase#PUBLISHED}. */
-  BitSet getPublishedPartitions() {
-    return publishedPartitions;
+  /** Returns a live view. */
+  TagStates getTagStates() {
+    return tagStates;
   }
 
   void put(int partition, Generation generation) {
@@ -51,6 +50,9 @@ final class Generations {
       generationsByPartition.add(Generation.INITIAL);
     }
     generationsByPartition.set(partition, generation);
-    publishedPartitions.set(partition, generation.phase() == Generation.Phase.PUBLISHED);
+    tagStates
+        .preparingPartitions()
+        .set(partition, generation.phase() == Generation.Phase.PREPARING);
+    tagStates.publishedPartitions().set(partition, generation.isPublished());
   }
 }

@@ -1,10 +1,8 @@
 package io.curie.records;
 
-import io.curie.crdt.CrdtRecord;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Where;
-import io.curie.records.WriteBackEntry.Tagged;
 import io.curie.runtime.memory.CacheBudget;
 import io.curie.storage.Store;
 import io.curie.storage.StoreReader;
@@ -14,8 +12,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,15 +46,15 @@ public final class IndexStore {
   private static final int BUFFER_BYTES_PER_TERM_LOG_ENTRY = 128;
 
   private final Store store;
-  private final BitSet publishedPartitions;
+  private final TagStates tagStates;
   private final long bufferBytes;
   private final ValueCache blockCache;
   private final TermLog termLog;
   private final List<IndexWriter> writers = new ArrayList<>();
   private int nextIndexId = FIRST_INDEX_ID;
 
-  IndexStore(Store store, CacheBudget memory, BitSet publishedPartitions) {
-    this.publishedPartitions = publishedPartitions;
+  IndexStore(Store store, CacheBudget memory, TagStates tagStates) {
+    this.tagStates = tagStates;
     this.store = store;
     bufferBytes = memory.getPostingBufferBytes();
     blockCache = new ValueCache(memory.getPostingBlockBytes(), MAX_BLOCK_BYTES / 4);
@@ -136,7 +135,7 @@ public final class IndexStore {
   }
 
   /** Runs a whole flush. Each step goes to {@code executor} once its blocks are loaded. */
-  public void runFlush(Executor executor, Runnable onFlushed) {
+  public void runFlush(Consumer<Runnable> executor, Runnable onFlushed) {
     startFlush();
     continueFlush(executor, onFlushed);
   }
@@ -243,24 +242,19 @@ public final class IndexStore {
     }
   }
 
-  /** Returns false only if both records have the same postings in every index. */
-  boolean mayDiffer(byte[] storeKey, CrdtRecord before, CrdtRecord after) {
+  /** Calls {@link PostingTree#resolveTags} until an index has tags left. */
+  boolean resolveTags(int partition, int maxLeafCount) {
     return writers.stream()
-        .map(IndexWriter::getLayout)
-        .anyMatch(
-            layout -> layout.isInTable(storeKey) && layout.getTerms().mayDiffer(before, after));
+        .allMatch(writer -> writer.getTree().resolveTags(partition, maxLeafCount));
   }
 
-  /** Has no effect if the posting's index has been dropped. */
-  void removeTag(Tagged tagged) {
-    for (IndexWriter writer : writers) {
-      if (writer.getLayout().getId() == tagged.indexId()) {
-        writer.removeTag(tagged.posting());
-      }
-    }
+  boolean hasEndedTags() {
+    return writers.stream()
+        .map(writer -> writer.getTree().getView())
+        .anyMatch(view -> IntStream.range(0, view.leaves().size()).anyMatch(view::hasEndedTags));
   }
 
-  private void continueFlush(Executor executor, Runnable onFlushed) {
+  private void continueFlush(Consumer<Runnable> executor, Runnable onFlushed) {
     List<byte[]> blockKeys =
         writers.stream()
             .map(writer -> writer.getTree().listFlushedBlocks())
@@ -275,7 +269,7 @@ public final class IndexStore {
             continueFlush(executor, onFlushed);
           }
         };
-    store.load(StoreTable.POSTING_BLOCKS, blockKeys, () -> executor.execute(step));
+    store.load(StoreTable.POSTING_BLOCKS, blockKeys, () -> executor.accept(step));
   }
 
   private IndexWriter getReadyWriter(IndexDefinition definition) {
@@ -323,7 +317,7 @@ public final class IndexStore {
   private IndexWriter openWriter(IndexLayout layout, byte @Nullable [] buildPosition) {
     byte[] idPrefix = new ByteWriter().writeVarInt(layout.getId()).toByteArray();
     int blockBytes = Math.clamp(bufferBytes / MIN_BLOCKS_PER_BUFFER, 64, MAX_BLOCK_BYTES);
-    var tree = new PostingTree(store, blockCache, idPrefix, blockBytes, publishedPartitions);
+    var tree = new PostingTree(store, blockCache, idPrefix, blockBytes, tagStates);
     return new IndexWriter(layout, store, tree, termLog, buildPosition);
   }
 

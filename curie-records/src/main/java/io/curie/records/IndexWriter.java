@@ -2,7 +2,6 @@ package io.curie.records;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.TermRange;
-import io.curie.records.WriteBackEntry.Tagged;
 import io.curie.storage.ReadAhead;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
@@ -70,15 +69,6 @@ final class IndexWriter {
     }
   }
 
-  /** Keeps {@code posting} without its tag if it is visible, and removes it otherwise. */
-  void removeTag(Posting posting) {
-    tree.applyChange(posting.toRemoval());
-    if (Posting.isVisible(
-        posting.flags(), posting.getPartition(), tree.getView().publishedPartitions())) {
-      tree.applyChange(posting.withTag(0));
-    }
-  }
-
   /** Advances the build over a bounded number of records, or past those of other tables. */
   void buildStep() {
     if (buildPosition == null) {
@@ -142,11 +132,7 @@ final class IndexWriter {
             chain.record(), (isPrepared ? DeltaChain.decodePrepared(row) : chain).record());
     var changes =
         PostingChanges.compute(layout, storeKey, RecordVersions.of(CrdtRecord.EMPTY), versions);
-    if (isPrepared) {
-      List<Tagged> tagged = new ArrayList<>();
-      changes.collectTagged(layout.getId(), tagged);
-      WriteBackEntry.addPostings(store, storeKey, tagged);
-    }
+
     changes.changes().forEach(tree::applyChange);
   }
 

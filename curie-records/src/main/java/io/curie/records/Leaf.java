@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The in-memory part of one key range of a {@link PostingTree}: a summary of its postings, and the
@@ -105,6 +106,11 @@ final class Leaf {
   /** Returns false only if no posting has any of {@code postingFlags}. */
   boolean mayHaveFlags(int postingFlags) {
     return (flags & postingFlags) != 0;
+  }
+
+  /** Returns false only if no partition that satisfies {@code filter} has a tagged posting. */
+  boolean mayHaveTags(IntPredicate filter) {
+    return mayHaveFlags(Posting.TAGS) && PartitionCounts.hasTaggedCell(counts, filter);
   }
 
   /** Returns whether the lower bound is a part of a posting that has been removed. */

@@ -3,6 +3,7 @@ package io.curie.records;
 import io.curie.storage.StoreCorruptedException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 
 /**
  * Posting counts per partition, as a bare array to save a cache miss for each leaf that a count
@@ -29,10 +30,26 @@ final class PartitionCounts {
       result[index] = emptyCell;
     }
     if ((result[index] & COUNT_MASK) + change < 0) {
+      if ((flags & Posting.TAGS) == 0) {
+        return add(result, partition, Posting.PENDING_ADDITION, change); // It has been published.
+      }
       throw new StoreCorruptedException("an index counts fewer postings than were removed", null);
     }
     result[index] += change;
     return result;
+  }
+
+  static boolean hasTaggedCell(int[] cells, IntPredicate partitionFilter) {
+    for (int cell : cells) {
+      if (getTag(cell) != 0 && partitionFilter.test(cell >>> Short.SIZE)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int getTag(int cell) {
+    return (cell << CELL_TO_FLAGS_SHIFT) & Posting.TAGS;
   }
 
   static void addPartitionsTo(int[] cells, BitSet partitions) {
@@ -54,9 +71,9 @@ final class PartitionCounts {
     int postingCount = 0;
     for (int cell : cells) {
       int partition = cell >>> Short.SIZE;
-      if (partitions.get(partition)
-          && Posting.isVisible(cell << CELL_TO_FLAGS_SHIFT, partition, publishedPartitions)) {
-        postingCount += cell & COUNT_MASK;
+      int tag = getTag(cell);
+      if (partitions.get(partition) && (tag == 0 || publishedPartitions.get(partition))) {
+        postingCount += tag == Posting.PENDING_REMOVAL ? -(cell & COUNT_MASK) : cell & COUNT_MASK;
       }
     }
     return postingCount;

@@ -3,7 +3,6 @@ package io.curie.records;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * One record under one term, or the removal of that. Postings sort by key, then by flags without
@@ -22,17 +21,14 @@ record Posting(byte[] key, int termLength, int flags) implements Comparable<Post
   /** Follows the flags of eight fields, the most that an index has. */
   static final int TAG_SHIFT = 18;
 
-  static final int ONLY_CURRENT = 1 << TAG_SHIFT;
-  static final int ONLY_PREPARED = 2 << TAG_SHIFT;
+  /** The prepared version lacks the untagged posting that is otherwise equal. */
+  static final int PENDING_REMOVAL = 1 << TAG_SHIFT;
 
-  /** Marks a posting that only one of the {@link RecordVersions} has. */
-  static final int TAGS = ONLY_CURRENT | ONLY_PREPARED;
+  /** Only the prepared version has this posting. */
+  static final int PENDING_ADDITION = 2 << TAG_SHIFT;
 
-  /** Returns whether readers see a posting of {@code partition} that has {@code flags}. */
-  static boolean isVisible(int flags, int partition, BitSet publishedPartitions) {
-    return (flags & TAGS) == 0
-        || ((flags & ONLY_PREPARED) != 0) == publishedPartitions.get(partition);
-  }
+  /** Marks a difference between the {@link RecordVersions}; see {@link TagStates}. */
+  static final int TAGS = PENDING_REMOVAL | PENDING_ADDITION;
 
   /**
    * Returns the flag that says that the record has a lower value in the field than this posting's

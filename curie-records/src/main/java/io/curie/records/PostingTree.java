@@ -10,7 +10,6 @@ import io.curie.storage.ValueCache;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -69,16 +68,12 @@ final class PostingTree {
 
   /** Opens the tree whose keys start with {@code idPrefix}, as the last checkpoint left it. */
   PostingTree(
-      Store store,
-      ValueCache blockCache,
-      byte[] idPrefix,
-      int maxBlockBytes,
-      BitSet publishedPartitions) {
+      Store store, ValueCache blockCache, byte[] idPrefix, int maxBlockBytes, TagStates tagStates) {
     this.store = store;
     this.blockCache = blockCache;
     this.maxBlockBytes = maxBlockBytes;
     headerPrefix = concatenate(idPrefix, new byte[] {'h'});
-    view = new PostingView(store, blockCache, idPrefix, leaves, publishedPartitions);
+    view = new PostingView(store, blockCache, idPrefix, leaves, tagStates);
     loadLeaves();
     long lastPosition = 0;
     for (int leafIndex = 0; leafIndex < leaves.size(); leafIndex++) {
@@ -108,11 +103,7 @@ final class PostingTree {
   PostingView openSnapshot() {
     generation++;
     return new PostingView(
-        store.openSnapshot(),
-        null,
-        view.idPrefix(),
-        leaves.copy(),
-        (BitSet) view.publishedPartitions().clone());
+        store.openSnapshot(), null, view.idPrefix(), leaves.copy(), view.tagStates().copy());
   }
 
   /** Adds the keys of the uncached blocks at both ends of {@code range} to {@code blockKeys}. */
@@ -158,7 +149,7 @@ final class PostingTree {
                 .limit(FLUSHED_LEAVES_PER_STEP)
                 .mapToInt(leaf -> leaves.find(leaf.lowerBound()))
             : IntStream.iterate(leaves.find(sweepKey), index -> index > 0, index -> index - 1)
-                .filter(index -> leaves.get(index).hasOrphanBound())
+                .filter(index -> leaves.get(index).hasOrphanBound() || view.hasEndedTags(index))
                 .limit(FLUSHED_LEAVES_PER_STEP)
                 .flatMap(index -> IntStream.of(index - 1, index));
     return leafIndexes.mapToObj(this::getBlockKey).toList();
@@ -172,8 +163,9 @@ final class PostingTree {
   }
 
   /**
-   * Moves some selected changes from the log to the blocks, then replaces the bounds that removed
-   * postings left. Returns true if nothing is left.
+   * Moves some selected changes from the log to the blocks, then resolves the tags of ended
+   * generations and replaces the bounds that removed postings left. Returns true if nothing is
+   * left.
    */
   boolean flushStep() {
     if (hasChangeBelow(flushPosition)) {
@@ -186,13 +178,28 @@ final class PostingTree {
     for (int rewriteCount = 0;
         leafIndex > 0 && rewriteCount < FLUSHED_LEAVES_PER_STEP;
         leafIndex--) {
+      rewriteCount += resolveLeaf(leafIndex) ? 1 : 0;
       if (leaves.get(leafIndex).hasOrphanBound()) {
         joinLeaves(leafIndex - 1);
         rewriteCount++;
       }
     }
     sweepKey = leaves.getLowerBound(leafIndex);
-    return leafIndex == 0;
+    return leafIndex == 0 && !resolveLeaf(0);
+  }
+
+  /**
+   * Resolves the tags of {@code partition}, whose generation has ended, in up to {@code
+   * maxLeafCount} leaves. Returns true if none is left.
+   */
+  boolean resolveTags(int partition, int maxLeafCount) {
+    int leafCount = 0;
+    for (int index = 0; index < leaves.size() && leafCount < maxLeafCount; index++) {
+      if (leaves.get(index).mayHaveTags(other -> other == partition) && resolveLeaf(index)) {
+        leafCount++;
+      }
+    }
+    return leafCount < maxLeafCount;
   }
 
   /** Makes the store's content complete; must precede each checkpoint. */
@@ -303,6 +310,15 @@ final class PostingTree {
 
   private boolean hasChangeBelow(long position) {
     return !changedLeaves.isEmpty() && changedLeaves.element().firstChangePosition() < position;
+  }
+
+  /** Rewrites a leaf, and returns true, if it has tags of an ended generation. */
+  private boolean resolveLeaf(int leafIndex) {
+    boolean hasEndedTags = view.hasEndedTags(leafIndex);
+    if (hasEndedTags) {
+      replaceLeaf(leafIndex, mergeLeaves(leafIndex, 1));
+    }
+    return hasEndedTags;
   }
 
   /** Applies a leaf's changes to its block. A block that becomes small joins its neighbor. */

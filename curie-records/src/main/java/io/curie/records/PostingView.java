@@ -15,24 +15,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param store has the blocks, and the records that the postings agree with
  * @param cache holds recently read blocks of the live tree, or is null
- * @param publishedPartitions see {@link Posting#isVisible}
  */
 record PostingView(
     StoreReader store,
     @Nullable ValueCache cache,
     byte[] idPrefix,
     LeafList leaves,
-    BitSet publishedPartitions)
+    TagStates tagStates)
     implements AutoCloseable {
   private static final byte[] EMPTY_BLOCK = {};
 
   /** Returns this view for reads that should neither use the cache nor fill it. */
   PostingView withoutCache() {
-    return new PostingView(store, null, idPrefix, leaves, publishedPartitions);
+    return new PostingView(store, null, idPrefix, leaves, tagStates);
   }
 
   PostingView withStore(StoreReader reader) {
-    return new PostingView(reader, cache, idPrefix, leaves, publishedPartitions);
+    return new PostingView(reader, cache, idPrefix, leaves, tagStates);
   }
 
   /** Returns the postings of a leaf: its block with its changes. */
@@ -42,16 +41,18 @@ record PostingView(
         leaf.getBlockBytes() == 0
             ? EMPTY_BLOCK
             : readBlock(encodeBlockKey(leaves.getLowerBound(leafIndex)));
-    return new BlockMerger(block, leaf.sortChanges());
+    var postings = new BlockMerger(block, leaf.sortChanges());
+    return hasEndedTags(leafIndex) ? tagStates.resolve(postings, block.length) : postings;
   }
 
-  boolean isVisible(BlockReader posting) {
-    return Posting.isVisible(posting.getFlags(), posting.getPartition(), publishedPartitions);
+  boolean hasEndedTags(int leafIndex) {
+    Leaf leaf = leaves.get(leafIndex);
+    return leaf.mayHaveFlags(Posting.TAGS) && leaf.mayHaveTags(tagStates::hasEnded);
   }
 
   /** Counts the visible postings of {@code partitions} in a leaf, without reading its block. */
   int countPostings(int leafIndex, BitSet partitions) {
-    return leaves.get(leafIndex).countPostings(partitions, publishedPartitions);
+    return leaves.get(leafIndex).countPostings(partitions, tagStates.publishedPartitions());
   }
 
   boolean hasOnlyHiddenPostings(int leafIndex) {

@@ -18,8 +18,8 @@ import java.util.function.UnaryOperator;
  *
  * <p>A prepared version is part of its record's {@link DeltaChain}. A posting or list entry that
  * only one version has carries a tag. The partition's {@link Generation} tells readers which
- * version and which tag to skip. The {@link WriteBack} then removes the tags, and must end before
- * the next version is prepared.
+ * version and which tags apply. The {@link TagSweep} and the {@link WriteBack} then remove the
+ * tags, and must end before the next version is prepared.
  */
 public final class PreparedRecords {
   /** Whether a join has changed the prepared version, and whether that is erased. */
@@ -30,8 +30,10 @@ public final class PreparedRecords {
   private final Generations generations;
   private final RecordRows rows;
   private final DerivedData derived;
+  private final TagSweep sweep;
 
-  PreparedRecords(RecordRows rows, DerivedData derived) {
+  PreparedRecords(RecordRows rows, DerivedData derived, TagSweep sweep) {
+    this.sweep = sweep;
     this.rows = rows;
     this.derived = derived;
     store = rows.store();
@@ -129,8 +131,10 @@ public final class PreparedRecords {
       replaceRow(partition, key, current, after);
     }
     cache.putPrepared(key, after.prepared());
-    if (!after.prepared().isPresent() || derived.mayDiffer(storeKey, before, after)) {
+    if (!after.prepared().isPresent() || derived.changesLists(before, after)) {
       updateDerivedData(storeKey, before, after, true);
+    } else {
+      derived.update(storeKey, before, after);
     }
     return after.current();
   }
@@ -203,6 +207,8 @@ public final class PreparedRecords {
           "partition=%d prepares a record in phase=%s".formatted(partition, generation.phase()));
     }
     if (generation.phase() == Phase.COMPLETE) {
+      // Only a replica whose sweep is far behind its leader's has any left.
+      derived.indexes().resolveTags(partition, Integer.MAX_VALUE);
       generation = generation.withPhase(Phase.PREPARING);
       generations.put(partition, generation);
     }
@@ -213,6 +219,7 @@ public final class PreparedRecords {
     Generation generation = generations.get(partition);
     if (generation.phase() == Phase.PREPARING) {
       generations.put(partition, generation.withPhase(phase));
+      sweep.start();
     }
   }
 }

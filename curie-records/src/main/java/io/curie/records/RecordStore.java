@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordStore {
   private static final int CLEAR_STEP_KEY_COUNT = 32;
+  private static final int CLEAR_STEP_LEAF_COUNT = 8;
 
   private final Store store;
   private final ReadAhead clearingReadAhead;
@@ -31,6 +32,7 @@ public final class RecordStore {
   private final DerivedData derived;
   private final PreparedRecords prepared;
   private final WriteBack writeBack;
+  private final TagSweep tagSweep;
 
   /** {@code cacheBytes} bounds the heap that cached records and indexes use together. */
   public RecordStore(Store store, long cacheBytes) {
@@ -40,10 +42,10 @@ public final class RecordStore {
     cache = new RecordCache(memory.getRecordBytes());
     generations = new Generations(store);
     rows = new RecordRows(store, cache, generations);
-    derived =
-        new DerivedData(store, new IndexStore(store, memory, generations.getPublishedPartitions()));
-    prepared = new PreparedRecords(rows, derived);
-    writeBack = new WriteBack(rows, derived);
+    derived = new DerivedData(store, new IndexStore(store, memory, generations.getTagStates()));
+    tagSweep = new TagSweep(derived.indexes());
+    prepared = new PreparedRecords(rows, derived, tagSweep);
+    writeBack = new WriteBack(rows, derived, tagSweep);
   }
 
   /** Reads a record without the cache, for example from a snapshot. */
@@ -71,6 +73,10 @@ public final class RecordStore {
 
   public WriteBack getWriteBack() {
     return writeBack;
+  }
+
+  public TagSweep getTagSweep() {
+    return tagSweep;
   }
 
   /** Returns false if {@link #load} would do nothing. */
@@ -247,10 +253,11 @@ public final class RecordStore {
     clearingReadAhead.advanceTo(clearedEnd);
     // The next step skips a deleted range in one seek; it would rescan single deletions.
     store.deleteRange(StoreTable.RECORDS, prefix, clearedEnd);
-    if (!budget.isExhausted()) {
-      generations.remove(partition);
+    if (budget.isExhausted() || !getIndexes().resolveTags(partition, CLEAR_STEP_LEAF_COUNT)) {
+      return false;
     }
-    return !budget.isExhausted();
+    generations.remove(partition);
+    return true;
   }
 
   private List<byte[]> listUncachedKeys(int partition, List<RecordKey> keys) {

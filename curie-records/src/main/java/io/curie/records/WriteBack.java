@@ -16,8 +16,8 @@ import java.util.List;
  * reader can tell how far it has come.
  */
 public final class WriteBack {
-  /** A store key and a few postings. */
-  private static final int EXPECTED_ENTRY_BYTES = 256;
+  /** Mostly a store key. */
+  private static final int EXPECTED_ENTRY_BYTES = 48;
 
   private record PendingRecord(byte[] storeKey, WriteBackEntry entry) {}
 
@@ -25,8 +25,10 @@ public final class WriteBack {
   private final Generations generations;
   private final RecordRows rows;
   private final DerivedData derived;
+  private final TagSweep sweep;
 
-  WriteBack(RecordRows rows, DerivedData derived) {
+  WriteBack(RecordRows rows, DerivedData derived, TagSweep sweep) {
+    this.sweep = sweep;
     this.rows = rows;
     this.derived = derived;
     store = rows.store();
@@ -47,9 +49,7 @@ public final class WriteBack {
     List<PendingRecord> pending = listNext(partition, keyCount);
     pending.forEach(record -> writeRecord(partition, record));
     if (pending.size() == keyCount) {
-      generations.put(
-          partition,
-          new Generation(generation.number(), generation.phase(), pending.getLast().storeKey()));
+      generations.put(partition, generation.withWriteBackPosition(pending.getLast().storeKey()));
     } else {
       store.deletePrefix(StoreTable.STAGING, StoreKeys.getPartitionPrefix(partition));
       generations.put(partition, generation.withPhase(Phase.COMPLETE));
@@ -57,9 +57,14 @@ public final class WriteBack {
   }
 
   /**
-   * Loads what the next {@code keyCount} records need from the disk; see {@link Store#prefetch}.
+   * Loads what the next {@code keyCount} records need from the disk; see {@link Store#prefetch}. It
+   * first waits for the {@link TagSweep}, so that the replicas' sweeps end before the write-back.
    */
   public void prefetch(int partition, int keyCount, Runnable onLoaded) {
+    sweep.awaitEnd(() -> prefetchRows(partition, keyCount, onLoaded));
+  }
+
+  private void prefetchRows(int partition, int keyCount, Runnable onLoaded) {
     KeyRange range = getRemainingRange(partition);
     store.prefetchRange(
         StoreTable.STAGING,
@@ -70,14 +75,14 @@ public final class WriteBack {
   }
 
   /**
-   * Must precede each change to a record. One that changes a posting or list entry could not know
-   * its tag, so the record's tags are removed first. Any other leaves all work to the background.
+   * Must precede each change to a record. One that changes a list entry could not know its tag, so
+   * the record's tags are removed first. Any other leaves all work to the background.
    */
   void prepareChange(int partition, byte[] storeKey, CrdtRecord before, CrdtRecord after) {
     Generation generation = generations.get(partition);
     if (!generation.isWritingBack()
         || !StoreKeys.isBelow(generation.writeBackPosition(), storeKey)
-        || !derived.mayDiffer(storeKey, RecordVersions.of(before), RecordVersions.of(after))) {
+        || !derived.changesLists(RecordVersions.of(before), RecordVersions.of(after))) {
       return;
     }
     byte[] row = store.get(StoreTable.STAGING, storeKey);

@@ -160,13 +160,19 @@ final class ConvergenceChecker {
   }
 
   private @Nullable String checkRecords(int site) {
-    Response response = cluster.call(site, new Request.Scan(Schema.TABLE, 10_000, null, null));
-    if (!(response instanceof Response.RecordPage page)) {
-      return "the scan failed with " + response;
-    }
-    siteRecords.add(page.records());
+    List<RecordData> records = new ArrayList<>();
+    byte[] cursor = null;
+    do {
+      Response response = cluster.call(site, new Request.Scan(Schema.TABLE, 10_000, cursor, null));
+      if (!(response instanceof Response.RecordPage page)) {
+        return "the scan failed with " + response;
+      }
+      records.addAll(page.records());
+      cursor = page.cursor();
+    } while (cursor != null);
+    siteRecords.add(records);
     Map<String, RecordBody> expected = decodeRecords(siteRecords.getFirst());
-    Map<String, RecordBody> actual = decodeRecords(page.records());
+    Map<String, RecordBody> actual = decodeRecords(records);
     return Stream.concat(expected.keySet().stream(), actual.keySet().stream())
         .filter(key -> !Objects.equals(expected.get(key), actual.get(key)))
         .findFirst()

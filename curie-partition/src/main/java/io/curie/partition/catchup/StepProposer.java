@@ -13,6 +13,9 @@ public final class StepProposer {
   /** A request that arrives during a step waits for all its keys. */
   private static final int STEP_KEY_COUNT = 24;
 
+  /** The write-back of a published record usually neither reads nor writes its row. */
+  private static final int PUBLISHED_STEP_KEY_COUNT = 96;
+
   /** The steps that share a wait for the disk, and a wait for the log's fsync. */
   private static final int BATCH_STEP_COUNT = 8;
 
@@ -32,11 +35,12 @@ public final class StepProposer {
     }
     pendingStepCount = BATCH_STEP_COUNT;
     boolean isUrgent = rows.getPhase() != StagedRows.Phase.APPLYING;
+    int keyCount = isUrgent || rows.hasUnjoinedRows() ? STEP_KEY_COUNT : PUBLISHED_STEP_KEY_COUNT;
     rows.prefetchSteps(
-        BATCH_STEP_COUNT * STEP_KEY_COUNT,
+        BATCH_STEP_COUNT * keyCount,
         () -> {
           for (int index = 0; index < BATCH_STEP_COUNT; index++) {
-            log.proposeStep(STEP_KEY_COUNT, isUrgent, () -> pendingStepCount--);
+            log.proposeStep(keyCount, isUrgent, () -> pendingStepCount--);
           }
         });
   }
