@@ -32,6 +32,7 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   private final Consumer<Throwable> fatalErrorHandler;
   private @Nullable Future<?> wakeUp;
   private long wakeUpNanos;
+  private long nextFlushNanos;
   private LongConsumer iterationObserver = _ -> {};
   private LongConsumer queueDelayObserver = _ -> {};
 
@@ -143,8 +144,10 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   }
 
   private void finishIteration() {
-    long deadlineNanos = scheduler.runTasks(this::runFlushes);
-
+    long deadlineNanos = scheduler.runTasks(this::flushUnlessPaced);
+    if (!pendingFlushes.isEmpty()) {
+      deadlineNanos = Math.min(deadlineNanos, nextFlushNanos);
+    }
     if (deadlineNanos != Long.MAX_VALUE && (wakeUp == null || deadlineNanos < wakeUpNanos)) {
       if (wakeUp != null) {
         wakeUp.cancel(false);
@@ -157,6 +160,16 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
               },
               deadlineNanos - getMonotonicNanos(),
               NANOSECONDS);
+    }
+  }
+
+  private void flushUnlessPaced() {
+    long nowNanos = getMonotonicNanos();
+    if (!pendingFlushes.isEmpty() && nowNanos >= nextFlushNanos) {
+      long pauseNanos = Experiment.pauseNanosPerSocket * Math.min(64, pendingFlushes.size());
+      nextFlushNanos =
+          nowNanos + Experiment.flushIntervalNanos + (pauseNanos < 1_000_000 ? 0 : pauseNanos);
+      runFlushes();
     }
   }
 

@@ -2,8 +2,10 @@ package io.curie.server.peer;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import io.curie.runtime.memory.MemoryPool;
+import io.curie.server.net.Experiment;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +59,12 @@ final class Link {
       return;
     }
     int previousSize = batch.size();
-    codec.encoder().accept(message, batch);
+    if (message instanceof Relay relay) {
+      batch.writeVarInt(1 + relay.source().shard()).writeVarInt(relay.destination().shard());
+      codec.encoder().accept(relay.content(), batch);
+    } else {
+      codec.encoder().accept(message, batch.writeVarInt(0));
+    }
     queued.add(batch.size() - previousSize);
     if (batch.size() >= TARGET_FRAME_BYTES && sendConnection != null && sendConnection.isOpen()) {
       writeFrame(sendConnection);
@@ -91,7 +98,18 @@ final class Link {
     metrics.receivedBytes().inc(wireBytes);
     List<Message> messages = new ArrayList<>();
     for (var reader = new ByteReader(payload); reader.hasRemaining(); ) {
-      messages.add(codec.decoder().apply(reader));
+      int sourceShard = reader.readVarInt() - 1;
+      if (sourceShard < 0) {
+        messages.add(codec.decoder().apply(reader));
+      } else {
+        Address local = route.local();
+        messages.add(
+            new Relay(
+                new Address(local.site(), route.remote().node(), sourceShard),
+                new Address(local.site(), local.node(), reader.readVarInt()),
+                local.shard(),
+                codec.decoder().apply(reader)));
+      }
     }
     network.deliver(route.remote(), messages);
   }
@@ -117,6 +135,15 @@ final class Link {
   }
 
   private void flush() {
+    if (route.isWithinSite()) {
+      boolean usesDialed = !Experiment.isTwoWay || route.local().node() < route.remote().node();
+      sendConnection = Experiment.isTwoWay ? sendConnection : null;
+      for (PeerConnection each : connections) {
+        if (each.isOpen() && each instanceof OutboundConnection == usesDialed) {
+          sendConnection = each;
+        }
+      }
+    }
     PeerConnection connection = sendConnection;
     if (connection != null && connection.isOpen()) {
       writeFrame(connection);
