@@ -32,7 +32,6 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   private final Consumer<Throwable> fatalErrorHandler;
   private @Nullable Future<?> wakeUp;
   private long wakeUpNanos;
-  private long nextFlushNanos;
   private LongConsumer iterationObserver = _ -> {};
   private LongConsumer queueDelayObserver = _ -> {};
 
@@ -144,10 +143,8 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
   }
 
   private void finishIteration() {
-    long deadlineNanos = scheduler.runTasks(this::flushUnlessPaced);
-    if (!pendingFlushes.isEmpty()) {
-      deadlineNanos = Math.min(deadlineNanos, nextFlushNanos);
-    }
+    long deadlineNanos = scheduler.runTasks(this::runFlushes);
+
     if (deadlineNanos != Long.MAX_VALUE && (wakeUp == null || deadlineNanos < wakeUpNanos)) {
       if (wakeUp != null) {
         wakeUp.cancel(false);
@@ -160,16 +157,6 @@ public final class ShardLoop extends SingleThreadIoEventLoop implements Clock {
               },
               deadlineNanos - getMonotonicNanos(),
               NANOSECONDS);
-    }
-  }
-
-  private void flushUnlessPaced() {
-    long nowNanos = getMonotonicNanos();
-    if (!pendingFlushes.isEmpty() && nowNanos >= nextFlushNanos) {
-      long pauseNanos = Experiment.pauseNanosPerSocket * Math.min(64, pendingFlushes.size());
-      nextFlushNanos =
-          nowNanos + Experiment.flushIntervalNanos + (pauseNanos < 1_000_000 ? 0 : pauseNanos);
-      runFlushes();
     }
   }
 

@@ -2,10 +2,8 @@ package io.curie.server.peer;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
-import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import io.curie.runtime.memory.MemoryPool;
-import io.curie.server.net.Experiment;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,12 +57,7 @@ final class Link {
       return;
     }
     int previousSize = batch.size();
-    if (message instanceof Relay relay) {
-      batch.writeVarInt(1 + relay.source().shard()).writeVarInt(relay.destination().shard());
-      codec.encoder().accept(relay.content(), batch);
-    } else {
-      codec.encoder().accept(message, batch.writeVarInt(0));
-    }
+    codec.encoder().accept(message, batch);
     queued.add(batch.size() - previousSize);
     if (batch.size() >= TARGET_FRAME_BYTES && sendConnection != null && sendConnection.isOpen()) {
       writeFrame(sendConnection);
@@ -98,18 +91,7 @@ final class Link {
     metrics.receivedBytes().inc(wireBytes);
     List<Message> messages = new ArrayList<>();
     for (var reader = new ByteReader(payload); reader.hasRemaining(); ) {
-      int sourceShard = reader.readVarInt() - 1;
-      if (sourceShard < 0) {
-        messages.add(codec.decoder().apply(reader));
-      } else {
-        Address local = route.local();
-        messages.add(
-            new Relay(
-                new Address(local.site(), route.remote().node(), sourceShard),
-                new Address(local.site(), local.node(), reader.readVarInt()),
-                local.shard(),
-                codec.decoder().apply(reader)));
-      }
+      messages.add(codec.decoder().apply(reader));
     }
     network.deliver(route.remote(), messages);
   }
@@ -135,15 +117,6 @@ final class Link {
   }
 
   private void flush() {
-    if (route.isWithinSite()) {
-      boolean usesDialed = !Experiment.isTwoWay || route.local().node() < route.remote().node();
-      sendConnection = Experiment.isTwoWay ? sendConnection : null;
-      for (PeerConnection each : connections) {
-        if (each.isOpen() && each instanceof OutboundConnection == usesDialed) {
-          sendConnection = each;
-        }
-      }
-    }
     PeerConnection connection = sendConnection;
     if (connection != null && connection.isOpen()) {
       writeFrame(connection);

@@ -1,15 +1,12 @@
 package io.curie.server.peer;
 
-import io.curie.multiraft.GroupMessage;
 import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import io.curie.runtime.Network;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.runtime.memory.MemoryLimit;
 import io.curie.runtime.memory.MemoryPool;
-import io.curie.server.net.Experiment;
 import io.curie.server.net.ShardLoop;
-import io.curie.shard.LocalMessage;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -47,16 +44,7 @@ public final class ShardNetwork implements Network {
 
   /** Starts to deliver messages to {@code newReceiver}, whose exceptions are fatal. */
   public void start(BiConsumer<Address, Message> newReceiver) {
-    receiver =
-        (source, message) -> {
-          if (!(message instanceof Relay relay)) {
-            newReceiver.accept(source, message);
-          } else if (relay.destination().equals(address)) {
-            newReceiver.accept(relay.source(), relay.content());
-          } else {
-            forwardRelay(relay);
-          }
-        };
+    receiver = newReceiver;
     loop.getScheduler().repeat(TICK, this::tickLinks);
     loop.getScheduler().repeat(ACKNOWLEDGMENT_PERIOD, this::acknowledgeProgress);
   }
@@ -68,29 +56,6 @@ public final class ShardNetwork implements Network {
 
   @Override
   public void send(Address destination, Message message) {
-    int sharing = Experiment.sharing;
-    if (sharing > 0
-        && destination.node() != address.node()
-        && !message.isBulk()
-        && message instanceof LocalMessage local
-        && !(local.content() instanceof GroupMessage)) {
-      int linkShard = sharing == 1 ? address.shard() : (destination.node() + address.node()) % 2;
-      forwardRelay(new Relay(address, destination, linkShard, message));
-    } else {
-      sendDirectly(destination, message);
-    }
-  }
-
-  private void forwardRelay(Relay relay) {
-    Address next = relay.destination();
-    if (next.node() != address.node()) {
-      int node = relay.linkShard() == address.shard() ? next.node() : address.node();
-      next = new Address(address.site(), node, relay.linkShard());
-    }
-    sendDirectly(next, relay);
-  }
-
-  private void sendDirectly(Address destination, Message message) {
     if (destination.site() != address.site() || destination.node() != address.node()) {
       getLink(destination, message.isBulk()).send(message);
     } else if (destination.shard() == address.shard()) {
