@@ -53,7 +53,7 @@ final class ObservedValues {
       collector.addAllFields(reader, record.hasOrphanFloors());
     }
     if (!record.getSuppressedEntries().isEmpty()) {
-      collector.addResolvedRegisters(record.getSuppressedEntries(), reader);
+      collector.addResolvedFields(record.getSuppressedEntries(), reader, fields);
     }
     return collector.isFull() ? null : collector.finish();
   }
@@ -93,6 +93,11 @@ final class ObservedValues {
   /** Returns whether the field displayed {@code kind}: MARKER for a map, ELEMENT or COUNTER. */
   boolean containsType(byte[] path, int kind) {
     return encoded.length > 0 && contains(hashType(path, kind));
+  }
+
+  /** Returns whether the read selected the field, and found only suppressed values. */
+  boolean containsSuppressedField(byte[] path) {
+    return containsType(path, EntryKey.RESOLUTION);
   }
 
   boolean containsMap(byte[] path, int memberCount) {
@@ -182,16 +187,21 @@ final class ObservedValues {
     }
 
     /**
-     * Adds the type of each displayed register that has a resolution. By the time of the write,
-     * only a restored value may remain, which has no fingerprint to prove that the field was read.
+     * Marks each resolved field that the read shows as a register or as absent. By the time of the
+     * write, only a restored value may remain, which has no fingerprint to prove that the field was
+     * read.
      */
-    void addResolvedRegisters(SuppressedEntries suppressed, EntryReader reader) {
+    void addResolvedFields(
+        SuppressedEntries suppressed, EntryReader reader, @Nullable Projection projection) {
       var displayed = new ObservedValues(false, fields.toByteArray());
       for (Entry resolution : Entries.filter(suppressed.entries(), Entry::isResolution)) {
         byte[] path = resolution.copyPrefix(resolution.pathLength());
         if (reader.list(EntryKey.appendKind(path, EntryKey.REGISTER)).stream()
             .anyMatch(displayed::containsRegister)) {
           fields.writeLong(hashType(path, EntryKey.REGISTER));
+        } else if (reader.findFirst(path) == null
+            && (projection == null || projection.selectsField(path))) {
+          fields.writeLong(hashType(path, EntryKey.RESOLUTION));
         }
       }
     }

@@ -31,6 +31,11 @@ public final class Projection {
     return fields == null || fields.isEmpty() ? null : new Projection(fields);
   }
 
+  boolean selectsField(byte[] path) {
+    int index = Collections.binarySearch(paths, path, Arrays::compareUnsigned);
+    return index >= 0 || (index < -1 && startsWith(path, paths.get(-index - 2)));
+  }
+
   /** Returns the displayed entries of the fields and their descendants. */
   List<Entry> selectEntries(EntryReader reader) {
     var hiddenObjects = new HiddenObjects(reader);

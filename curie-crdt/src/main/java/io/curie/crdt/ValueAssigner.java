@@ -90,12 +90,18 @@ final class ValueAssigner {
     }
   }
 
-  /** Removes nothing, because the writer has not seen the field's values. */
+  /** The writer has not seen the field's values, so it removes only those that were suppressed. */
   private void addToUnreadField(byte[] path, TypedValue input, List<Integer> kinds) {
     Value value = input.value();
     switch (chooseKind(path, input, kinds)) {
       case EntryKey.ELEMENT -> createAssignedElements(path, value).forEach(delta::add);
-      case EntryKey.REGISTER -> delta.add(delta.createRegister(path, value));
+      case EntryKey.REGISTER -> {
+        if (baseline.getValues().containsSuppressedField(path)) {
+          assignRegister(path, value);
+        } else {
+          delta.add(delta.createRegister(path, value));
+        }
+      }
       case EntryKey.COUNTER ->
           throw new CurieException(
               ErrorCode.PRECONDITION_FAILED,

@@ -97,6 +97,26 @@ final class ResolutionTest {
   }
 
   @Test
+  void writeReplacesAValueThatWasRestoredAfterItReadNone() {
+    siteA.update(builder().set("f", 1).set("g", 1));
+    ReadContext beforeConflict = siteA.getContext();
+    siteB.update(builder().set("f", 2));
+    converge();
+    keepValue(siteA, listConflictValues(siteA, "f").indexOf(Value.of(1)));
+    siteA.save(builder().unset("f"), beforeConflict);
+    assertFields(siteA, Map.of("g", 1));
+    ReadContext context = siteA.getContext();
+    keepValue(siteB, listConflictValues(siteB, "f").indexOf(Value.of(2)));
+    converge();
+    assertFields(siteA, Map.of("f", 2, "g", 1));
+
+    siteA.save(builder().set("f", 3), context);
+
+    assertFields(siteA, Map.of("f", 3, "g", 1));
+    assertThat(siteA.record.hasConflicts()).isFalse();
+  }
+
+  @Test
   void twoDiscardsFromOneReadBothTakeEffect() {
     var siteC = new Replica(2);
     siteA.update(builder().set("f", 1));
