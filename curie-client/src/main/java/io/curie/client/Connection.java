@@ -41,6 +41,15 @@ final class Connection {
   /** Bulks can keep a healthy node from answering a probe, and resending them adds to its load. */
   private static final int BULK_TIMEOUT_FACTOR = 8;
 
+  /** A smaller read has emptied the socket, since each transport offers more room. */
+  private static final int LARGE_READ_BYTES = Transport.READ_BUFFER_BYTES / 4;
+
+  /**
+   * Exceeds the responses that one iteration of a busy loop requests from a hot key's leader.
+   * Otherwise they would queue in the socket until their calls expire.
+   */
+  private static final int MAX_READ_BYTES_PER_EVENT = 2 << 20;
+
   private static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
   private final EventLoop loop;
@@ -201,9 +210,14 @@ final class Connection {
   }
 
   private void read() throws IOException {
-    ByteBuffer input = ByteBuffer.wrap(loop.borrowReadBuffer());
-    int byteCount = Objects.requireNonNull(transport).read(input);
-    splitter.split(input.array(), input.position(), this::handleFrame);
+    int byteCount;
+    int totalBytes = 0;
+    do {
+      ByteBuffer input = ByteBuffer.wrap(loop.borrowReadBuffer());
+      byteCount = Objects.requireNonNull(transport).read(input);
+      splitter.split(input.array(), input.position(), this::handleFrame);
+      totalBytes += byteCount;
+    } while (byteCount >= LARGE_READ_BYTES && totalBytes < MAX_READ_BYTES_PER_EVENT && !isClosed);
     if (byteCount < 0) {
       throw new EOFException("server closed the connection");
     }
