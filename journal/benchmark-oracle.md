@@ -112,6 +112,13 @@ The oracle needs every write to a key, with times from one clock. One client mac
 The price is that the shared cases, a third or more of the keyed operations, get only weak checks, and that each other case is used from one process.
 The barriers are records in the cluster under test, so no process listens on a port.
 
+A split needs two barriers on each side of it. The oracle may assume a cut only after it has taken effect, and must drop that assumption before any link
+returns. So process 0 runs the fault program between two barriers, and the others record the cut after the second and the heal before the first. Clients must reach
+all sites throughout. Only process 0 polls the nodes during the heal, and only it writes and checks the cohort.
+
+Under `registry`, a process that uses one site edits its own cases on one side only, so only the shared cases conflict. Under `heal`, each process changes each of its
+cases in one site of each side, so every merge is checked.
+
 ## Comparing sites
 
 `curie verify` read every record of every site through one process, and had not finished 30 million after 336 s. The nodes already hashed their replicas to compare
