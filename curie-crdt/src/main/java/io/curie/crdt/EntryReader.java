@@ -166,24 +166,22 @@ final class EntryReader {
     return entries;
   }
 
-  /** Returns the displayed entry of {@code path} if it is a top-level field of only registers. */
-  @Nullable Entry findTopLevelRegister(byte[] path) {
+  /** Returns the entries of {@code path} if it is a top-level field of only registers, else none. */
+  List<Entry> listTopLevelRegisters(byte[] path) {
     if (EntryKey.skipName(path, 0) != path.length) {
-      return null;
+      return List.of();
     }
-    Entry displayed = null;
+    List<Entry> registers = new ArrayList<>(2);
     for (int position = findPosition(path, 0, path.length);
         startsWith(position, path, 0, path.length);
         position = getNextPosition(position)) {
       Entry entry = getEntry(position);
       if (entry.getKindAt(path.length) != EntryKey.REGISTER) {
-        return null;
+        return List.of();
       }
-      if (displayed == null || entry.stamp().compareTo(displayed.stamp()) > 0) {
-        displayed = entry;
-      }
+      registers.add(entry);
     }
-    return displayed;
+    return registers;
   }
 
   /** Returns the first entry of {@link #list}, or null if there is none. */

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import java.util.Collections;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
@@ -21,14 +22,40 @@ final class FieldTerms {
   /** The terms of a field that has none of its own, unless it is the first of its index. */
   static final List<byte[]> MISSING = List.of(new byte[] {TermCodec.MISSING});
 
+  /** The results of {@link #list} and of {@link #listConcurrent} for all ranges. */
+  record Versions(List<byte[]> displayed, List<byte[]> concurrent) {}
+
   private FieldTerms() {}
+
+  /** Returns up to {@code limit} terms of each kind. Without conflicts, both kinds are equal. */
+  static Versions listVersions(EntryReader reader, byte[] path, boolean hasConflicts, int limit) {
+    List<Entry> registers = reader.listTopLevelRegisters(path);
+    if (!areStrings(registers) || registers.size() > limit) {
+      List<byte[]> displayed = list(reader, path, TermCodec.ALL, limit);
+      return new Versions(
+          displayed, hasConflicts ? listConcurrent(reader, path, TermCodec.ALL, limit) : displayed);
+    }
+    List<byte[]> displayed = List.of(encodeDisplayedString(registers));
+    if (registers.size() == 1 || !hasConflicts) {
+      return new Versions(displayed, displayed);
+    }
+    List<byte[]> concurrent = new ArrayList<>(registers.size());
+    for (Entry register : registers) {
+      byte[] term = TermCodec.encodeStoredString(register.readValue());
+      int index = Collections.binarySearch(concurrent, term, Arrays::compareUnsigned);
+      if (index < 0) {
+        concurrent.add(~index, term);
+      }
+    }
+    return new Versions(displayed, concurrent);
+  }
 
   /** Returns up to {@code limit} distinct terms in {@code range}, in ascending order. */
   static List<byte[]> list(EntryReader reader, byte[] path, TermRange range, int limit) {
     List<byte[]> terms = new ArrayList<>(1);
-    Entry register = reader.findTopLevelRegister(path);
-    if (register != null && register.readValue().readByte() == ValueCodec.STRING) {
-      byte[] term = TermCodec.encodeStoredString(register.readValue());
+    List<Entry> registers = reader.listTopLevelRegisters(path);
+    if (areStrings(registers)) {
+      byte[] term = encodeDisplayedString(registers);
       if (range.contains(term)) {
         terms.add(term);
       }
@@ -73,6 +100,20 @@ final class FieldTerms {
       }
     }
     return collectTerms(values, path, range, limit);
+  }
+
+  private static boolean areStrings(List<Entry> registers) {
+    for (Entry register : registers) {
+      if (register.readValue().readByte() != ValueCodec.STRING) {
+        return false;
+      }
+    }
+    return !registers.isEmpty();
+  }
+
+  private static byte[] encodeDisplayedString(List<Entry> registers) {
+    Field displayed = new Field(registers, registers.getFirst().pathLength()).getDisplayedValue();
+    return TermCodec.encodeStoredString(displayed.entries().getFirst().readValue());
   }
 
   private static List<Entry> listAncestorRegisters(EntryReader reader, byte[] path) {

@@ -26,6 +26,14 @@ public final class IndexTerms {
   static final int MAX_TERM_BYTES = 8 << 10;
   static final int MAX_TOTAL_BYTES = 256 << 10;
 
+  /**
+   * Each list has distinct terms in ascending order, or only {@link #OVERFLOW_TERM}.
+   *
+   * @param conflicting the terms of all concurrent values; empty if the values that are not
+   *     displayed add none
+   */
+  public record RecordTerms(List<byte[]> displayed, List<byte[]> conflicting) {}
+
   private final List<FieldPath> fields;
   private final List<byte[]> paths = new ArrayList<>();
   private final long fieldMask;
@@ -41,38 +49,37 @@ public final class IndexTerms {
     fieldMask = mask;
   }
 
-  /** Returns the record's distinct terms in ascending order, or only {@link #OVERFLOW_TERM}. */
-  public List<byte[]> extract(CrdtRecord record) {
-    return extractTerms(record, /* includesHidden= */ false);
-  }
-
-  /**
-   * Like {@link #extract}, for all concurrent values. Returns no terms if the values that are not
-   * displayed add none.
-   */
-  public List<byte[]> extractConflicting(CrdtRecord record) {
-    if (!record.hasConflicts()) {
-      return List.of();
-    }
-    List<byte[]> terms = extractTerms(record, /* includesHidden= */ true);
-    boolean isOverflow = !terms.isEmpty() && Arrays.equals(terms.getFirst(), OVERFLOW_TERM);
-    return isOverflow || !Arrays.deepEquals(terms.toArray(), extract(record).toArray())
-        ? terms
-        : List.of();
-  }
-
-  private List<byte[]> extractTerms(CrdtRecord record, boolean includesHidden) {
+  public RecordTerms extract(CrdtRecord record) {
     if (!record.isPresent()) {
-      return List.of();
+      return new RecordTerms(List.of(), List.of());
     }
-    EntryReader reader = record.openReader();
+    List<List<byte[]>> displayedValues = new ArrayList<>(paths.size());
+    List<List<byte[]>> concurrentValues = new ArrayList<>(paths.size());
+    for (byte[] path : paths) {
+      FieldTerms.Versions values =
+          FieldTerms.listVersions(
+              record.openReader(), path, record.hasConflicts(), MAX_TERM_COUNT + 1);
+      displayedValues.add(values.displayed());
+      concurrentValues.add(values.concurrent());
+    }
+    List<byte[]> displayed = combineValues(displayedValues);
+    if (!record.hasConflicts()) {
+      return new RecordTerms(displayed, List.of());
+    }
+    List<byte[]> concurrent =
+        concurrentValues.equals(displayedValues) ? displayed : combineValues(concurrentValues);
+    boolean addsTerms =
+        (!concurrent.isEmpty() && Arrays.equals(concurrent.getFirst(), OVERFLOW_TERM))
+            || concurrent.size() != displayed.size()
+            || !Arrays.deepEquals(concurrent.toArray(), displayed.toArray());
+    return new RecordTerms(displayed, addsTerms ? concurrent : List.of());
+  }
+
+  /** Returns the product of the fields' values. */
+  private static List<byte[]> combineValues(List<List<byte[]>> valuesByField) {
     List<byte[]> terms = List.of(new byte[0]);
-    for (int index = 0; index < paths.size(); index++) {
-      List<byte[]> values =
-          includesHidden
-              ? FieldTerms.listConcurrent(
-                  reader, paths.get(index), TermCodec.ALL, MAX_TERM_COUNT + 1)
-              : FieldTerms.list(reader, paths.get(index), TermCodec.ALL, MAX_TERM_COUNT + 1);
+    for (int index = 0; index < valuesByField.size(); index++) {
+      List<byte[]> values = valuesByField.get(index);
       if (values.isEmpty() && index == 0) {
         return List.of();
       }
@@ -88,7 +95,7 @@ public final class IndexTerms {
               || extended.size() == MAX_TERM_COUNT) {
             return List.of(OVERFLOW_TERM);
           }
-          extended.add(EntryKey.concatenate(prefix, suffix));
+          extended.add(index == 0 ? suffix : EntryKey.concatenate(prefix, suffix));
         }
       }
       terms = extended;

@@ -77,11 +77,11 @@ final class IndexTermsTest {
       Replica replica = history.chooseReplica();
       CrdtRecord before = replica.record;
       history.runStep(replica);
-      List<byte[]> terms = index.extract(replica.record);
+      List<byte[]> terms = index.extract(replica.record).displayed();
       if (!index.mayDiffer(before, replica.record)) {
-        assertThat(terms).containsExactlyElementsOf(index.extract(before));
-        assertThat(index.extractConflicting(replica.record))
-            .containsExactlyElementsOf(index.extractConflicting(before));
+        assertThat(terms).containsExactlyElementsOf(index.extract(before).displayed());
+        assertThat(index.extract(replica.record).conflicting())
+            .containsExactlyElementsOf(index.extract(before).conflicting());
       }
       Where where = Where.ALL;
       int conditionCount = history.random.nextInt(3);
@@ -115,7 +115,7 @@ final class IndexTermsTest {
   void missingLaterFieldIsGroupedUnderNullButDoesNotEqualNull() {
     var replica = new Replica(0);
     replica.update(Update.builder().set("a", 1));
-    byte[] term = INDEX.extract(replica.record).getFirst();
+    byte[] term = INDEX.extract(replica.record).displayed().getFirst();
     assertThat(IndexTerms.decodeGroup(IndexTerms.getGroup(term, 1))).isEqualTo(Value.NULL);
     assertThat(INDEX.createQuery(Where.equal("a", 1.0)).matches(replica.record)).isTrue();
     assertThat(INDEX.createQuery(Where.equal("a", "1")).matches(replica.record)).isFalse();
@@ -128,7 +128,7 @@ final class IndexTermsTest {
     var replica = new Replica(0);
     Object[] elements = IntStream.range(0, 20_000).boxed().toArray();
     replica.update(Update.builder().add("a", elements).add("b", elements));
-    assertThat(INDEX.extract(replica.record)).containsExactly(IndexTerms.OVERFLOW_TERM);
+    assertThat(INDEX.extract(replica.record).displayed()).containsExactly(IndexTerms.OVERFLOW_TERM);
     assertThat(INDEX.createQuery(Where.ALL).getRanges())
         .noneMatch(range -> range.contains(IndexTerms.OVERFLOW_TERM));
     TermQuery query = INDEX.createQuery(Where.equal("a", 777).andRange("b", 19_998, null));
@@ -143,7 +143,7 @@ final class IndexTermsTest {
     var replica = new Replica(0);
     String text = "x".repeat(IndexTerms.MAX_TERM_BYTES);
     replica.update(Update.builder().set("a", text + "1"));
-    assertThat(INDEX.extract(replica.record)).containsExactly(IndexTerms.OVERFLOW_TERM);
+    assertThat(INDEX.extract(replica.record).displayed()).containsExactly(IndexTerms.OVERFLOW_TERM);
     assertThat(INDEX.createQuery(Where.equal("a", text + "1")).matches(replica.record)).isTrue();
     assertThat(INDEX.createQuery(Where.equal("a", text + "2")).matches(replica.record)).isFalse();
   }

@@ -78,7 +78,7 @@ final class RecordBenchmark {
               + authenticator.sign(key, record.getContext(record.getFrontier(), null)).length;
         });
     measure("digest", i -> (int) reload(records[i]).getDigest());
-    measure("extract terms", i -> index.extract(reload(records[i])).size());
+    measure("extract terms", i -> index.extract(reload(records[i])).displayed().size());
   }
 
   /** Returns the record as a cache of bytes does: not yet parsed. */

@@ -44,22 +44,23 @@ final class IndexLayout {
 
   /** Returns the postings of the record with {@code storeKey}, in ascending order. */
   List<Posting> listPostings(byte[] storeKey, CrdtRecord record) {
-    List<byte[]> recordTerms = terms.extract(record);
-    List<Posting> postings = new ArrayList<>(recordTerms.size());
-    for (byte[] term : recordTerms) {
-      postings.add(
-          new Posting(encodeKey(term, storeKey), term.length, getFlags(term, recordTerms)));
+    IndexTerms.RecordTerms recordTerms = terms.extract(record);
+    List<byte[]> displayed = recordTerms.displayed();
+    List<Posting> postings = new ArrayList<>(displayed.size() + recordTerms.conflicting().size());
+    for (byte[] term : displayed) {
+      postings.add(new Posting(encodeKey(term, storeKey), term.length, getFlags(term, displayed)));
     }
-    if (postings.addAll(listConflictPostings(storeKey, record))) {
-      postings.sort(null);
+    // Conflict postings sort after all others but the overflow posting.
+    int index = postings.isEmpty() || postings.getFirst().flags() == Posting.OVERFLOW ? 0 : postings.size();
+    for (byte[] term : recordTerms.conflicting()) {
+      postings.add(index++, createConflictPosting(term, storeKey));
     }
     return postings;
   }
 
   List<Posting> listConflictPostings(byte[] storeKey, CrdtRecord record) {
     return Lists.transform(
-        terms.extractConflicting(record),
-        term -> ConflictPostings.create(encodeKey(term, storeKey), term.length));
+        terms.extract(record).conflicting(), term -> createConflictPosting(term, storeKey));
   }
 
   /** Returns the key of the posting of the record with {@code storeKey} under {@code term}. */
@@ -96,6 +97,10 @@ final class IndexLayout {
     CrdtRecord record = RecordStore.read(store, posting.getPartition(), decodeRecordKey(posting));
     budget.chargeRow(record.getSizeBytes());
     return record;
+  }
+
+  private Posting createConflictPosting(byte[] term, byte[] storeKey) {
+    return ConflictPostings.create(encodeKey(term, storeKey), term.length);
   }
 
   /**

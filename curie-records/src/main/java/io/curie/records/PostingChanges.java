@@ -5,7 +5,6 @@ import io.curie.crdt.IndexTerms;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -70,11 +69,17 @@ record PostingChanges(List<Posting> changes) {
     return postings;
   }
 
-  /** Visits the {@code postings} that the sorted list {@code others} lacks. */
+  /** Visits the {@code postings} that {@code others} lacks. Both lists are sorted. */
   private static void forEachMissing(
       List<Posting> postings, List<Posting> others, Consumer<Posting> visitor) {
+    int index = 0;
     for (Posting posting : postings) {
-      if (Collections.binarySearch(others, posting) < 0) {
+      int order = -1;
+      while (order < 0 && index < others.size()) {
+        order = others.get(index).compareTo(posting);
+        index += order <= 0 ? 1 : 0;
+      }
+      if (order != 0) {
         visitor.accept(posting);
       }
     }
