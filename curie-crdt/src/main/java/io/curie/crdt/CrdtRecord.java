@@ -230,6 +230,23 @@ public final class CrdtRecord {
     return segmentList == null ? applyToSegment(delta) : applyToList(segmentList, delta);
   }
 
+  /** Like an {@link #apply} of each of {@code deltas}, but the result is a direct successor. */
+  public CrdtRecord applyAll(List<Delta> deltas) {
+    CrdtRecord result = this;
+    long fieldMask = 0;
+    for (Delta delta : deltas) {
+      CrdtRecord next = result.apply(delta);
+      fieldMask |= next.getChangedFieldMask(result);
+      result = next;
+    }
+    if (deltas.size() == 1 || result.equals(this) || result.isEmpty()) {
+      return result;
+    }
+    var successor = new CrdtRecord(result.bytes, result.segmentList, identity, fieldMask);
+    successor.reader = result.reader;
+    return successor;
+  }
+
   /** Returns this record's state for a receiver that has applied {@code receiverSequences}. */
   public RecordDiff diff(VersionVector receiverSequences) {
     // An erasure is always sent in full, so that it reaches even a restored backup.

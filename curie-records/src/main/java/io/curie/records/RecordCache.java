@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.runtime.memory.CacheBudget;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.storage.StoreKeys;
@@ -39,9 +40,9 @@ final class RecordCache {
   private final long maxObjectBytes;
   private long objectBytes;
 
-  RecordCache(long capacityBytes) {
-    maxObjectBytes = capacityBytes / 8;
-    encodedRecords = new ValueCache(capacityBytes - maxObjectBytes, EXPECTED_ENTRY_BYTES);
+  RecordCache(CacheBudget memory) {
+    maxObjectBytes = memory.getRecordBytes() / 8;
+    encodedRecords = new ValueCache(memory.getRecordBytes() - maxObjectBytes, memory.nativeBytes(), EXPECTED_ENTRY_BYTES);
   }
 
   /** A segmented record that is being edited is neither encoded nor decoded for each edit. */

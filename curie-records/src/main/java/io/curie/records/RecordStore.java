@@ -36,10 +36,13 @@ public final class RecordStore {
 
   /** {@code cacheBytes} bounds the heap that cached records and indexes use together. */
   public RecordStore(Store store, long cacheBytes) {
-    var memory = new CacheBudget(cacheBytes);
+    this(store, new CacheBudget(cacheBytes, 0));
+  }
+
+  public RecordStore(Store store, CacheBudget memory) {
     this.store = store;
     clearingReadAhead = new ReadAhead(store, StoreTable.RECORDS);
-    cache = new RecordCache(memory.getRecordBytes());
+    cache = new RecordCache(memory);
     generations = new Generations(store);
     rows = new RecordRows(store, cache, generations);
     derived = new DerivedData(store, new IndexStore(store, memory, generations.getTagStates()));

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param adminTokenSha256 the hexadecimal hash of the bootstrap token, or null to disable it
  * @param listenHost the address to bind, or null for the hosts of the node's own endpoints
  * @param tls null for plain text, which is allowed on loopback only
- * @param cacheMebibytes native memory for the storage engine, shared by the shards
+ * @param cacheMebibytes native memory for the storage engine and for records, shared by the shards
  * @param auditMebibytes disk space for the audit log; 0 disables it
  * @param scrubPeriodMinutes the time between two passes of the background scrub
  */
@@ -74,6 +74,10 @@ public record NodeConfig(
 
   public NodeConfig withTls(@Nullable Tls newTls) {
     return copyWith(copy -> copy.tls = newTls);
+  }
+
+  long getCacheBytes() {
+    return (long) cacheMebibytes << 20;
   }
 
   public NodeConfig withBudgets(int newCacheMebibytes, int newAuditMebibytes) {

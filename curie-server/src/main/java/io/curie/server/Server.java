@@ -1,5 +1,6 @@
 package io.curie.server;
 
+import io.curie.runtime.memory.CacheBudget;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.curie.runtime.memory.MemoryBudget;
@@ -173,7 +174,7 @@ public final class Server implements AutoCloseable {
                     directory.createAuditDirectory(),
                     (long) config.auditMebibytes() << 20,
                     registry));
-    RocksStorage rocks = register(new RocksStorage((long) config.cacheMebibytes() << 20));
+    RocksStorage rocks = register(new RocksStorage(CacheBudget.getEngineBytes(config.getCacheBytes())));
     List<ShardStorage> storages = new ArrayList<>();
     for (int shard = 0; shard < loops.size(); shard++) {
       storages.add(

@@ -1,5 +1,6 @@
 package io.curie.server;
 
+import io.curie.runtime.memory.CacheBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.curie.protocol.Request;
@@ -54,7 +55,8 @@ final class ShardHost implements Backend {
             random,
             network);
     var log = new WriteAheadLog(storage.logDisk(), WriteAheadLog.DEFAULT_SEGMENT_BYTES, random);
-    shard = new Shard(environment, log, storage.store(), memory.getCacheBytes());
+    var caches = CacheBudget.forShard(memory, config.getCacheBytes(), config.cluster().shardCount());
+    shard = new Shard(environment, log, storage.store(), caches);
     network.setUnreachableListener(shard::onUnreachable);
     network.start(shard::receive);
     shard.start(config.node().peerEndpoint());

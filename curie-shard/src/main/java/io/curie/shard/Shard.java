@@ -1,5 +1,6 @@
 package io.curie.shard;
 
+import io.curie.runtime.memory.CacheBudget;
 import com.google.common.collect.Maps;
 import io.curie.control.ControlPlane;
 import io.curie.control.api.ControlMessage;
@@ -56,9 +57,13 @@ public final class Shard {
   private final Scrubber scrubber;
   private final Purger purger;
 
-  /** Creates a shard on its log and store; {@code recordCacheBytes} bounds its cached records. */
-  public Shard(Environment host, WriteAheadLog log, Store store, long recordCacheBytes) {
-    records = new RecordStore(store, recordCacheBytes);
+  /** Creates a shard whose caches have {@code cacheBytes} of heap and no native memory. */
+  public Shard(Environment host, WriteAheadLog log, Store store, long cacheBytes) {
+    this(host, log, store, new CacheBudget(cacheBytes, 0));
+  }
+
+  public Shard(Environment host, WriteAheadLog log, Store store, CacheBudget caches) {
+    records = new RecordStore(store, caches);
     address = host.address();
     network = new IncarnationNetwork(host.network(), address.site(), this::getActor);
     Environment environment = host.withNetwork(network);

@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -13,7 +14,7 @@ final class EntryTable {
   private static final int MAX_SLAB_COUNT = 1 << (Integer.SIZE - 1 - Slab.OFFSET_BITS);
 
   /** Index 0 stays unused, so that no location is 0. */
-  private byte[][] slabs = {new byte[0]};
+  private ByteBuffer[] slabs = {ByteBuffer.allocate(0)};
 
   /** Linear probing. A slot holds 32 bits of the key's hash, then the location. */
   private long[] slots = new long[8];
@@ -98,14 +99,14 @@ final class EntryTable {
 
   private int append(byte[] key, byte[] value) {
     int entryBytes = Slab.getEntryBytes(key, value);
-    int lastSlabBytes = slabs[slabs.length - 1].length;
+    int lastSlabBytes = slabs[slabs.length - 1].capacity();
     if (entryBytes > lastSlabBytes - appendOffset) {
       if (slabs.length == MAX_SLAB_COUNT) {
         throw new IllegalStateException("write buffer overflows at sizeBytes=" + sizeBytes);
       }
       slabs = Arrays.copyOf(slabs, slabs.length + 1);
       int slabBytes = Math.clamp(4L * lastSlabBytes, FIRST_SLAB_BYTES, Slab.MAX_BYTES);
-      slabs[slabs.length - 1] = new byte[Math.max(entryBytes, slabBytes)];
+      slabs[slabs.length - 1] = ByteBuffer.allocate(Math.max(entryBytes, slabBytes));
       appendOffset = 0;
     }
     int location = (slabs.length - 1) << Slab.OFFSET_BITS | appendOffset;
@@ -115,7 +116,7 @@ final class EntryTable {
     return location;
   }
 
-  private byte[] getSlab(int location) {
+  private ByteBuffer getSlab(int location) {
     return slabs[location >>> Slab.OFFSET_BITS];
   }
 

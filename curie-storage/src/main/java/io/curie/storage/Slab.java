@@ -2,12 +2,12 @@ package io.curie.storage;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
- * The layout of key-value entries inside large byte arrays. Such arrays hold no references, so the
- * garbage collector neither traces nor copies their entries.
+ * The layout of key-value entries inside large buffers, on the heap or outside it. They hold no
+ * references, so the garbage collector neither traces nor copies their entries.
  *
  * <pre>
  * entry = state(4) keyLength(4) valueLength(4) valueCapacity(4) key value padding
@@ -19,8 +19,8 @@ final class Slab {
   /** With its array header, a slab fills whole pages of the garbage collector. */
   static final int MAX_BYTES = (1 << OFFSET_BITS) - 64;
 
-  private static final VarHandle INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle KEY_WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final int KEY_LENGTH = 4;
   private static final int VALUE_LENGTH = 8;
   private static final int VALUE_CAPACITY = 12;
@@ -33,46 +33,68 @@ final class Slab {
     return KEY + key.length + getCapacity(value);
   }
 
-  static void writeEntry(byte[] slab, int offset, byte[] key, byte[] value) {
-    INT.set(slab, offset + KEY_LENGTH, key.length);
-    INT.set(slab, offset + VALUE_CAPACITY, getCapacity(value));
-    System.arraycopy(key, 0, slab, offset + KEY, key.length);
+  static void writeEntry(ByteBuffer slab, int offset, byte[] key, byte[] value) {
+    slab.putInt(offset + KEY_LENGTH, key.length);
+    slab.putInt(offset + VALUE_CAPACITY, getCapacity(value));
+    slab.put(offset + KEY, key);
     replaceValue(slab, offset, value);
   }
 
   /** Overwrites the value, and returns true, if {@code value} fits the entry. */
-  static boolean replaceValue(byte[] slab, int offset, byte[] value) {
-    if (value.length > (int) INT.get(slab, offset + VALUE_CAPACITY)) {
+  static boolean replaceValue(ByteBuffer slab, int offset, byte[] value) {
+    if (value.length > slab.getInt(offset + VALUE_CAPACITY)) {
       return false;
     }
-    INT.set(slab, offset + VALUE_LENGTH, value.length);
-    System.arraycopy(value, 0, slab, getKeyEnd(slab, offset), value.length);
+    slab.putInt(offset + VALUE_LENGTH, value.length);
+    slab.put(getKeyEnd(slab, offset), value);
     return true;
   }
 
-  static int getState(byte[] slab, int offset) {
-    return (int) INT.get(slab, offset);
+  static int getState(ByteBuffer slab, int offset) {
+    return slab.getInt(offset);
   }
 
-  static void setState(byte[] slab, int offset, int state) {
-    INT.set(slab, offset, state);
+  static void setState(ByteBuffer slab, int offset, int state) {
+    slab.putInt(offset, state);
   }
 
-  static int compareKey(byte[] slab, int offset, byte[] key) {
-    return Arrays.compareUnsigned(slab, offset + KEY, getKeyEnd(slab, offset), key, 0, key.length);
+  /** Compares the entry's key with {@code key} as unsigned bytes. */
+  static int compareKey(ByteBuffer slab, int offset, byte[] key) {
+    int length = slab.getInt(offset + KEY_LENGTH);
+    int commonLength = Math.min(length, key.length);
+    int index = 0;
+    for (; index + Long.BYTES <= commonLength; index += Long.BYTES) {
+      long word = slab.getLong(offset + KEY + index);
+      long keyWord = (long) KEY_WORD.get(key, index);
+      if (word != keyWord) {
+        return Long.compareUnsigned(word, keyWord);
+      }
+    }
+    for (; index < commonLength; index++) {
+      int order = Byte.compareUnsigned(slab.get(offset + KEY + index), key[index]);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return length - key.length;
   }
 
-  static byte[] copyKey(byte[] slab, int offset) {
-    return Arrays.copyOfRange(slab, offset + KEY, getKeyEnd(slab, offset));
+  static byte[] copyKey(ByteBuffer slab, int offset) {
+    return copyBytes(slab, offset + KEY, slab.getInt(offset + KEY_LENGTH));
   }
 
-  static byte[] copyValue(byte[] slab, int offset) {
-    int start = getKeyEnd(slab, offset);
-    return Arrays.copyOfRange(slab, start, start + (int) INT.get(slab, offset + VALUE_LENGTH));
+  static byte[] copyValue(ByteBuffer slab, int offset) {
+    return copyBytes(slab, getKeyEnd(slab, offset), slab.getInt(offset + VALUE_LENGTH));
   }
 
-  private static int getKeyEnd(byte[] slab, int offset) {
-    return offset + KEY + (int) INT.get(slab, offset + KEY_LENGTH);
+  private static byte[] copyBytes(ByteBuffer slab, int start, int length) {
+    byte[] bytes = new byte[length];
+    slab.get(start, bytes);
+    return bytes;
+  }
+
+  private static int getKeyEnd(ByteBuffer slab, int offset) {
+    return offset + KEY + slab.getInt(offset + KEY_LENGTH);
   }
 
   private static int getCapacity(byte[] value) {

@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,11 @@ public final class ValueCache {
   private static final long CHECK_MASK = (1 << CHECK_BITS) - 1;
 
   private final long[] slots;
-  private final byte[][] slabs;
+
+  /** Allocated on first use. Those from {@link #heapSlabCount} on are in native memory. */
+  private final ByteBuffer[] slabs;
+
+  private final int heapSlabCount;
   private final int slabBytes;
 
   /** The number of the slab that receives appends. It starts high enough for 0 to be invalid. */
@@ -28,14 +33,19 @@ public final class ValueCache {
   private int appendOffset;
 
   /** Creates a cache that is full with entries of about {@code expectedEntryBytes}. */
-  public ValueCache(long capacityBytes, int expectedEntryBytes) {
-    slabBytes = Math.clamp(capacityBytes / MIN_SLAB_COUNT, 1, Slab.MAX_BYTES);
-    slabs = new byte[(int) Math.max(MIN_SLAB_COUNT, capacityBytes / slabBytes)][];
-    slots =
-        new long
-            [Math.clamp(2 * capacityBytes / expectedEntryBytes / SET_SIZE, 1, 1 << 26) * SET_SIZE];
+  public ValueCache(long heapBytes, int expectedEntryBytes) {
+    this(heapBytes, 0, expectedEntryBytes);
+  }
+
+  /** {@code nativeBytes} adds space for larger entries, but no index slots, which are on the heap. */
+  public ValueCache(long heapBytes, long nativeBytes, int expectedEntryBytes) {
+    slabBytes = Math.clamp((heapBytes + nativeBytes) / MIN_SLAB_COUNT, 1, Slab.MAX_BYTES);
+    int nativeSlabCount = (int) (nativeBytes >> Slab.OFFSET_BITS);
+    heapSlabCount = (int) Math.max(MIN_SLAB_COUNT - nativeSlabCount, heapBytes / slabBytes);
+    slabs = new ByteBuffer[heapSlabCount + nativeSlabCount];
+    slots = new long[Math.clamp(2 * heapBytes / expectedEntryBytes / SET_SIZE, 1, 1 << 26) * SET_SIZE];
     slabNumber = slabs.length;
-    slabs[0] = new byte[slabBytes];
+    allocateSlab(0);
   }
 
   /** Returns a copy of the value of {@code key}, or null if it is not cached. */
@@ -67,7 +77,7 @@ public final class ValueCache {
   public void setTagBits(byte[] key, int bits) {
     int index = findSlot(key, KeyHash.compute(key));
     if (index >= 0) {
-      byte[] slab = getSlab(slots[index]);
+      ByteBuffer slab = getSlab(slots[index]);
       int offset = getOffset(slots[index]);
       Slab.setState(slab, offset, Slab.getState(slab, offset) | bits);
     }
@@ -123,7 +133,7 @@ public final class ValueCache {
       appendOffset = 0;
       int slabIndex = (int) (++slabNumber % slabs.length);
       if (slabs[slabIndex] == null) {
-        slabs[slabIndex] = new byte[slabBytes];
+        allocateSlab(slabIndex);
       }
     }
     // When the slab number outgrows its bits, after some 100 TB of appends, the cache starts empty.
@@ -136,6 +146,11 @@ public final class ValueCache {
     Slab.setState(getSlab(slot), appendOffset, tag);
     slots[index] = slot;
     appendOffset += entryBytes;
+  }
+
+  private void allocateSlab(int index) {
+    slabs[index] =
+        index < heapSlabCount ? ByteBuffer.allocate(slabBytes) : NativeMemory.allocate(slabBytes);
   }
 
   private int findSlot(byte[] key, long hash) {
@@ -169,7 +184,7 @@ public final class ValueCache {
     return slabNumber - (slot >>> (CHECK_BITS + Slab.OFFSET_BITS));
   }
 
-  private byte[] getSlab(long slot) {
+  private ByteBuffer getSlab(long slot) {
     return slabs[(int) ((slot >>> (CHECK_BITS + Slab.OFFSET_BITS)) % slabs.length)];
   }
 

@@ -1,5 +1,6 @@
 package io.curie.storage;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.protocol.ByteWriter;
@@ -50,6 +51,19 @@ final class ValueCacheTest {
     }
     assertThat(cache.get(getKey(1))).isNull();
     assertThat(cache.get(getKey(9_900))).hasSize(100);
+  }
+
+  @Test
+  void nativeMemoryExtendsTheCapacity() {
+    var cache = new ValueCache(8 << 20, 32 << 20, 256);
+    int keyCount = 20_000;
+    for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+      cache.put(getKey(keyIndex), Arrays.copyOf(getKey(keyIndex), 4096));
+    }
+    assertThat(cache.get(getKey(0))).isNull();
+    for (int keyIndex = keyCount - 6000; keyIndex < keyCount; keyIndex++) {
+      assertThat(cache.get(getKey(keyIndex))).isEqualTo(Arrays.copyOf(getKey(keyIndex), 4096));
+    }
   }
 
   private static byte[] getKey(int keyIndex) {

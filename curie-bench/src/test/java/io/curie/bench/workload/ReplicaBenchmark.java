@@ -1,5 +1,7 @@
 package io.curie.bench.workload;
 
+import io.curie.runtime.memory.MemoryBudget;
+import io.curie.runtime.memory.CacheBudget;
 import com.sun.management.OperatingSystemMXBean;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
@@ -62,7 +64,7 @@ final class ReplicaBenchmark {
     this.store = store;
     this.tasks = tasks;
     checkpointBytes = heapBytes / 16;
-    records = new RecordStore(store, heapBytes * 43 / 100);
+    records = new RecordStore(store, CacheBudget.forShard(new MemoryBudget(heapBytes), heapBytes / 3, 1));
     records
         .getIndexes()
         .setDefinitions(
@@ -78,7 +80,7 @@ final class ReplicaBenchmark {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     var tasks = new LinkedBlockingQueue<Runnable>();
     long heapBytes = Long.parseLong(arguments[3]) << 20;
-    try (var storage = new RocksStorage(heapBytes / 3);
+    try (var storage = new RocksStorage(CacheBudget.getEngineBytes(heapBytes / 3));
         Store store = storage.openStore(Path.of(arguments[2]), tasks::add)) {
       var benchmark = new ReplicaBenchmark(store, tasks, heapBytes);
       benchmark.loadCases(Integer.parseInt(arguments[1]));

@@ -1,19 +1,39 @@
 package io.curie.runtime.memory;
 
-/** Divides {@link MemoryBudget#getCacheBytes} between the records and their indexes. */
-public record CacheBudget(long totalBytes) {
+/**
+ * Divides a shard's cache memory between the records and their indexes.
+ *
+ * @param heapBytes see {@link MemoryBudget#getCacheBytes}
+ * @param nativeBytes the memory for further records outside the heap
+ */
+public record CacheBudget(long heapBytes, long nativeBytes) {
+  private static final long MIN_ENGINE_BYTES = 256 << 20;
   private static final long MAX_POSTING_BUFFER_BYTES = 64 << 20;
 
+  /** Returns the budget of one of {@code shardCount} shards that share {@code nodeNativeBytes}. */
+  public static CacheBudget forShard(MemoryBudget memory, long nodeNativeBytes, int shardCount) {
+    return new CacheBudget(
+        memory.getCacheBytes(), (nodeNativeBytes - getEngineBytes(nodeNativeBytes)) / shardCount);
+  }
+
+  /**
+   * Returns the storage engine's share of {@code nodeNativeBytes}. It must hold the files' indexes
+   * and filters, but its data blocks mostly repeat cached records.
+   */
+  public static long getEngineBytes(long nodeNativeBytes) {
+    return Math.min(nodeNativeBytes, MIN_ENGINE_BYTES + (nodeNativeBytes - MIN_ENGINE_BYTES) / 4);
+  }
+
   public long getRecordBytes() {
-    return totalBytes - totalBytes / 4;
+    return heapBytes - heapBytes / 4;
   }
 
   /** Replaying the maximum from the posting logs after a restart takes about a second. */
   public long getPostingBufferBytes() {
-    return Math.min(totalBytes / 8, MAX_POSTING_BUFFER_BYTES);
+    return Math.min(heapBytes / 8, MAX_POSTING_BUFFER_BYTES);
   }
 
   public long getPostingBlockBytes() {
-    return totalBytes - getRecordBytes() - getPostingBufferBytes();
+    return heapBytes - getRecordBytes() - getPostingBufferBytes();
   }
 }
