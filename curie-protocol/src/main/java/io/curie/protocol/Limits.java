@@ -118,7 +118,7 @@ public final class Limits {
     if (text.isEmpty()) {
       throw CurieException.invalidRequest(parameter + " is empty");
     }
-    int byteCount = Utf8.checkEncodable(parameter, text);
+    int byteCount = Utf8.getEncodedLength(parameter, text);
     if (byteCount > maxBytes) {
       throw CurieException.tooLarge(
           parameter + " has " + byteCount + " bytes; the maximum is " + maxBytes);

@@ -30,11 +30,8 @@ public final class Utf8 {
    *
    * @throws CurieException naming {@code parameter} if {@code text} has an unpaired surrogate
    */
-  static int checkEncodable(String parameter, String text) {
+  static int getEncodedLength(String parameter, String text) {
     int byteCount = text.length();
-    if (isAscii(text)) {
-      return byteCount;
-    }
     for (int index = 0; index < text.length(); index++) {
       char next = text.charAt(index);
       if (next < 0x80) {
@@ -48,13 +45,17 @@ public final class Utf8 {
     return byteCount;
   }
 
-  /** The loop has no branch, so the compiler can vectorize it. */
-  private static boolean isAscii(String text) {
-    int usedBits = 0;
+  /**
+   * Throws as {@link #getEncodedLength} does. For a Latin-1 string the compiler proves the test
+   * false, and removes the loop.
+   */
+  static void checkEncodable(String parameter, String text) {
     for (int index = 0; index < text.length(); index++) {
-      usedBits |= text.charAt(index);
+      if (Character.isSurrogate(text.charAt(index))) {
+        getEncodedLength(parameter, text);
+        return;
+      }
     }
-    return usedBits < 0x80;
   }
 
   static String readRaw(ByteReader reader, int length) {
