@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import java.util.List;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.VersionVector;
@@ -109,8 +110,10 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
     return StoreKeys.concatenate(encodeRow(versions.current()), prepared);
   }
 
-  static byte[] encodeSuffix(Delta delta) {
-    return prependLength(delta.toBytes());
+  static byte[] encodeSuffix(List<Delta> deltas, int expectedBytes) {
+    var writer = new ByteWriter(expectedBytes);
+    deltas.forEach(delta -> writer.writeBytes(delta.toBytes()));
+    return writer.toByteArray();
   }
 
   /**

@@ -127,7 +127,7 @@ public final class PreparedRecords {
       return current;
     }
     byte[] storeKey = RecordKeys.encode(partition, key);
-    if (!rows.tryAppend(storeKey, key, current, after.current(), delta, true)) {
+    if (!rows.tryAppend(storeKey, key, current, after.current(), List.of(delta), true)) {
       replaceRow(partition, key, current, after);
     }
     cache.putPrepared(key, after.prepared());

@@ -1,5 +1,7 @@
 package io.curie.records;
 
+import com.google.common.math.IntMath;
+import java.util.List;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
@@ -36,20 +38,24 @@ record RecordRows(Store store, RecordCache cache, Generations generations) {
     return DeltaChain.decode(row, generations.get(partition)::getVisibleNumber);
   }
 
-  /** Appends {@code delta}; returns false, without any effect, if the row must be replaced. */
+  /** Appends {@code deltas}; returns false, without any effect, if the row must be replaced. */
   boolean tryAppend(
       byte[] storeKey,
       RecordKey key,
       CrdtRecord before,
       CrdtRecord after,
-      Delta delta,
+      List<Delta> deltas,
       boolean hasHiddenChange) {
     int weight = cache.getWeight(key);
-    var chain = new DeltaChain(after, weight + delta.estimateSize(), 0, hasHiddenChange);
+    int addedWeight = 0;
+    for (Delta delta : deltas) {
+      addedWeight = IntMath.saturatedAdd(addedWeight, delta.estimateSize());
+    }
+    var chain = new DeltaChain(after, IntMath.saturatedAdd(weight, addedWeight), 0, hasHiddenChange);
     boolean isAppended =
         weight > 0
             && !chain.needsReplacement()
-            && store.tryAppend(StoreTable.RECORDS, storeKey, DeltaChain.encodeSuffix(delta));
+            && store.tryAppend(StoreTable.RECORDS, storeKey, DeltaChain.encodeSuffix(deltas, addedWeight));
     if (isAppended) {
       cache.update(key, before, chain);
     }

@@ -119,22 +119,29 @@ public final class RecordStore {
   }
 
   /**
-   * Applies {@code delta} to {@code before}, which must be what {@link #get} returns, and returns
-   * the result. That is {@code before} itself if the delta has no effect. A prepared version of the
-   * record gets the delta too.
+   * Applies {@code deltas} to {@code before}, which must be what {@link #get} returns, and returns
+   * the result. That is {@code before} itself if they have no effect. A prepared version of the
+   * record gets them too. Otherwise the row and the indexes change only once for all of them.
    */
-  public CrdtRecord apply(int partition, RecordKey key, CrdtRecord before, Delta delta) {
-    if (prepared.contains(partition, key)) {
-      return prepared.applyToBoth(partition, key, before, delta);
+  public CrdtRecord apply(int partition, RecordKey key, CrdtRecord before, List<Delta> deltas) {
+    if (!deltas.isEmpty() && prepared.contains(partition, key)) {
+      CrdtRecord next = before;
+      for (Delta delta : deltas) {
+        next =
+            prepared.contains(partition, key)
+                ? prepared.applyToBoth(partition, key, next, delta)
+                : apply(partition, key, next, List.of(delta));
+      }
+      return next;
     }
-    CrdtRecord after = before.apply(delta);
+    CrdtRecord after = before.applyAll(deltas);
     if (after.equals(before)) {
       return before;
     }
 
     byte[] storeKey = RecordKeys.encode(partition, key);
     writeBack.prepareChange(partition, storeKey, before, after);
-    if (!rows.tryAppend(storeKey, key, before, after, delta, false)) {
+    if (!rows.tryAppend(storeKey, key, before, after, deltas, false)) {
       rows.replace(storeKey, key, before, after);
     }
     derived.update(storeKey, before, after);

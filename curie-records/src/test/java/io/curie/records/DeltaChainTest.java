@@ -1,5 +1,7 @@
 package io.curie.records;
 
+import java.util.ArrayList;
+import java.util.List;
 import static io.curie.records.RecordWriter.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,7 +87,7 @@ final class DeltaChainTest {
     for (int actor = 0; actor < actorCount; actor++) {
       CrdtRecord before = records.get(0, KEY);
       records.apply(
-          0, KEY, before, before.evaluate(update, null, new Dot(100 + actor, 1L << 30), 1));
+          0, KEY, before, List.of(before.evaluate(update, null, new Dot(100 + actor, 1L << 30), 1)));
     }
     store.checkpoint(() -> {});
 
@@ -113,6 +115,7 @@ final class DeltaChainTest {
     private final Map<RecordKey, CrdtRecord> expected = new HashMap<>();
     private Store store;
     private RecordStore records;
+    private long sequence;
 
     Run(int seed, Function<Executor, Store> storeFactory) {
       this.seed = seed;
@@ -124,7 +127,7 @@ final class DeltaChainTest {
 
     void execute(int stepCount) {
       for (int step = 1; step <= stepCount; step++) {
-        writeRandomly(new Dot(random.nextInt(3), step));
+        writeRandomly();
         switch (random.nextInt(40)) {
           case 0, 1, 2 -> store.checkpoint(() -> {});
           case 3, 4, 5, 6, 7 -> tasks.runNextTask();
@@ -137,15 +140,21 @@ final class DeltaChainTest {
       store.close();
     }
 
-    private void writeRandomly(Dot dot) {
+    private void writeRandomly() {
       var key = RecordKey.of(TABLE, "case-" + random.nextInt(KEY_COUNT));
       CrdtRecord before = expected.getOrDefault(key, CrdtRecord.EMPTY);
-      Delta delta = before.evaluate(createMutation(before), null, dot, dot.sequence());
+      CrdtRecord after = before;
+      List<Delta> deltas = new ArrayList<>();
+      do {
+        var dot = new Dot(random.nextInt(3), ++sequence);
+        deltas.add(after.evaluate(createMutation(after), null, dot, sequence));
+        after = after.apply(deltas.getLast());
+      } while (random.nextInt(3) == 0);
       CrdtRecord stored = records.get(0, key);
       assertThat(stored.getDigest()).as("seed=%d", seed).isEqualTo(before.getDigest());
 
-      records.apply(0, key, stored, delta);
-      expected.put(key, before.apply(delta));
+      records.apply(0, key, stored, deltas);
+      expected.put(key, after);
       expected.values().removeIf(CrdtRecord::isEmpty);
     }
 

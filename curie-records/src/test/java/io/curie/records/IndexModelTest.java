@@ -171,9 +171,12 @@ final class IndexModelTest {
   private void applyToBothVersions(RecordKey key) {
     int partition = writer.getPartition(key);
     CrdtRecord before = records.get(partition, key);
-    Delta delta = writer.evaluate(before, createMutation());
-    model.put(key, records.apply(partition, key, before, delta));
-    preparedModel.computeIfPresent(key, (_, record) -> record.apply(delta));
+    List<Delta> deltas = new ArrayList<>();
+    do {
+      deltas.add(writer.evaluate(before.applyAll(deltas), createMutation()));
+    } while (random.nextInt(3) == 0);
+    model.put(key, records.apply(partition, key, before, deltas));
+    preparedModel.computeIfPresent(key, (_, record) -> record.applyAll(deltas));
   }
 
   private void endGeneration(int partition, boolean isPublished) {

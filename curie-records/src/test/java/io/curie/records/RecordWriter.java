@@ -89,7 +89,7 @@ public final class RecordWriter {
 
   public CrdtRecord write(RecordStore records, RecordKey key, Mutation mutation) {
     CrdtRecord before = records.get(getPartition(key), key);
-    return records.apply(getPartition(key), key, before, evaluate(before, mutation));
+    return records.apply(getPartition(key), key, before, List.of(evaluate(before, mutation)));
   }
 
   public CrdtRecord write(RecordStore records, RecordKey key, Update.Builder update) {

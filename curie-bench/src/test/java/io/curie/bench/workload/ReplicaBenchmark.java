@@ -1,5 +1,7 @@
 package io.curie.bench.workload;
 
+import java.util.Objects;
+import java.util.LinkedHashMap;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.runtime.memory.CacheBudget;
 import com.sun.management.OperatingSystemMXBean;
@@ -40,7 +42,10 @@ import java.util.concurrent.LinkedBlockingQueue;
  */
 final class ReplicaBenchmark {
   private static final int PARTITION_COUNT = 12;
-  private static final int BATCH_SIZE = 200;
+
+  /** About the writes of one admission in a saturated cluster. */
+  private static final int BATCH_SIZE = 1000;
+
   private static final int PHASE_COUNT = 3;
 
   /** An empty {@code delta} is a read. */
@@ -117,7 +122,7 @@ final class ReplicaBenchmark {
     try (var input =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16))) {
       for (int phase = PHASE_COUNT - 1; phase >= 0; phase--) {
-        while (input.available() > phase * phaseBytes + (1 << 20)) {
+        while (input.available() > phase * phaseBytes + (2 << 20)) {
           List<Operation> batch = new ArrayList<>();
           while (batch.size() < BATCH_SIZE) {
             RecordKey key = DeltaTrace.createKey(input.readUTF());
@@ -183,7 +188,12 @@ final class ReplicaBenchmark {
   }
 
   private void runBatch(List<Operation> batch) throws InterruptedException {
-    runTimed(() -> batch.forEach(this::runOperation));
+    runTimed(
+        () -> {
+          Map<RecordKey, List<Delta>> deltasByKey = new LinkedHashMap<>();
+          batch.forEach(operation -> runOperation(operation, deltasByKey));
+          deltasByKey.forEach(this::applyDeltas);
+        });
   }
 
   private void runTimed(Runnable work) throws InterruptedException {
@@ -193,15 +203,19 @@ final class ReplicaBenchmark {
     shardNanos += getThreadCpuNanos() - startNanos;
   }
 
-  private void runOperation(Operation operation) {
-    RecordKey key = operation.key();
+  private CrdtRecord applyDeltas(RecordKey key, List<Delta> deltas) {
     int partition = getPartition(key);
-    CrdtRecord before = records.get(partition, key);
+    return records.apply(partition, key, records.get(partition, key), deltas);
+  }
+
+  private void runOperation(Operation operation, Map<RecordKey, List<Delta>> deltasByKey) {
+    RecordKey key = operation.key();
     if (operation.delta().length == 0) {
-      contentDigest += before.getDigest();
+      List<Delta> deltas = Objects.requireNonNullElse(deltasByKey.remove(key), List.of());
+      contentDigest += applyDeltas(key, deltas).getDigest();
       return;
     }
-    records.apply(partition, key, before, Delta.fromBytes(operation.delta()));
+    deltasByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(Delta.fromBytes(operation.delta()));
     loggedBytes += operation.delta().length + 64;
     writeCount++;
   }

@@ -277,12 +277,18 @@ public final class StagedRows implements StagedRowsView {
     }
   }
 
-  /** Applies {@code delta} as {@link RecordStore#apply} does, but once to each version. */
-  public CrdtRecord applyDelta(RecordKey key, CrdtRecord before, Delta delta) {
-    if (!isPrepared(key, delta)) {
-      return records.apply(partition, key, before, delta);
+  /** Applies {@code keyDeltas} as {@link RecordStore#apply} does, but once to each version. */
+  public CrdtRecord applyDeltas(RecordKey key, CrdtRecord before, List<Delta> keyDeltas) {
+    CrdtRecord record = before;
+    int start = 0;
+    for (int index = 0; index < keyDeltas.size(); index++) {
+      if (isPrepared(key, keyDeltas.get(index))) {
+        record = records.apply(partition, key, record, keyDeltas.subList(start, index));
+        record = records.getPrepared().applyToCurrent(partition, key, record, keyDeltas.get(index));
+        start = index + 1;
+      }
     }
-    return records.getPrepared().applyToCurrent(partition, key, before, delta);
+    return records.apply(partition, key, record, keyDeltas.subList(start, keyDeltas.size()));
   }
 
   @Override

@@ -17,10 +17,10 @@ import java.util.function.Predicate;
  * together, so that between two slices its postings are those from before or after the admission.
  */
 final class AdmittedDeltas {
-  private final BiConsumer<RecordKey, Delta> merger;
+  private final BiConsumer<RecordKey, List<Delta>> merger;
   private final SequencedMap<RecordKey, List<Delta>> deltasByKey = new LinkedHashMap<>();
 
-  AdmittedDeltas(BiConsumer<RecordKey, Delta> merger) {
+  AdmittedDeltas(BiConsumer<RecordKey, List<Delta>> merger) {
     this.merger = merger;
   }
 
@@ -46,7 +46,7 @@ final class AdmittedDeltas {
         !isEmpty() && (isFirst || hasTime.getAsBoolean());
         isFirst = false) {
       Map.Entry<RecordKey, List<Delta>> first = deltasByKey.pollFirstEntry();
-      first.getValue().forEach(delta -> merger.accept(first.getKey(), delta));
+      merger.accept(first.getKey(), first.getValue());
       deltaCount += first.getValue().size();
     }
     return deltaCount;
@@ -55,7 +55,7 @@ final class AdmittedDeltas {
   void mergeKey(RecordKey key) {
     List<Delta> deltas = isEmpty() ? null : deltasByKey.remove(key);
     if (deltas != null) {
-      deltas.forEach(delta -> merger.accept(key, delta));
+      merger.accept(key, deltas);
     }
   }
 

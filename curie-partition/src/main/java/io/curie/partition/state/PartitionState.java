@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import com.google.common.collect.Lists;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.EpochCodec;
@@ -74,7 +75,7 @@ public final class PartitionState implements PartitionView {
   private final ChangeFeed feed;
   private final FeedLineage feedLineage;
   private final AppliedBranches branches;
-  private final AdmittedDeltas admittedDeltas = new AdmittedDeltas(this::mergeDelta);
+  private final AdmittedDeltas admittedDeltas = new AdmittedDeltas(this::mergeDeltas);
 
   /**
    * The epoch of the current log position. It lags behind the site's while nothing happens here.
@@ -438,7 +439,7 @@ public final class PartitionState implements PartitionView {
     }
     if (!delta.isEmpty()) {
       rows.recordDelta(key, delta);
-      if (applyDelta(key, before, delta)) {
+      if (applyDeltas(key, before, List.of(delta))) {
         feed.append(key);
       }
       deltas.appendLocal(new StreamEntry(current.number(), current.vector().getSum(), key, delta));
@@ -531,9 +532,11 @@ public final class PartitionState implements PartitionView {
     }
   }
 
-  private void mergeDelta(RecordKey key, Delta delta) {
-    if (applyDelta(key, rows.readForUpdate(key), delta) && isVersion1Admission) {
-      feed.append(key);
+  private void mergeDeltas(RecordKey key, List<Delta> keyDeltas) {
+    for (List<Delta> part : Lists.partition(keyDeltas, isVersion1Admission ? 1 : keyDeltas.size())) {
+      if (applyDeltas(key, rows.readForUpdate(key), part) && isVersion1Admission) {
+        feed.append(key);
+      }
     }
   }
 
@@ -554,9 +557,9 @@ public final class PartitionState implements PartitionView {
     }
   }
 
-  /** Returns whether {@code delta} has changed the record. */
-  private boolean applyDelta(RecordKey key, CrdtRecord before, Delta delta) {
-    CrdtRecord after = rows.applyDelta(key, before, delta);
+  /** Returns whether {@code keyDeltas} have changed the record. */
+  private boolean applyDeltas(RecordKey key, CrdtRecord before, List<Delta> keyDeltas) {
+    CrdtRecord after = rows.applyDeltas(key, before, keyDeltas);
     purgeIfErased(after);
     return !after.equals(before);
   }
