@@ -292,6 +292,12 @@ public final class CrdtRecord {
     return "CrdtRecord[sizeBytes=" + getSizeBytes() + ", frontier=" + getFrontier() + "]";
   }
 
+  @SuppressWarnings("ReferenceEquality") // Spares a shared list its encoding.
+  boolean hasSameEncoding(CrdtRecord other) {
+    return Arrays.equals(bytes, other.bytes)
+        && (segmentList == other.segmentList || Arrays.equals(toBytes(), other.toBytes()));
+  }
+
   /** Returns the entries that replicate: the visible and the suppressed ones. */
   List<Entry> listStoredEntries() {
     return getSuppressedEntries().addTo(openReader().listAll());

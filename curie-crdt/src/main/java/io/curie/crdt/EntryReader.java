@@ -166,7 +166,9 @@ final class EntryReader {
     return entries;
   }
 
-  /** Returns the entries of {@code path} if it is a top-level field of only registers, else none. */
+  /**
+   * Returns the entries of {@code path} if it is a top-level field of only registers, else none.
+   */
   List<Entry> listTopLevelRegisters(byte[] path) {
     if (EntryKey.skipName(path, 0) != path.length) {
       return List.of();

@@ -1,12 +1,12 @@
 package io.curie.crdt;
 
-import java.util.Collections;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;

@@ -76,6 +76,11 @@ public final class ReadContext {
         frontier, sequences, oldestSequences, stateDigest, counterEntries, null, branchIds);
   }
 
+  ReadContext withSequences(VersionVector newSequences) {
+    return new ReadContext(
+        frontier, newSequences, oldestSequences, stateDigest, counterEntries, values, branchIds);
+  }
+
   public ReadContext withBranches(ToLongFunction<Dot> branchFinder) {
     List<Long> ids = new ArrayList<>(frontier.size());
     for (int index = 0; index < frontier.size(); index++) {

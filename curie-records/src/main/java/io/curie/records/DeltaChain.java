@@ -1,6 +1,5 @@
 package io.curie.records;
 
-import java.util.List;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.VersionVector;
@@ -8,6 +7,7 @@ import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -51,7 +51,8 @@ final class IndexLayout {
       postings.add(new Posting(encodeKey(term, storeKey), term.length, getFlags(term, displayed)));
     }
     // Conflict postings sort after all others but the overflow posting.
-    int index = postings.isEmpty() || postings.getFirst().flags() == Posting.OVERFLOW ? 0 : postings.size();
+    int index =
+        postings.isEmpty() || postings.getFirst().flags() == Posting.OVERFLOW ? 0 : postings.size();
     for (byte[] term : recordTerms.conflicting()) {
       postings.add(index++, createConflictPosting(term, storeKey));
     }

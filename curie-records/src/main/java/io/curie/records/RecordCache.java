@@ -1,8 +1,8 @@
 package io.curie.records;
 
-import io.curie.runtime.memory.CacheBudget;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
+import io.curie.runtime.memory.CacheBudget;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.ValueCache;
 import java.util.LinkedHashMap;
@@ -42,7 +42,9 @@ final class RecordCache {
 
   RecordCache(CacheBudget memory) {
     maxObjectBytes = memory.getRecordBytes() / 8;
-    encodedRecords = new ValueCache(memory.getRecordBytes() - maxObjectBytes, memory.nativeBytes(), EXPECTED_ENTRY_BYTES);
+    encodedRecords =
+        new ValueCache(
+            memory.getRecordBytes() - maxObjectBytes, memory.nativeBytes(), EXPECTED_ENTRY_BYTES);
   }
 
   /** A segmented record that is being edited is neither encoded nor decoded for each edit. */

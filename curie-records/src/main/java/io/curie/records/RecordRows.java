@@ -1,13 +1,13 @@
 package io.curie.records;
 
 import com.google.common.math.IntMath;
-import java.util.List;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
 import io.curie.storage.Store;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the rows of {@link StoreTable#RECORDS} through the cache. */
@@ -51,11 +51,13 @@ record RecordRows(Store store, RecordCache cache, Generations generations) {
     for (Delta delta : deltas) {
       addedWeight = IntMath.saturatedAdd(addedWeight, delta.estimateSize());
     }
-    var chain = new DeltaChain(after, IntMath.saturatedAdd(weight, addedWeight), 0, hasHiddenChange);
+    var chain =
+        new DeltaChain(after, IntMath.saturatedAdd(weight, addedWeight), 0, hasHiddenChange);
     boolean isAppended =
         weight > 0
             && !chain.needsReplacement()
-            && store.tryAppend(StoreTable.RECORDS, storeKey, DeltaChain.encodeSuffix(deltas, addedWeight));
+            && store.tryAppend(
+                StoreTable.RECORDS, storeKey, DeltaChain.encodeSuffix(deltas, addedWeight));
     if (isAppended) {
       cache.update(key, before, chain);
     }

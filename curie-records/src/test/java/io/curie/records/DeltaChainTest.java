@@ -1,7 +1,5 @@
 package io.curie.records;
 
-import java.util.ArrayList;
-import java.util.List;
 import static io.curie.records.RecordWriter.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +17,9 @@ import io.curie.storage.StoreSnapshot;
 import io.curie.storage.StoreTable;
 import io.curie.testing.TaskQueue;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Executor;
@@ -87,7 +87,10 @@ final class DeltaChainTest {
     for (int actor = 0; actor < actorCount; actor++) {
       CrdtRecord before = records.get(0, KEY);
       records.apply(
-          0, KEY, before, List.of(before.evaluate(update, null, new Dot(100 + actor, 1L << 30), 1)));
+          0,
+          KEY,
+          before,
+          List.of(before.evaluate(update, null, new Dot(100 + actor, 1L << 30), 1)));
     }
     store.checkpoint(() -> {});
 

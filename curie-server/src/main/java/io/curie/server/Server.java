@@ -1,8 +1,8 @@
 package io.curie.server;
 
-import io.curie.runtime.memory.CacheBudget;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.curie.runtime.memory.CacheBudget;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.api.Gateway;
 import io.curie.server.api.RequestMetrics;
@@ -174,7 +174,8 @@ public final class Server implements AutoCloseable {
                     directory.createAuditDirectory(),
                     (long) config.auditMebibytes() << 20,
                     registry));
-    RocksStorage rocks = register(new RocksStorage(CacheBudget.getEngineBytes(config.getCacheBytes())));
+    RocksStorage rocks =
+        register(new RocksStorage(CacheBudget.getEngineBytes(config.getCacheBytes())));
     List<ShardStorage> storages = new ArrayList<>();
     for (int shard = 0; shard < loops.size(); shard++) {
       storages.add(

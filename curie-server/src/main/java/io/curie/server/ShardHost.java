@@ -1,12 +1,12 @@
 package io.curie.server;
 
-import io.curie.runtime.memory.CacheBudget;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.runtime.Environment;
 import io.curie.runtime.Tuning;
+import io.curie.runtime.memory.CacheBudget;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.api.Backend;
 import io.curie.server.api.ConnectionLimits;
@@ -55,7 +55,8 @@ final class ShardHost implements Backend {
             random,
             network);
     var log = new WriteAheadLog(storage.logDisk(), WriteAheadLog.DEFAULT_SEGMENT_BYTES, random);
-    var caches = CacheBudget.forShard(memory, config.getCacheBytes(), config.cluster().shardCount());
+    var caches =
+        CacheBudget.forShard(memory, config.getCacheBytes(), config.cluster().shardCount());
     shard = new Shard(environment, log, storage.store(), caches);
     network.setUnreachableListener(shard::onUnreachable);
     network.start(shard::receive);

@@ -3,6 +3,7 @@ package io.curie.shard;
 import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.crdt.ContextAuthenticator;
+import io.curie.crdt.ReadCache;
 import io.curie.partition.Maintenance;
 import io.curie.partition.Partitions;
 import io.curie.protocol.AdminOperation;
@@ -129,7 +130,9 @@ public final class RequestRouter {
     List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
     var renderer =
         new RecordRenderer(
-            siteNames, new ContextAuthenticator(secrets.current(), secrets.getAlternate()), tokens);
+            new ReadCache(siteNames),
+            new ContextAuthenticator(secrets.current(), secrets.getAlternate()),
+            tokens);
     var monitor = new ReplicaMonitor(scheduler, partitions);
     var readBatcher = new ReadBatcher(environment, monitor);
     executor =

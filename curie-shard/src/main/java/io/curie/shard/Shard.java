@@ -1,6 +1,5 @@
 package io.curie.shard;
 
-import io.curie.runtime.memory.CacheBudget;
 import com.google.common.collect.Maps;
 import io.curie.control.ControlPlane;
 import io.curie.control.api.ControlMessage;
@@ -28,6 +27,7 @@ import io.curie.runtime.Environment;
 import io.curie.runtime.Message;
 import io.curie.runtime.PartitionMessage;
 import io.curie.runtime.Scheduler;
+import io.curie.runtime.memory.CacheBudget;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.Credential;

@@ -37,13 +37,16 @@ public final class ValueCache {
     this(heapBytes, 0, expectedEntryBytes);
   }
 
-  /** {@code nativeBytes} adds space for larger entries, but no index slots, which are on the heap. */
+  /**
+   * {@code nativeBytes} adds space for larger entries, but no index slots, which are on the heap.
+   */
   public ValueCache(long heapBytes, long nativeBytes, int expectedEntryBytes) {
     slabBytes = Math.clamp((heapBytes + nativeBytes) / MIN_SLAB_COUNT, 1, Slab.MAX_BYTES);
     int nativeSlabCount = (int) (nativeBytes >> Slab.OFFSET_BITS);
     heapSlabCount = (int) Math.max(MIN_SLAB_COUNT - nativeSlabCount, heapBytes / slabBytes);
     slabs = new ByteBuffer[heapSlabCount + nativeSlabCount];
-    slots = new long[Math.clamp(2 * heapBytes / expectedEntryBytes / SET_SIZE, 1, 1 << 26) * SET_SIZE];
+    slots =
+        new long[Math.clamp(2 * heapBytes / expectedEntryBytes / SET_SIZE, 1, 1 << 26) * SET_SIZE];
     slabNumber = slabs.length;
     allocateSlab(0);
   }

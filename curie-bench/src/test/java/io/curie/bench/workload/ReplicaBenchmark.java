@@ -1,9 +1,5 @@
 package io.curie.bench.workload;
 
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import io.curie.runtime.memory.MemoryBudget;
-import io.curie.runtime.memory.CacheBudget;
 import com.sun.management.OperatingSystemMXBean;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
@@ -19,6 +15,8 @@ import io.curie.records.JoinPlans;
 import io.curie.records.KeyedJoin;
 import io.curie.records.RecordJoin;
 import io.curie.records.RecordStore;
+import io.curie.runtime.memory.CacheBudget;
+import io.curie.runtime.memory.MemoryBudget;
 import io.curie.storage.RocksStorage;
 import io.curie.storage.Store;
 import java.io.BufferedInputStream;
@@ -28,8 +26,10 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
@@ -69,7 +69,8 @@ final class ReplicaBenchmark {
     this.store = store;
     this.tasks = tasks;
     checkpointBytes = heapBytes / 16;
-    records = new RecordStore(store, CacheBudget.forShard(new MemoryBudget(heapBytes), heapBytes / 3, 1));
+    records =
+        new RecordStore(store, CacheBudget.forShard(new MemoryBudget(heapBytes), heapBytes / 3, 1));
     records
         .getIndexes()
         .setDefinitions(
@@ -215,7 +216,9 @@ final class ReplicaBenchmark {
       contentDigest += applyDeltas(key, deltas).getDigest();
       return;
     }
-    deltasByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(Delta.fromBytes(operation.delta()));
+    deltasByKey
+        .computeIfAbsent(key, _ -> new ArrayList<>(1))
+        .add(Delta.fromBytes(operation.delta()));
     loggedBytes += operation.delta().length + 64;
     writeCount++;
   }

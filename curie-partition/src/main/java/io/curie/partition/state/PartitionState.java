@@ -533,7 +533,8 @@ public final class PartitionState implements PartitionView {
   }
 
   private void mergeDeltas(RecordKey key, List<Delta> keyDeltas) {
-    for (List<Delta> part : Lists.partition(keyDeltas, isVersion1Admission ? 1 : keyDeltas.size())) {
+    for (List<Delta> part :
+        Lists.partition(keyDeltas, isVersion1Admission ? 1 : keyDeltas.size())) {
       if (applyDeltas(key, rows.readForUpdate(key), part) && isVersion1Admission) {
         feed.append(key);
       }

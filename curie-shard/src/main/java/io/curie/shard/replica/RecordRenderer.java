@@ -3,16 +3,15 @@ package io.curie.shard.replica;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Projection;
-import io.curie.crdt.ReadContext;
+import io.curie.crdt.ReadCache;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.Partition;
 import io.curie.protocol.RecordData;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns stored records into what clients receive. */
 public record RecordRenderer(
-    List<String> siteNames, ContextAuthenticator contextAuthenticator, Tokens tokens) {
+    ReadCache readCache, ContextAuthenticator contextAuthenticator, Tokens tokens) {
 
   /**
    * Returns {@code record}, or its {@code projection} unless that is null; null if it is absent.
@@ -22,11 +21,11 @@ public record RecordRenderer(
     if (!record.isPresent()) {
       return null;
     }
-    ReadContext context = record.getContext(partition.getSequences(), projection);
+    ReadCache.Result result = readCache.read(key, record, partition.getSequences(), projection);
     return new RecordData(
         key.getKey(),
-        record.render(projection, siteNames),
-        contextAuthenticator.sign(key, context.withBranches(partition::findBranchId)),
+        result.body(),
+        contextAuthenticator.sign(key, result.context().withBranches(partition::findBranchId)),
         signVersion(partition));
   }
 
