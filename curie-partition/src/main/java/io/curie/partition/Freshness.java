@@ -11,6 +11,9 @@ public enum Freshness {
    */
   RECENT,
 
+  /** As {@link #RECENT} for postings, but {@link Partition#getRecord} is current for every key. */
+  MERGING,
+
   /** All of them. */
   CURRENT
 }

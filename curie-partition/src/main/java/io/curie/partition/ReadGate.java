@@ -193,7 +193,8 @@ final class ReadGate {
       } else if (!needsEpoch && !isBehind()) {
         callback.accept(Freshness.CURRENT);
       } else if (includesEpoch(minEpoch)) {
-        callback.accept(Freshness.RECENT);
+        boolean areRecordsCurrent = !needsEpoch && !lacksAdmission() && state.mayMergeInAnyOrder();
+        callback.accept(areRecordsCurrent ? Freshness.MERGING : Freshness.RECENT);
       } else if (needsEpoch) {
         isAwaitingEpoch = true;
         requestEpoch();
@@ -207,11 +208,13 @@ final class ReadGate {
       return key == null && minEpoch != Partition.CURRENT_RECORDS;
     }
 
+    private boolean lacksAdmission() {
+      return currentEpoch != null && state.mayHaveStagedChange(key) && state.isChangedBy(currentEpoch);
+    }
+
     /** A read of records merges their keys itself, if the order of merges is free. */
     private boolean isBehind() {
-      return (currentEpoch != null
-              && state.mayHaveStagedChange(key)
-              && state.isChangedBy(currentEpoch))
+      return lacksAdmission()
           || (state.hasUnfinishedCommand()
               && requiredEpochNumber > previousEpochNumber
               && (readsPostings() || !state.mayMergeInAnyOrder()));

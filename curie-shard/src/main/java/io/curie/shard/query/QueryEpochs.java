@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * that was still current less than {@link SiteClient#MAX_STALENESS} ago. An announcement may be
  * late, so only a read of the register proves the latter. Queries start such reads, but never wait
  * for them.
+ *
+ * <p>The epoch is that of the last read but one. A busy shard takes about an epoch to merge an
+ * admission, and a query that requires that admission waits for all of it.
  */
 final class QueryEpochs {
   private static final Duration REFRESH_INTERVAL = SiteClient.MAX_STALENESS.dividedBy(4);
@@ -36,9 +39,12 @@ final class QueryEpochs {
     }
   }
 
+  /** Until {@code expiryNanos}, an answer may lack the admissions after {@code epoch}. */
+  private record Proof(Epoch epoch, long expiryNanos) {}
+
   private final SiteClient siteClient;
   private final EpochService epochs;
-  private @Nullable Epoch latest;
+  private @Nullable Proof latestProof;
   private @Nullable Epoch required;
   private long nextRefreshNanos = Long.MIN_VALUE;
   private long expiryNanos = Long.MIN_VALUE;
@@ -46,16 +52,14 @@ final class QueryEpochs {
   QueryEpochs(SiteClient siteClient, EpochService epochs) {
     this.siteClient = siteClient;
     this.epochs = epochs;
-    epochs.addListener(
-        epoch -> {
-          requireEpoch(latest);
-          latest = epoch;
-        });
   }
 
   Bound selectBound(boolean allowsStaleness) {
     if (allowsStaleness && siteClient.hasPassed(nextRefreshNanos)) {
       startRefresh();
+    }
+    if (siteClient.hasPassed(expiryNanos)) {
+      requireLatestProof();
     }
     return allowsStaleness && required != null && !siteClient.hasPassed(expiryNanos)
         ? new Bound(required.number(), required.asOfMillis())
@@ -68,15 +72,16 @@ final class QueryEpochs {
     epochs.readCurrentEpoch(
         epoch -> {
           if (epoch != null) {
-            requireEpoch(epoch);
-            expiryNanos = newExpiryNanos;
+            requireLatestProof();
+            latestProof = new Proof(epoch, newExpiryNanos);
           }
         });
   }
 
-  private void requireEpoch(@Nullable Epoch epoch) {
-    if (epoch != null && (required == null || epoch.number() > required.number())) {
-      required = epoch;
+  private void requireLatestProof() {
+    if (latestProof != null) {
+      required = latestProof.epoch();
+      expiryNanos = latestProof.expiryNanos();
     }
   }
 }

@@ -29,7 +29,6 @@ import io.curie.storage.NonBlockingReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -267,33 +266,37 @@ public final class QueryExecutor {
         start(Partition.CURRENT_EPOCH);
         return;
       }
-      List<IndexHit> uncertainHits =
-          page.getHits().stream()
-              .filter(hit -> replicas.mayBeStale(hit.partition(), hit.key()))
-              .toList();
-      if (readsRecords && (isDelayed || !uncertainHits.isEmpty() || records.isReadSlow())) {
-        // After a delay the records may have changed, and the replicas may be gone. A get also
-        // waits for the disk without blocking the shard.
-        uncertainHits = page.getHits();
+      List<IndexHit> hits = page.getHits();
+      var uncertainHits = new BitSet();
+      boolean needsBarrier = false;
+      for (int index = 0; index < hits.size(); index++) {
+        IndexHit hit = hits.get(index);
+        if (replicas.mayBeStale(hit.partition(), hit.key())) {
+          uncertainHits.set(index);
+          needsBarrier |= !replicas.isMerging(hit.partition());
+        }
       }
-      List<PartitionKey> awaitedKeys =
-          uncertainHits.stream().map(hit -> new PartitionKey(hit.partition(), hit.key())).toList();
-      if (awaitedKeys.isEmpty()) {
-        callback.accept(collectRows(query, page, Set.of(), replicas));
+      if (readsRecords) {
+        uncertainHits.set(0, hits.size());
+      }
+      // After a delay the records may have changed, and the replicas may be gone. A get also waits
+      // for the disk without blocking the shard.
+      if (uncertainHits.isEmpty() || !(needsBarrier || isDelayed || records.isReadSlow())) {
+        callback.accept(collectRows(query, page, uncertainHits, replicas));
       } else {
         readBatcher.readKeys(
-            awaitedKeys,
+            uncertainHits.stream().mapToObj(hits::get).map(hit -> new PartitionKey(hit.partition(), hit.key())).toList(),
             callback,
-            current -> collectRows(query, page, Set.copyOf(awaitedKeys), current));
+            current -> collectRows(query, page, uncertainHits, current));
       }
     }
 
     /** Adds the hits that still match, until this slice is full. */
     private ReplicaReply collectRows(
-        IndexQuery query, IndexPage page, Set<PartitionKey> uncertainKeys, Replicas current) {
-      for (IndexHit hit : page.getHits()) {
-        if (!readsRecords
-            && !uncertainKeys.contains(new PartitionKey(hit.partition(), hit.key()))) {
+        IndexQuery query, IndexPage page, BitSet uncertainHits, Replicas current) {
+      for (int index = 0; index < page.getHits().size(); index++) {
+        IndexHit hit = page.getHits().get(index);
+        if (!uncertainHits.get(index)) {
           rows.add(new Row(hit, null));
           continue;
         }

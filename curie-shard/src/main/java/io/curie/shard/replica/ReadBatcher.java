@@ -31,6 +31,7 @@ public final class ReadBatcher {
   public static final class Replicas {
     private final @Nullable Partition[] replicas;
     private final BitSet recentPartitions = new BitSet();
+    private final BitSet mergingPartitions = new BitSet();
 
     private Replicas(int partitionCount) {
       replicas = new Partition[partitionCount];
@@ -40,7 +41,7 @@ public final class ReadBatcher {
       return Objects.requireNonNull(replicas[partition]);
     }
 
-    /** Returns whether none of {@code partitions} is merely {@link Freshness#RECENT}. */
+    /** Returns whether all of {@code partitions} are {@link Freshness#CURRENT}. */
     public boolean areCurrent(BitSet partitions) {
       return !recentPartitions.intersects(partitions);
     }
@@ -48,6 +49,11 @@ public final class ReadBatcher {
     /** Returns whether the postings of {@code key} may lack a change that preceded the round. */
     public boolean mayBeStale(int partition, RecordKey key) {
       return recentPartitions.get(partition) && get(partition).mayHavePendingChange(key);
+    }
+
+    /** Returns whether a key that {@link #mayBeStale} can be read without a barrier of its own. */
+    public boolean isMerging(int partition) {
+      return mergingPartitions.get(partition);
     }
 
     /** Returns those of {@code partitions} that cannot be read. */
@@ -85,7 +91,8 @@ public final class ReadBatcher {
 
     void onBarrier(int partition, @Nullable Partition replica, Freshness freshness) {
       replicas.replicas[partition] = replica;
-      replicas.recentPartitions.set(partition, freshness == Freshness.RECENT);
+      replicas.recentPartitions.set(partition, freshness != Freshness.CURRENT);
+ replicas.mergingPartitions.set(partition, freshness == Freshness.MERGING);
       pending.clear(partition);
       finishTrigger.run();
     }
