@@ -25,7 +25,6 @@ import java.util.function.Consumer;
 /** One run of a shard, from its start to its crash. It is the shard's clock, network and thread. */
 final class ShardProcess implements Clock, Network {
   private static final int SEGMENT_BYTES = 64 * Disk.BLOCK_BYTES;
-  private static final long RECORD_CACHE_BYTES = 16 << 10;
   private static final long MAX_WAKE_UP_DELAY_NANOS = 50_000;
 
   private final SimulatedCluster cluster;
@@ -73,7 +72,7 @@ final class ShardProcess implements Clock, Network {
     var environment =
         new Environment(address, cluster.getConfig(), tuning, this, scheduler, random, this);
     var log = new WriteAheadLog(disk, SEGMENT_BYTES, random);
-    shard = new Shard(environment, log, store, RECORD_CACHE_BYTES);
+    shard = new Shard(environment, log, store, cluster.getRecordCacheBytes());
     execute(() -> shard.start(node.toString()));
   }
 

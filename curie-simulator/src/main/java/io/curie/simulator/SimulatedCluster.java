@@ -40,6 +40,7 @@ final class SimulatedCluster {
   private int siteCount;
   private int pendingRequestCount;
   private @Nullable PrintStream log;
+  private long recordCacheBytes = 16 << 10;
 
   SimulatedCluster(long seed, ClusterSettings settings) {
     this.settings = settings;
@@ -80,6 +81,15 @@ final class SimulatedCluster {
 
   ClusterSettings getSettings() {
     return settings;
+  }
+
+  long getRecordCacheBytes() {
+    return recordCacheBytes;
+  }
+
+  /** Applies to the shards that start later. The default is small, to cause evictions. */
+  void setRecordCacheBytes(long newBytes) {
+    recordCacheBytes = newBytes;
   }
 
   ClusterConfig getConfig() {

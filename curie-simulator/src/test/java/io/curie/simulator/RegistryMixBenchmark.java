@@ -33,6 +33,7 @@ final class RegistryMixBenchmark {
             CostModel.of(2),
             /* hasUncachedData= */ false);
     var cluster = new SimulatedCluster(1, settings);
+    cluster.setRecordCacheBytes(32 << 20); // It also sizes the term logs.
     var load = new RegistryLoad(cluster, CASE_COUNT);
     load.sendRequests(requestsPerSecond, WARMUP);
 
