@@ -141,7 +141,7 @@ public final class RequestRouter {
             new QueryExecutor(work, readBatcher, renderer, records, catalogs, limits),
             new SiteCounter(siteClient, epochs),
             new TermDirectory(siteClient, epochs),
-            new TermExecutor(environment, readBatcher, records.getIndexes()),
+            new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),
             new ChangeExecutor(readBatcher, records, renderer, limits, environment.random()),
             new CatalogExecutor(readBatcher, siteNames, catalogs, indexBuilder),
             new ShardVerifier(work, readBatcher, store, records.getIndexes()),

@@ -148,7 +148,6 @@ public final class TermDirectory {
       subscription.nextScanNanos =
           nowNanos + SCAN_INTERVAL_PER_SOURCE.toNanos() * subscriptions.size();
       Assignment source = subscription.source;
-      List<Long> asOfMillis = epochs.getAsOfMillis();
       siteClient
           .calls()
           .call(
@@ -160,8 +159,9 @@ public final class TermDirectory {
                 subscription.isPolling = false;
                 if (reply instanceof ReplicaReply.Terms terms) {
                   addTerms(subscription, terms);
-                  subscription.freshUntilNanos = nowNanos + SiteClient.MAX_STALENESS.toNanos();
-                  subscription.asOfMillis = asOfMillis;
+                  subscription.nextPollNanos -= terms.ageNanos();
+ subscription.freshUntilNanos = nowNanos + SiteClient.MAX_STALENESS.toNanos() - terms.ageNanos();
+                  subscription.asOfMillis = terms.asOfMillis();
                 } else {
                   recordFailure(subscription);
                 }

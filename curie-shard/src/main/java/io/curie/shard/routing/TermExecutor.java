@@ -1,5 +1,10 @@
 package io.curie.shard.routing;
 
+import org.jspecify.annotations.Nullable;
+import io.curie.shard.replica.ReadBatcher.Replicas;
+import io.curie.shard.rpc.SiteClient;
+import io.curie.control.api.EpochService;
+import io.curie.runtime.Clock;
 import io.curie.records.IndexStore;
 import io.curie.records.TermEntry;
 import io.curie.records.TermLog;
@@ -15,6 +20,13 @@ import java.util.function.LongConsumer;
 
 /** Serves the polls of the {@link TermDirectory}s that subscribe to this shard. */
 public final class TermExecutor {
+  /** Polls within this time share a barrier, so their messages hardly grow with the site. */
+  private static final long MAX_BARRIER_AGE_NANOS = SiteClient.MAX_STALENESS.toNanos() / 9;
+
+  private record Barrier(Replicas replicas, long startNanos, List<Long> asOfMillis) {}
+
+  private final Clock clock;
+  private final EpochService epochs;
   private final ReadBatcher readBatcher;
   private final IndexStore indexes;
   private final int partitionCount;
@@ -22,15 +34,19 @@ public final class TermExecutor {
   /** Added to log positions, so that those of an earlier process count as expired. */
   private final long positionOffset;
 
-  public TermExecutor(Environment environment, ReadBatcher readBatcher, IndexStore indexes) {
+  private @Nullable Barrier lastBarrier;
+
+  public TermExecutor(Environment environment, EpochService epochs, ReadBatcher readBatcher, IndexStore indexes) {
     this.readBatcher = readBatcher;
     this.indexes = indexes;
+    this.epochs = epochs;
+    clock = environment.clock();
     partitionCount = environment.cluster().partitionCount();
     positionOffset = environment.random().nextLong(1, 1L << 62);
   }
 
   public void readTerms(ReadTerms request, Consumer<ReplicaReply> callback) {
-    Runnable read = () -> readBatcher.read(request.partitions(), callback, _ -> readTerms(request));
+    Runnable read = () -> readAfterBarrier(request, callback);
     Scan scan = request.scan();
     if (scan == null) {
       read.run();
@@ -39,7 +55,21 @@ public final class TermExecutor {
     }
   }
 
-  private ReplicaReply readTerms(ReadTerms request) {
+  private void readAfterBarrier(ReadTerms request, Consumer<ReplicaReply> callback) {
+    long nowNanos = clock.getMonotonicNanos();
+    Barrier last = lastBarrier;
+    if (last != null && nowNanos - last.startNanos() < MAX_BARRIER_AGE_NANOS && last.replicas().findUnreadable(request.partitions()).isEmpty()) {
+      callback.accept(collectTerms(request, nowNanos - last.startNanos(), last.asOfMillis()));
+      return;
+    }
+    List<Long> asOfMillis = epochs.getAsOfMillis();
+    readBatcher.await(request.partitions(), callback, replicas -> {
+      lastBarrier = new Barrier(replicas, nowNanos, asOfMillis);
+      callback.accept(collectTerms(request, /* ageNanos= */ 0, asOfMillis));
+    });
+  }
+
+  private ReplicaReply collectTerms(ReadTerms request, long ageNanos, List<Long> asOfMillis) {
     List<Long> entries = new ArrayList<>();
     LongConsumer collector =
         entry -> {
@@ -62,6 +92,6 @@ public final class TermExecutor {
       }
     }
     return new ReplicaReply.Terms(
-        entries, log.getEndPosition() + positionOffset, hasGap, scanPosition);
+        entries, log.getEndPosition() + positionOffset, hasGap, scanPosition, ageNanos, asOfMillis);
   }
 }

@@ -192,13 +192,15 @@ public interface ReplicaReply {
    *
    * @param hasGap whether entries are missing, so that all scans must start again
    * @param scanPosition where the scan continues, or null at its end
+   * @param ageNanos how long before the request the entries were known to be complete
+   * @param asOfMillis per site, the time up to which its writes are included
    */
   @Tag(18)
   record Terms(
       List<@Fixed Long> entries,
       @Fixed long logPosition,
       boolean hasGap,
-      byte @Nullable [] scanPosition)
+      byte @Nullable [] scanPosition, long ageNanos, List<@Fixed Long> asOfMillis)
       implements ReplicaReply {}
 
   /**
