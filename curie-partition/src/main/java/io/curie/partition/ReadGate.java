@@ -209,7 +209,9 @@ final class ReadGate {
     }
 
     private boolean lacksAdmission() {
-      return currentEpoch != null && state.mayHaveStagedChange(key) && state.isChangedBy(currentEpoch);
+      return currentEpoch != null
+          && state.mayHaveStagedChange(key)
+          && state.isChangedBy(currentEpoch);
     }
 
     /** A read of records merges their keys itself, if the order of merges is free. */

@@ -75,10 +75,11 @@ final class AscendingCursor implements PostingCursor {
    */
   long countBelow(byte[] bound, int stopFlags, BitSet partitions) {
     long postingCount = 0;
+    boolean selectsAll = leaves.isCoveredBy(partitions);
     while (true) {
       BlockMerger leafPostings = readLeaf();
       if (!leaves.get(leafIndex).mayHaveFlags(stopFlags | Posting.TAGS)) {
-        postingCount += leafPostings.countBelow(bound, partitions);
+        postingCount += leafPostings.countBelow(bound, selectsAll ? null : partitions);
       }
       for (BlockReader posting = leafPostings.peek();
           posting != null;
@@ -95,7 +96,6 @@ final class AscendingCursor implements PostingCursor {
       int lastIndex = leaves.find(bound);
       postings = null;
       // A leaf's total saves the cache miss on its counts by partition.
-      boolean selectsAll = leaves.isCoveredBy(partitions);
       while (++leafIndex < lastIndex && !leaves.get(leafIndex).mayHaveFlags(stopFlags)) {
         Leaf leaf = leaves.get(leafIndex);
         postingCount +=

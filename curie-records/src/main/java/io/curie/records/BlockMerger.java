@@ -32,8 +32,8 @@ final class BlockMerger {
     return newer.isValid() ? newer : null;
   }
 
-  /** Consumes the postings below {@code bound}, and returns how many are in {@code partitions}. */
-  int countBelow(byte[] bound, BitSet partitions) {
+  /** Consumes the postings below {@code bound}, and counts as {@link BlockReader#countBelow}. */
+  int countBelow(byte[] bound, @Nullable BitSet partitions) {
     return older.countBelow(bound, partitions) + newer.countBelow(bound, partitions);
   }
 

@@ -4,13 +4,12 @@ import io.curie.protocol.ByteReader;
 import io.curie.storage.StoreKeys;
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the entries of a {@link BlockWriter} without allocating. It starts at the first.
  */
 final class BlockReader {
-  private static final BitSet NO_PARTITIONS = new BitSet();
-
   private final ByteReader input;
   private byte[] key = new byte[64];
   private int sharedLength;
@@ -34,38 +33,46 @@ final class BlockReader {
   }
 
   void advance() {
-    isValid = input.hasRemaining();
-    if (!isValid) {
-      return;
+    if (readHeader()) {
+      readSuffix();
     }
-    sharedLength = input.readVarInt();
-    int suffixLength = input.readVarInt();
-    termLength = input.readVarInt();
-    flags = input.readVarInt();
-    keyLength = sharedLength + suffixLength;
-    if (keyLength > key.length) {
-      key = Arrays.copyOf(key, 2 * keyLength);
-    }
-    System.arraycopy(input.array(), input.skip(suffixLength), key, sharedLength, suffixLength);
   }
 
   /** Advances to the first key that is not below {@code target}. */
   void skipTo(byte[] target) {
-    countBelow(target, NO_PARTITIONS);
+    countBelow(target, null);
   }
 
-  /** Like {@link #skipTo}; returns the skipped postings in {@code partitions}, minus removals. */
-  int countBelow(byte[] target, BitSet partitions) {
+  /**
+   * Like {@link #skipTo}; returns the skipped postings, minus removals.
+   *
+   * @param partitions those to count, or null for all
+   */
+  int countBelow(byte[] target, @Nullable BitSet partitions) {
     int postingCount = 0;
     while (isValid && isBelow(target)) {
-      // A key that keeps the first byte in which this one differs from target is below it too.
+      // A key that keeps the first byte in which this one differs from target is below it too. The
+      // next other key shares only earlier bytes, so no suffix is needed but for its partition.
       int matchedLength = Arrays.mismatch(key, 0, keyLength, target, 0, target.length);
-      do {
-        if (partitions.get(getPartition())) {
+      boolean isSelected = partitions == null || partitions.get(getPartition());
+      while (true) {
+        if (isSelected) {
           postingCount += (flags & Posting.REMOVAL) == 0 ? 1 : -1;
         }
-        advance();
-      } while (isValid && sharedLength > matchedLength);
+        if (!readHeader()) {
+          return postingCount;
+        }
+        if (sharedLength <= matchedLength) {
+          break;
+        }
+        if (partitions != null && sharedLength < termLength + Short.BYTES) {
+          readSuffix();
+          isSelected = partitions.get(getPartition());
+        } else {
+          input.skip(keyLength - sharedLength);
+        }
+      }
+      readSuffix();
     }
     return postingCount;
   }
@@ -103,5 +110,25 @@ final class BlockReader {
 
   void appendTo(BlockWriter writer) {
     writer.append(key, keyLength, termLength, flags);
+  }
+
+  /** Returns false at the end of the block. */
+  private boolean readHeader() {
+    isValid = input.hasRemaining();
+    if (isValid) {
+      sharedLength = input.readVarInt();
+      keyLength = sharedLength + input.readVarInt();
+      termLength = input.readVarInt();
+      flags = input.readVarInt();
+    }
+    return isValid;
+  }
+
+  private void readSuffix() {
+    if (keyLength > key.length) {
+      key = Arrays.copyOf(key, 2 * keyLength);
+    }
+    int suffixLength = keyLength - sharedLength;
+    System.arraycopy(input.array(), input.skip(suffixLength), key, sharedLength, suffixLength);
   }
 }

@@ -24,11 +24,13 @@ final class PartialOutageTest {
 
   @Test
   void otherPartitionsAcceptChangesToQueriedTerms() {
-    assertThat(submitAll(id -> createUpdate(id, id % TERM_COUNT)).cardinality()).isEqualTo(RECORD_COUNT);
+    assertThat(submitAll(id -> createUpdate(id, id % TERM_COUNT)).cardinality())
+        .isEqualTo(RECORD_COUNT);
     // The first round lets the gateways learn.
- for (int round = 0; round < 2; round++) {
-    assertThat(submitAll(id -> createQuery(id % TERM_COUNT)).cardinality()).isEqualTo(RECORD_COUNT);
-}
+    for (int round = 0; round < 2; round++) {
+      assertThat(submitAll(id -> createQuery(id % TERM_COUNT)).cardinality())
+          .isEqualTo(RECORD_COUNT);
+    }
 
     sites.cluster.getNodes(0).get(10).crash();
     sites.cluster.getNodes(0).get(11).crash();
@@ -37,7 +39,11 @@ final class PartialOutageTest {
     BitSet readableIds = submitAll(id -> new Request.Get(TABLE, "case" + id, null));
     assertThat(readableIds.cardinality()).isStrictlyBetween(RECORD_COUNT / 2, RECORD_COUNT);
     BitSet writableIds = submitAll(id -> createUpdate(id, TERM_COUNT));
-    assertThat(writableIds).as("%d readable and %d writable records", readableIds.cardinality(), writableIds.cardinality()).isEqualTo(readableIds);
+    assertThat(writableIds)
+        .as(
+            "%d readable and %d writable records",
+            readableIds.cardinality(), writableIds.cardinality())
+        .isEqualTo(readableIds);
   }
 
   /** Returns the ids of the records whose request succeeded. */
@@ -45,17 +51,22 @@ final class PartialOutageTest {
     var succeededIds = new BitSet();
     for (int next = 0; next < RECORD_COUNT; next++) {
       int id = next;
-      sites.cluster.submit(0, requestFactory.apply(id), response -> succeededIds.set(id, !(response instanceof Response.Failure)));
+      sites.cluster.submit(
+          0,
+          requestFactory.apply(id),
+          response -> succeededIds.set(id, !(response instanceof Response.Failure)));
     }
     sites.cluster.awaitResponses();
     return succeededIds;
   }
 
   private static Request createUpdate(int id, int status) {
-    return new Request.UpdateRecord(TABLE, "case" + id, Update.builder().set("status", status).build(), null);
+    return new Request.UpdateRecord(
+        TABLE, "case" + id, Update.builder().set("status", status).build(), null);
   }
 
   private static Request createQuery(int status) {
-    return new Request.Query(TABLE, INDEX, Where.equal("status", status), Order.ANY, 100, null, null);
+    return new Request.Query(
+        TABLE, INDEX, Where.equal("status", status), Order.ANY, 100, null, null);
   }
 }

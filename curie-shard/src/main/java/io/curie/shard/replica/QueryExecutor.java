@@ -285,7 +285,10 @@ public final class QueryExecutor {
         callback.accept(collectRows(query, page, uncertainHits, replicas));
       } else {
         readBatcher.readKeys(
-            uncertainHits.stream().mapToObj(hits::get).map(hit -> new PartitionKey(hit.partition(), hit.key())).toList(),
+            uncertainHits.stream()
+                .mapToObj(hits::get)
+                .map(hit -> new PartitionKey(hit.partition(), hit.key()))
+                .toList(),
             callback,
             current -> collectRows(query, page, uncertainHits, current));
       }

@@ -92,7 +92,7 @@ public final class ReadBatcher {
     void onBarrier(int partition, @Nullable Partition replica, Freshness freshness) {
       replicas.replicas[partition] = replica;
       replicas.recentPartitions.set(partition, freshness != Freshness.CURRENT);
- replicas.mergingPartitions.set(partition, freshness == Freshness.MERGING);
+      replicas.mergingPartitions.set(partition, freshness == Freshness.MERGING);
       pending.clear(partition);
       finishTrigger.run();
     }

@@ -160,7 +160,8 @@ public final class TermDirectory {
                 if (reply instanceof ReplicaReply.Terms terms) {
                   addTerms(subscription, terms);
                   subscription.nextPollNanos -= terms.ageNanos();
- subscription.freshUntilNanos = nowNanos + SiteClient.MAX_STALENESS.toNanos() - terms.ageNanos();
+                  subscription.freshUntilNanos =
+                      nowNanos + SiteClient.MAX_STALENESS.toNanos() - terms.ageNanos();
                   subscription.asOfMillis = terms.asOfMillis();
                 } else {
                   recordFailure(subscription);

@@ -1,22 +1,22 @@
 package io.curie.shard.routing;
 
-import org.jspecify.annotations.Nullable;
-import io.curie.shard.replica.ReadBatcher.Replicas;
-import io.curie.shard.rpc.SiteClient;
 import io.curie.control.api.EpochService;
-import io.curie.runtime.Clock;
 import io.curie.records.IndexStore;
 import io.curie.records.TermEntry;
 import io.curie.records.TermLog;
+import io.curie.runtime.Clock;
 import io.curie.runtime.Environment;
 import io.curie.shard.replica.ReadBatcher;
+import io.curie.shard.replica.ReadBatcher.Replicas;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest.ReadTerms;
 import io.curie.shard.rpc.ReplicaRequest.ReadTerms.Scan;
+import io.curie.shard.rpc.SiteClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the polls of the {@link TermDirectory}s that subscribe to this shard. */
 public final class TermExecutor {
@@ -36,7 +36,8 @@ public final class TermExecutor {
 
   private @Nullable Barrier lastBarrier;
 
-  public TermExecutor(Environment environment, EpochService epochs, ReadBatcher readBatcher, IndexStore indexes) {
+  public TermExecutor(
+      Environment environment, EpochService epochs, ReadBatcher readBatcher, IndexStore indexes) {
     this.readBatcher = readBatcher;
     this.indexes = indexes;
     this.epochs = epochs;
@@ -58,15 +59,20 @@ public final class TermExecutor {
   private void readAfterBarrier(ReadTerms request, Consumer<ReplicaReply> callback) {
     long nowNanos = clock.getMonotonicNanos();
     Barrier last = lastBarrier;
-    if (last != null && nowNanos - last.startNanos() < MAX_BARRIER_AGE_NANOS && last.replicas().findUnreadable(request.partitions()).isEmpty()) {
+    if (last != null
+        && nowNanos - last.startNanos() < MAX_BARRIER_AGE_NANOS
+        && last.replicas().findUnreadable(request.partitions()).isEmpty()) {
       callback.accept(collectTerms(request, nowNanos - last.startNanos(), last.asOfMillis()));
       return;
     }
     List<Long> asOfMillis = epochs.getAsOfMillis();
-    readBatcher.await(request.partitions(), callback, replicas -> {
-      lastBarrier = new Barrier(replicas, nowNanos, asOfMillis);
-      callback.accept(collectTerms(request, /* ageNanos= */ 0, asOfMillis));
-    });
+    readBatcher.await(
+        request.partitions(),
+        callback,
+        replicas -> {
+          lastBarrier = new Barrier(replicas, nowNanos, asOfMillis);
+          callback.accept(collectTerms(request, /* ageNanos= */ 0, asOfMillis));
+        });
   }
 
   private ReplicaReply collectTerms(ReadTerms request, long ageNanos, List<Long> asOfMillis) {

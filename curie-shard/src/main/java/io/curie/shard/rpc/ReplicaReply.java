@@ -200,7 +200,9 @@ public interface ReplicaReply {
       List<@Fixed Long> entries,
       @Fixed long logPosition,
       boolean hasGap,
-      byte @Nullable [] scanPosition, long ageNanos, List<@Fixed Long> asOfMillis)
+      byte @Nullable [] scanPosition,
+      long ageNanos,
+      List<@Fixed Long> asOfMillis)
       implements ReplicaReply {}
 
   /**
