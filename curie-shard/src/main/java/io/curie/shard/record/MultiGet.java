@@ -38,6 +38,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MultiGet {
   private static final int OPTIMISTIC_ATTEMPT_COUNT = 2;
+
+  /** Optimistic attempts may wait for lagging followers, whereas a held read asks only leaders. */
+  private static final Duration OPTIMISTIC_TIMEOUT = Duration.ofMillis(500);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
   private final SiteClient siteClient;
@@ -45,6 +49,7 @@ public final class MultiGet {
   private final Request.MultiGet request;
   private final Consumer<Response> callback;
   private final Reservation reservation;
+  private final long optimisticDeadlineNanos;
   private final long deadlineNanos;
   private final List<PartitionKey> keys;
   private final List<PartitionKey> distinctKeys;
@@ -68,6 +73,7 @@ public final class MultiGet {
               results.clear(); // Pending calls still refer to this object.
               callback.accept(response);
             });
+    optimisticDeadlineNanos = siteClient.getDeadlineNanos(OPTIMISTIC_TIMEOUT);
     deadlineNanos = siteClient.getDeadlineNanos(TIMEOUT);
     keys =
         request.keys().stream()
@@ -116,11 +122,18 @@ public final class MultiGet {
         checks -> {
           if (checks.stream().allMatch(check -> check.reply().isUnchanged())) {
             respond();
+          } else if (siteClient.hasPassed(optimisticDeadlineNanos)) {
+            skipToHeldRead();
           } else {
             startAttempt();
           }
         },
         callback);
+  }
+
+  private void skipToHeldRead() {
+    attemptCount = OPTIMISTIC_ATTEMPT_COUNT;
+    startAttempt();
   }
 
   private void startHeldRead() {
@@ -149,11 +162,15 @@ public final class MultiGet {
   }
 
   private void onHeldRead(HeldRead.Outcome outcome) {
+    boolean hasNewEpoch = !outcome.version().equals(knownVersion);
     knownVersion = outcome.version();
     if (outcome.failure() != null) {
       callback.accept(outcome.failure());
     } else if (outcome.isConsistent()) {
       respond();
+    } else if (hasNewEpoch) {
+      // The keys are known to change, so only another held read is likely to succeed.
+      skipToHeldRead();
     } else {
       startAttempt();
     }
