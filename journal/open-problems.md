@@ -2,16 +2,14 @@
 
 ## Failing seeds
 
-These fail at `5c6451c4`, [6 of 124,554](simulation-checker.md#large-runs). No fix has confirmed the causes, which come from the message logs.
+These fail at `2baf8f7e`, [2 of 100,000](simulation-checker.md#large-runs). No run of that size has passed yet, and no fix has confirmed the causes.
 
 | Seed | Failure | Cause | Proposed fix |
 | --- | --- | --- | --- |
-| 54880675 | A read missed a write that its site had shown | A node with a rolled-back disk formed a majority with a stale node that had stopped gracefully. Such a stop, like a crash, forgets the last second of witnessed marks. | Done: a graceful stop syncs the marks, which `GroupHostTest` checks. No large run has followed. |
-| 54141104 | A shard stopped: `epoch=3 was committed, expected 2` | A control replica skipped entries 4 to 6 just after a site's rebuild. It apparently accepted the previous incarnation's delayed `SnapshotOffer` for index 6. | Put the site id in snapshot messages, as in `Batch`. |
-| 54320056 | `node.ok_to_stop` never succeeded | A restarted leader repeated a finished move from its older stored layout, and added a removed voter. | Advance moves only once an announcement confirms the layout's version. |
-| 54460756 | A site stayed `degraded` | A delayed duplicate of `node.add` ran after `node.remove`, and added the decommissioned node again. | Remember completed request ids in the coordinator. |
-| 50250757 | A multi-get timed out | A partition's leader did not release an epoch for 13 s. Why is unknown. | |
-| 50251866 | `no_quorum` 15 s after the site's last node fault | Not traced. Replicas were moving during disk faults. | |
+| 65249697 | A site showed an effect without its cause | A rolled-back site wrote in an epoch that its lost branch had sealed, and restarted again before it met its peers. `hasRestartedWithin` knows only the last restart. | Keep the first restart that some site has not acknowledged. |
+| 65279633 | A shard stopped: `an index lacks the posting of a stored record` | A new replica was clearing a snapshot that a new leader's had superseded, just after a catch-up was aborted. Not traced further. | |
+
+That a slow multi-get turns to a held read has no scripted test.
 
 ## Resolutions and rollbacks
 

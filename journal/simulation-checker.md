@@ -63,6 +63,7 @@ A seed replays only at its own commit.
 | `5d1c770d` | 8,000 | 1, the same. All five pass with the fix. |
 | `451ccfd7` | About 3,500; stopped early | 29 of `liveness`. They were not traced one by one, and did not recur once the loop of coordinators was fixed. |
 | `e0f9288c` | 8,000, including those | 1: a lost handshake |
+| `2baf8f7e` | 100,000 from 65248000 | 5. Fixed: a value restored after a read that showed none (65334311), replay credit that outlived its leader (65259916), and a multi-get that spent 7 s on optimistic attempts at lagging followers (65296986). Two are [open](open-problems.md#failing-seeds). |
 
 Another 12,000 seeds shortly before that commit, and 1,500 at `698e740`, had no failure.
 
@@ -116,6 +117,7 @@ established: one seed number is within the noise.
 Two mutations survived after a redesign. `term-ids` was hidden by the partitions' own matching, so its test now also runs without streams.
 `snapshot-has-staged-rows` now matters only during a write-back, which 400 seeds did not hit, and `IndexModelTest` catches it.
 At `41776feb` all 57 were caught, the salvage that skips uncommitted entries by seed 111.
+At `e0f9288c`, 71 of 72 were caught. `streams-wait-for-all-partitions` survived, because the receiver now checks the same match. It breaks both checks now, and is caught.
 
 One mutation was withdrawn because it is equivalent: joining a catch-up before the stream admissions that precede it. Dots
 are gap-free sequences, so the rows supply any unapplied delta that the source has, and the others apply after the join.

@@ -112,6 +112,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
   public void close() {
     isClosed = true;
     catchUpSource.closeSenders();
+    replayCredit.close();
     backpressure.close();
     writeHolds.releaseAll();
   }

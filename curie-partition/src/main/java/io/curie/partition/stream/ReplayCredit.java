@@ -20,6 +20,7 @@ public final class ReplayCredit {
   private final Runnable onGranted;
   private long mergedDeltaCount = STEP_DELTA_COUNT;
   private long mergeNanos = STEP_DELTA_COUNT * INITIAL_NANOS_PER_DELTA;
+  private boolean isClosed;
 
   public ReplayCredit(WorkScheduler work, Runnable onGranted) {
     this.work = work;
@@ -36,6 +37,11 @@ public final class ReplayCredit {
     }
   }
 
+  /** Drops the pending requests, because a former leader's state may be cleared. */
+  public void close() {
+    isClosed = true;
+  }
+
   double getShare() {
     return work.getShare();
   }
@@ -45,6 +51,9 @@ public final class ReplayCredit {
     work.submit(
         WorkClass.REPLAY,
         () -> {
+          if (isClosed) {
+            return;
+          }
           long deltaCount = REPLICAS_PER_LEADER * consumer.applyAsLong(STEP_DELTA_COUNT);
           work.charge(WorkClass.REPLAY, deltaCount * mergeNanos / mergedDeltaCount);
           onGranted.run();

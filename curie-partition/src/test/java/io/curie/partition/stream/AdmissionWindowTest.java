@@ -59,6 +59,20 @@ final class AdmissionWindowTest implements Clock {
   }
 
   @Test
+  void closedCreditDoesNotServeAPendingRequest() {
+    stageEpochs(500);
+    long epoch = window.pollAdmissibleEpoch(sealedEpoch, credit);
+    credit.close();
+    isCreditWithheld = false;
+
+    for (int step = 0; step < 100; step++) {
+      nowNanos += EPOCH_NANOS;
+      scheduler.runTasks();
+      assertThat(window.pollAdmissibleEpoch(sealedEpoch, credit)).isEqualTo(epoch);
+    }
+  }
+
+  @Test
   void windowStopsGrowingWhileAdmissionsStall() {
     for (int count = 0; count < 100; count++) {
       runEpoch();
