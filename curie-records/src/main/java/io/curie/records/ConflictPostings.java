@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * that no term has, so only a query that includes conflicts reads them.
  */
 final class ConflictPostings {
-  private static final byte[] PREFIX = {(byte) 0xE0};
+  /** Above every term, and below that of the overflow postings. */
+  static final byte[] PREFIX = {(byte) 0xE0};
 
   private record UnprefixedCursor(PostingCursor stored) implements PostingCursor {
     @Override

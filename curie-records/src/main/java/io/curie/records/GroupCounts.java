@@ -13,13 +13,14 @@ public final class GroupCounts {
   private long sizeBytes;
 
   /**
-   * Adds {@code recordCount} to {@code group}.
+   * Adds {@code recordCount} to {@code group}. A negative one that cancels the count removes the
+   * group.
    *
    * @throws CurieException if there are more than {@link Limits#MAX_GROUP_COUNT} groups
    */
   public void add(byte[] group, long recordCount) {
     int groupCount = counts.size();
-    counts.merge(group, recordCount, Long::sum);
+    counts.merge(group, recordCount, (count, added) -> count + added == 0 ? null : count + added);
     if (counts.size() > Limits.MAX_GROUP_COUNT) {
       throw CurieException.tooLarge(
           "group_by yields more than " + Limits.MAX_GROUP_COUNT + " groups");

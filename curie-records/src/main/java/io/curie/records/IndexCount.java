@@ -28,6 +28,7 @@ public final class IndexCount implements IndexTask {
   private final TermGroups termGroups;
   private final boolean isGrouped;
   private final int examinedFlags;
+  private final int prefixFieldCount;
   private final RangeQueue remainingRanges;
   private final RangeQueue remainingConflictRanges;
   private final @Nullable FilterLimit filterLimit;
@@ -46,6 +47,7 @@ public final class IndexCount implements IndexTask {
     this.termGroups = termGroups;
     query = reader.getQuery();
     isGrouped = !termGroups.getDimensions().isEmpty();
+    prefixFieldCount = countPrefixFields(reader, termGroups);
     for (TermGroups.Dimension dimension : termGroups.getDimensions()) {
       int flag = Posting.getEarlierValueFlag(dimension.fieldIndex(), false);
       groupedFieldFlags |= flag;
@@ -72,7 +74,10 @@ public final class IndexCount implements IndexTask {
       return false;
     }
     while (!remainingRanges.isEmpty() && !budget.isExhausted()) {
-      countRange(remainingRanges.removeFirst(budget), budget);
+      TermRange rest = countPrefixes(remainingRanges.removeFirst(budget), budget);
+      if (rest != null) {
+        countRange(rest, budget);
+      }
     }
     while (!remainingConflictRanges.isEmpty() && !budget.isExhausted()) {
       countConflictRange(remainingConflictRanges.removeFirst(budget), budget);
@@ -99,6 +104,34 @@ public final class IndexCount implements IndexTask {
     reader.close();
   }
 
+  /**
+   * Returns the number of leading fields whose values end a group. It is 0 if a range or a date
+   * bucket spans many values, since a cursor then sums the leaves without reading their blocks.
+   */
+  private static int countPrefixFields(IndexReader reader, TermGroups termGroups) {
+    int fieldCount = reader.getFixedFieldCount();
+    for (TermGroups.Dimension dimension : termGroups.getDimensions()) {
+      if (dimension.bucket() != null) {
+        return 0;
+      }
+      fieldCount = Math.max(fieldCount, dimension.fieldIndex() + 1);
+    }
+    return fieldCount < reader.getWhereFieldCount() ? 0 : fieldCount;
+  }
+
+  /** Returns the part of {@code range} that a {@link PrefixCounter} cannot count, or null. */
+  private @Nullable TermRange countPrefixes(TermRange range, StepBudget budget) {
+    PostingView view = reader.getView();
+    if (prefixFieldCount == 0
+        || query.hasFilter()
+        || IndexReader.isOverflow(range)
+        || !view.leaves().isCoveredBy(reader.getPartitions())) {
+      return range;
+    }
+    return new PrefixCounter(view, prefixFieldCount, examinedFlags, this::addRecords)
+        .countRange(range, budget);
+  }
+
   /** Counts until {@code budget} is exhausted, and then requeues the rest of {@code range}. */
   private void countRange(TermRange range, StepBudget budget) {
     var cursor = new AscendingCursor(reader.getView(), range, budget);
@@ -109,8 +142,7 @@ public final class IndexCount implements IndexTask {
         long recordCount =
             (isSelected ? 1 : 0)
                 + cursor.countBelow(groupEnd, examinedFlags, reader.getPartitions());
-        total += recordCount;
-        addToGroup(posting, recordCount);
+        addRecords(posting.key(), recordCount);
       } else if (isSelected) {
         examinePosting(posting, budget);
       }
@@ -143,7 +175,7 @@ public final class IndexCount implements IndexTask {
     }
     total += isFirst ? 1 : 0;
     if (isGrouped && (isFirst || reader.isFirstMatch(posting, false, groupedFieldFlags, budget))) {
-      addToGroup(posting, 1);
+      addToGroup(posting.key(), 1);
     }
   }
 
@@ -193,9 +225,14 @@ public final class IndexCount implements IndexTask {
     }
   }
 
-  private void addToGroup(Posting posting, long recordCount) {
-    if (isGrouped && recordCount > 0) {
-      groups.add(termGroups.getGroup(posting.key()), recordCount);
+  private void addRecords(byte[] term, long recordCount) {
+    total += recordCount;
+    addToGroup(term, recordCount);
+  }
+
+  private void addToGroup(byte[] term, long recordCount) {
+    if (isGrouped && recordCount != 0) {
+      groups.add(termGroups.getGroup(term), recordCount);
     }
   }
 }

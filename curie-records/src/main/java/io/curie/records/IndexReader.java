@@ -70,6 +70,14 @@ final class IndexReader implements AutoCloseable {
     return partitions;
   }
 
+  int getFixedFieldCount() {
+    return fixedFieldCount;
+  }
+
+  int getWhereFieldCount() {
+    return whereFieldCount;
+  }
+
   TermQuery getQuery() {
     return query;
   }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The in-memory part of one key range of a {@link PostingTree}: a summary of its postings, and the
@@ -42,6 +43,9 @@ final class Leaf {
 
   /** The number of snapshots that the tree had opened when it last owned this leaf alone. */
   private int generation;
+
+  /** Of the block. It is immutable and can be recomputed, so readers of snapshots may race. */
+  private PrefixCounter.@Nullable Summary prefixSummary;
 
   private Leaf(long blockPosition, int blockBytes, int flags, int[] counts) {
     this.blockPosition = blockPosition;
@@ -118,6 +122,14 @@ final class Leaf {
     return (flags & HAS_ORPHAN_BOUND) != 0;
   }
 
+  PrefixCounter.@Nullable Summary getPrefixSummary() {
+    return prefixSummary;
+  }
+
+  void setPrefixSummary(PrefixCounter.Summary summary) {
+    prefixSummary = summary;
+  }
+
   int getPostingCount() {
     return postingCount;
   }
@@ -138,6 +150,7 @@ final class Leaf {
     var copy = new Leaf(blockPosition, blockBytes, flags, counts.clone());
     copy.sortedChanges = sortChanges();
     copy.firstChangePosition = firstChangePosition;
+    copy.prefixSummary = prefixSummary;
     copy.generation = treeGeneration;
     return copy;
   }

@@ -37,10 +37,7 @@ record PostingView(
   /** Returns the postings of a leaf: its block with its changes. */
   BlockMerger readLeaf(int leafIndex) {
     Leaf leaf = leaves.get(leafIndex);
-    byte[] block =
-        leaf.getBlockBytes() == 0
-            ? EMPTY_BLOCK
-            : readBlock(encodeBlockKey(leaves.getLowerBound(leafIndex)));
+    byte[] block = readBlock(leafIndex);
     var postings = new BlockMerger(block, leaf.sortChanges());
     return hasEndedTags(leafIndex) ? tagStates.resolve(postings, block.length) : postings;
   }
@@ -81,6 +78,13 @@ record PostingView(
     if (store instanceof StoreSnapshot snapshot) {
       snapshot.close();
     }
+  }
+
+  /** Returns the stored block of a leaf, without its changes. */
+  byte[] readBlock(int leafIndex) {
+    return leaves.get(leafIndex).getBlockBytes() == 0
+        ? EMPTY_BLOCK
+        : readBlock(encodeBlockKey(leaves.getLowerBound(leafIndex)));
   }
 
   private byte[] readBlock(byte[] key) {
