@@ -172,6 +172,7 @@ final class ShardLog {
 
   void requestCheckpoint(Runnable onDurable) {
     checkpointCallbacks.add(onDurable);
+    store.setCheckpointAwaited(true);
   }
 
   boolean isCheckpointDue() {
@@ -195,6 +196,7 @@ final class ShardLog {
   void checkpoint(IntToLongFunction baseIndexes, Runnable onDurable) {
     List<Runnable> callbacks = List.copyOf(checkpointCallbacks);
     checkpointCallbacks.clear();
+    store.setCheckpointAwaited(!callbacks.isEmpty());
     isCheckpointRunning = true;
     checkpointNanos = environment.clock().getMonotonicNanos();
     state.checkpointPosition = log.getEndPosition();

@@ -16,6 +16,9 @@ interface Engine extends StoreReader, AutoCloseable {
   /** See {@link Store#expediteCheckpoint}. */
   default void expediteWrite() {}
 
+  /** States whether a caller waits for {@link #write}, which is assumed until the first call. */
+  default void setWriteAwaited(boolean isAwaited) {}
+
   /** Returns whether reads of {@code table} often wait for the disk. */
   default boolean isReadSlow(StoreTable table) {
     return false;

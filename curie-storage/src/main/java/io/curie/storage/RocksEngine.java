@@ -185,6 +185,11 @@ final class RocksEngine implements Engine {
   }
 
   @Override
+  public void setWriteAwaited(boolean isAwaited) {
+    pacer.setCheckpointAwaited(isAwaited);
+  }
+
+  @Override
   public void expediteWrite() {
     pacer.recordFullBuffer(System.nanoTime());
   }
@@ -238,6 +243,7 @@ final class RocksEngine implements Engine {
       return;
     }
     isClosed = true;
+    pacer.setCheckpointAwaited(true);
     database.cancelAllBackgroundWork(false);
     for (ExecutorService executor : List.of(checkpointExecutor, compactionExecutor, readExecutor)) {
       executor.shutdownNow();

@@ -244,6 +244,11 @@ public final class Store implements StoreReader, AutoCloseable {
     startWrite();
   }
 
+  /** States whether a caller waits for checkpoints. Otherwise they may be written more slowly. */
+  public void setCheckpointAwaited(boolean isAwaited) {
+    engine.setWriteAwaited(isAwaited);
+  }
+
   /** Raises the write rate of the running checkpoint, because the next one is already due. */
   public void expediteCheckpoint() {
     engine.expediteWrite();

@@ -9,13 +9,14 @@ import org.rocksdb.RateLimiter;
  * more; see journal/paced-writes.md. Thread-safe.
  */
 final class WritePacer {
-  private static final long MIN_BYTES_PER_SECOND = 12 << 20;
+  private static final long MIN_BYTES_PER_SECOND = 2 << 20;
+  private static final long MIN_AWAITED_BYTES_PER_SECOND = 12 << 20;
 
   /** A manual compaction has a caller that waits for it. */
   private static final long MANUAL_BYTES_PER_SECOND = 128 << 20;
 
   /** A flush takes at most this fraction of the time between checkpoints. */
-  private static final int FLUSH_SPEEDUP = 3;
+  private static final int FLUSH_SPEEDUP = 2;
 
   /** Compactions get this many checkpoint intervals for their backlog. */
   private static final int BACKLOG_INTERVAL_COUNT = 4;
@@ -24,12 +25,14 @@ final class WritePacer {
   private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
 
-  private final RateLimiter limiter = new RateLimiter(MIN_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
+  private final RateLimiter limiter =
+      new RateLimiter(MIN_AWAITED_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
   private long checkpointNanos;
   private long intervalNanos = MAX_INTERVAL_NANOS;
   private long checkpointBytes;
   private long backlogBytes;
   private boolean isCompactingManually;
+  private boolean isCheckpointAwaited = true;
 
   WritePacer(long nowNanos) {
     checkpointNanos = nowNanos;
@@ -61,6 +64,11 @@ final class WritePacer {
     updateRate();
   }
 
+  synchronized void setCheckpointAwaited(boolean isCheckpointAwaited) {
+    this.isCheckpointAwaited = isCheckpointAwaited;
+    updateRate();
+  }
+
   synchronized void setCompactingManually(boolean isCompactingManually) {
     this.isCompactingManually = isCompactingManually;
     updateRate();
@@ -73,8 +81,10 @@ final class WritePacer {
   private void updateRate() {
     long bytesPerInterval = FLUSH_SPEEDUP * checkpointBytes + backlogBytes / BACKLOG_INTERVAL_COUNT;
     long bytesPerSecond = (long) (bytesPerInterval * 1e9 / intervalNanos);
+    long minBytesPerSecond =
+        isCheckpointAwaited ? MIN_AWAITED_BYTES_PER_SECOND : MIN_BYTES_PER_SECOND;
     limiter.setBytesPerSecond(
-        Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond)
+        Math.max(minBytesPerSecond, bytesPerSecond)
             + (isCompactingManually ? MANUAL_BYTES_PER_SECOND : 0));
   }
 }

@@ -18,7 +18,7 @@ final class WritePacerTest {
   void fullBufferRaisesTheRateOfTheRunningCheckpoint() {
     var pacer = new WritePacer(0);
     try (var limiter = pacer.getLimiter()) {
-      pacer.recordCheckpoint(Duration.ofSeconds(30).toNanos(), 200 << 20);
+      pacer.recordCheckpoint(Duration.ofSeconds(30).toNanos(), 300 << 20);
       assertThat(limiter.getBytesPerSecond()).isEqualTo(20 << 20);
 
       pacer.recordFullBuffer(Duration.ofSeconds(32).toNanos());
@@ -29,6 +29,19 @@ final class WritePacerTest {
     }
   }
 
+  @Test
+  void smallCheckpointIsSlowUntilACallerWaitsForIt() {
+    var pacer = new WritePacer(0);
+    try (var limiter = pacer.getLimiter()) {
+      pacer.setCheckpointAwaited(false);
+      pacer.recordCheckpoint(Duration.ofSeconds(30).toNanos(), 1 << 20);
+      assertThat(limiter.getBytesPerSecond()).isEqualTo(2 << 20);
+
+      pacer.setCheckpointAwaited(true);
+      assertThat(limiter.getBytesPerSecond()).isEqualTo(12 << 20);
+    }
+  }
+
   @ParameterizedTest(name = "{0}")
   @CsvSource(
       delimiter = '|',
@@ -36,9 +49,9 @@ final class WritePacerTest {
           """
           # scenario             | seconds | checkpoint MiB | backlog MiB | manual | MiB/s
           light load             | 30      | 1              | 0           | false  | 12
-          heavy load             | 3       | 100            | 0           | false  | 100
-          backlog of compactions | 10      | 100            | 2000        | false  | 80
-          first after a pause    | 3600    | 200            | 0           | false  | 20
+          heavy load             | 3       | 150            | 0           | false  | 100
+          backlog of compactions | 10      | 150            | 2000        | false  | 80
+          first after a pause    | 3600    | 300            | 0           | false  | 20
           purge                  | 30      | 1              | 0           | true   | 140
           """)
   void rateFollowsTheWork(

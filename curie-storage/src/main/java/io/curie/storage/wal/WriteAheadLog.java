@@ -78,7 +78,11 @@ public final class WriteAheadLog {
   /** The highest checkpoint that was ever durable. It exceeds that of a rolled-back store. */
   private long highestCheckpointPosition;
 
-  /** Covers the log between the last two checkpoints, since a new segment is written twice. */
+  /**
+   * Covers the log between the last two checkpoints, since a new segment is written twice. Unless
+   * the disk is full, it falls by only one per checkpoint: a file system that discards freed blocks
+   * delays every sync meanwhile.
+   */
   private int freeSegmentLimit = MIN_FREE_SEGMENT_LIMIT;
 
   private boolean hasAllocationFailed;
@@ -200,7 +204,8 @@ public final class WriteAheadLog {
   /** Releases the segments that end at or before the durable {@code checkpointPosition}. */
   public void truncate(long checkpointPosition) {
     if (checkpointPosition > truncatedPosition) {
-      freeSegmentLimit = Math.max(MIN_FREE_SEGMENT_LIMIT, usedSegments.size() + 1);
+      int neededCount = Math.max(MIN_FREE_SEGMENT_LIMIT, usedSegments.size() + 1);
+      freeSegmentLimit = hasFreeSpace ? Math.max(neededCount, freeSegmentLimit - 1) : neededCount;
     }
     truncatedPosition = checkpointPosition;
     highestCheckpointPosition = Math.max(highestCheckpointPosition, checkpointPosition);

@@ -256,8 +256,13 @@ final class WriteAheadLogTest {
     }
     assertThat(filesByInterval.get(4)).isEqualTo(filesByInterval.get(2)).hasSizeGreaterThan(20);
 
-    log.truncate(appendAndSync(0));
-    runCompletions(100);
+    for (int interval = 0; interval < 50; interval++) {
+      int fileCount = disk.listFiles().size();
+      log.truncate(appendAndSync(0));
+      runCompletions(100);
+      // The limit drops one free segment, and has no room for one that this interval filled.
+      assertThat(disk.listFiles()).hasSizeBetween(fileCount - 2, fileCount);
+    }
     assertThat(disk.listFiles()).hasSizeLessThanOrEqualTo(10);
   }
 
