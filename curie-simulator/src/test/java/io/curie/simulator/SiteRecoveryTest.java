@@ -1,5 +1,6 @@
 package io.curie.simulator;
 
+import io.curie.partition.catchup.CatchUpMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.ControlMessage;
@@ -142,12 +143,7 @@ final class SiteRecoveryTest {
   @Test
   void sealsOfALostBranchDoNotAdmitAnEffectWithoutItsCause() {
     SimulatedNode causeLeader = findLeader(0, "cause");
-    String effect =
-        IntStream.range(0, 100)
-            .mapToObj(index -> "effect" + index)
-            .filter(key -> !findLeader(0, key).equals(causeLeader))
-            .findFirst()
-            .orElseThrow();
+    String effect = findKeyOfAnotherLeader(causeLeader);
     sites.isolate(1);
     dropStreams(findLeader(0, effect));
     var image = cluster.copySite(2);
@@ -194,6 +190,76 @@ final class SiteRecoveryTest {
         .isEqualTo(Value.of("diverged"));
     assertThat(getCount(sites.scan(0), "counted")).isEqualTo(1);
     assertThat(getCount(sites.scan(1), "counted")).isEqualTo(301);
+  }
+
+  /** The statuses of one partition are lost, and the backlog of the others has overflowed. */
+  @Test
+  void catchUpDoesNotAdmitTheStagedDeltasOfAnotherBranch() {
+    increment(2, "counted", 1);
+    sites.awaitQuiescence();
+    sites.isolate(1);
+    dropControlMessages(2);
+    sites.runSeconds(2);
+    var image = cluster.copySite(2);
+    IntStream.range(0, 5).forEach(_ -> increment(2, "counted", 20));
+    sites.runSeconds(5);
+    cluster.restoreSite(2, image);
+    sites.heal();
+    sites.isolate(0);
+    assertThat(cluster.startNodes()).isTrue();
+    increment(2, "counted", 300);
+    SimulatedNode leader = findLeader(0, "counted");
+    String otherKey = findKeyOfAnotherLeader(leader);
+    IntStream.range(0, 200).forEach(index -> setStatus(2, otherKey, "x".repeat(500) + index));
+    sites.runSeconds(10);
+
+    sites.heal();
+    sites.isolate(2);
+    dropStreams(leader);
+    sites.runSeconds(20);
+    assertThat(getCount(sites.scan(0), "counted")).isEqualTo(1);
+    sites.heal();
+    sites.isolate(2);
+    sites.runSeconds(10);
+
+    assertThat(new SiteOperator(sites, 0).getStatus("peers", 0, "link"))
+        .isEqualTo(Value.of("diverged"));
+    assertThat(getCount(sites.scan(0), "counted")).isEqualTo(1);
+    assertThat(getCount(sites.scan(1), "counted")).isEqualTo(301);
+  }
+
+  /** Site 0 catches up with the lost branch in site 1, while site 2 streams beyond the pin. */
+  @Test
+  void catchUpDoesNotAdmitAnotherBranchFromBeyondItsPin() {
+    increment(2, "counted", 1);
+    sites.awaitQuiescence();
+    sites.isolate(0);
+    sites.runSeconds(2);
+    var image = cluster.copySite(2);
+    overflowBacklog(100, 10);
+    sites.runSeconds(120);
+    cluster.restoreSite(2, image);
+    sites.isolate(2);
+    assertThat(cluster.startNodes()).isTrue();
+    overflowBacklog(90, 10_000);
+    sites.runSeconds(5);
+
+    connectOnlyThroughFirstSite();
+    cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (_, _) -> true, CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
+    sites.runSeconds(5);
+    IntStream.range(0, 20).forEach(_ -> increment(2, "counted", 10_000));
+    sites.runSeconds(2);
+    connectOnlyThroughFirstSite();
+    sites.runSeconds(20);
+
+    assertThat(getCount(sites.scan(0), "counted")).isEqualTo(1001);
+    sites.heal();
+    waitUntilRolledBack(2);
+    assertThat(getCount(salvageAndRejoin(2), "counted")).isEqualTo(1_101_001);
   }
 
   @Test
@@ -411,6 +477,17 @@ final class SiteRecoveryTest {
     sites.heal();
   }
 
+  private void overflowBacklog(int writeCount, long amount) {
+    for (int index = 0; index < writeCount; index++) {
+      sites.update(2, "counted", Update.builder().increment("count", amount).set("note", "x".repeat(500) + index));
+    }
+  }
+
+  private void connectOnlyThroughFirstSite() {
+    sites.heal();
+    cluster.getNetwork().cut((from, to) -> from.site() + to.site() == 3);
+  }
+
   private void dropRaftMessages(BiPredicate<Address, Address> filter) {
     cluster
         .getNetwork()
@@ -449,6 +526,14 @@ final class SiteRecoveryTest {
         Partitioner.getPartition(
             ScriptedCluster.TABLE, key, cluster.getSettings().partitionCount());
     return cluster.getNodes(site).get(topology.leaderNodeIds()[partition]);
+  }
+
+  private String findKeyOfAnotherLeader(SimulatedNode leader) {
+    return IntStream.range(0, 100)
+        .mapToObj(index -> "effect" + index)
+        .filter(key -> !findLeader(leader.getSite(), key).equals(leader))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** A successor acknowledges the retry of the increment, and then only {@code leader} survives. */

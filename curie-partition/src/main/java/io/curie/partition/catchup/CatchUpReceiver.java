@@ -39,6 +39,12 @@ public final class CatchUpReceiver {
   private boolean isPinLost;
 
   /**
+   * Whether the source has compared its deltas with the staged ones. Otherwise its rows could
+   * precede staged deltas of another branch of a rolled-back site.
+   */
+  private boolean isSourceMatched;
+
+  /**
    * Creates the driver of the catch-up that {@code rows} currently holds. {@code source} is null
    * for a restore, whose rows a client pushes.
    */
@@ -159,7 +165,8 @@ public final class CatchUpReceiver {
   }
 
   private void sendPosition() {
-    if (source != null) {
+    isSourceMatched |= source != null && source.isUsable();
+    if (source != null && isSourceMatched) {
       unacknowledgedChunkCount = 0;
       source.send(
           new RowRequest(

@@ -466,6 +466,8 @@ public final class PartitionState implements PartitionView {
     if (admitted != null) {
       admitDeltas(admitted.vectorBefore());
       rows.admit(admitted.id());
+      // A pin has every delta of its epochs, so any others are of a rolled-back site's other branch.
+      dropUnapplied(deltas.listActorsStagedWithin(admitted.vectorAfter()));
       feed.publish();
     } else if (listed == null || !listed.isAdmitted()) {
       long id = listed == null ? 0 : listed.id();
@@ -478,12 +480,17 @@ public final class PartitionState implements PartitionView {
     }
     newPins.stream().filter(pin -> pin.epoch() >= admittedEpoch).forEach(this::advanceToPin);
     startAdmission(next.vector());
-    if (!next.closedActors().equals(getClosedActors())
-        && deltas.dropUnapplied(next.closedActors())) {
+    if (!next.closedActors().equals(getClosedActors())) {
+      dropUnapplied(next.closedActors());
+    }
+    setEpoch(next);
+  }
+
+  private void dropUnapplied(List<Integer> actors) {
+    if (deltas.dropUnapplied(actors)) {
       // The dropped deltas may name an erased key.
       listener.onErasedData();
     }
-    setEpoch(next);
   }
 
   private void advanceToPin(Pin pin) {

@@ -144,14 +144,21 @@ public final class DeltaLog implements DeltaLogView {
   /** Returns whether {@code epochs} covers a staged entry. */
   public boolean hasStagedWithin(VersionVector epochs) {
     for (int index = 0; index < epochs.size(); index++) {
-      int actor = epochs.getActor(index);
-      long applied = appliedSequences.get(actor);
-      if (getStagedSequence(actor) > applied
-          && getEpoch(actor, applied + 1) <= epochs.getCounter(index)) {
+      if (hasStagedWithin(epochs.getActor(index), epochs.getCounter(index))) {
         return true;
       }
     }
     return false;
+  }
+
+  private boolean hasStagedWithin(int actor, long epoch) {
+    long applied = appliedSequences.get(actor);
+    return getStagedSequence(actor) > applied && getEpoch(actor, applied + 1) <= epoch;
+  }
+
+  /** Returns the actors of which {@code epochs} covers a staged entry. */
+  public List<Integer> listActorsStagedWithin(VersionVector epochs) {
+    return logs.keySet().stream().filter(actor -> hasStagedWithin(actor, epochs.get(actor))).toList();
   }
 
   /**

@@ -94,8 +94,8 @@ public final class PeerLink {
     return status != null && getSilenceNanos() < LINK_TIMEOUT_NANOS;
   }
 
-  /** Returns whether messages pass in both directions. */
-  boolean isUsable() {
+  /** Returns whether statuses pass in both directions, and each side has accepted the other's. */
+  public boolean isUsable() {
     return status != null && status.isInboundLinkUp() && isInboundLinkUp();
   }
 
