@@ -63,15 +63,18 @@ public final class RecordEditor {
    *
    * @throws IllegalArgumentException unless the read listed {@code kept} for {@code path}
    */
-  public RecordEditor resolve(String path, RecordBody.Candidate kept) {
-    FieldPath fieldPath = FieldPath.parse(path);
+  public RecordEditor resolve(FieldPath path, RecordBody.Candidate kept) {
     List<RecordBody.Candidate> others =
-        new ArrayList<>(original.getConflicts().getOrDefault(fieldPath, List.of()));
+        new ArrayList<>(original.getConflicts().getOrDefault(path, List.of()));
     if (!others.remove(kept)) {
       throw new IllegalArgumentException("kept is not a conflicting value of the field at path");
     }
-    builder.discard(fieldPath, others.stream().map(RecordBody.Candidate::id).toList());
+    builder.discard(path, others.stream().map(RecordBody.Candidate::id).toList());
     return this;
+  }
+
+  public RecordEditor resolve(String path, RecordBody.Candidate kept) {
+    return resolve(FieldPath.parse(path), kept);
   }
 
   public RecordEditor unset(String path) {
