@@ -1,5 +1,6 @@
 package io.curie.partition;
 
+import io.curie.partition.state.SalvagedRemovals;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
@@ -52,6 +53,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   private final RestartDetector restartDetector;
   private final CatchUpSource catchUpSource;
   private PartitionState state;
+  private final SalvagedRemovals salvagedRemovals = new SalvagedRemovals();
   private ReadGate readGate;
   private @Nullable PartitionLeader leader;
   private boolean isCleared;
@@ -80,6 +82,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     readGate = new ReadGate(services, group, state);
     releaseReads = services.environment().scheduler().createTrigger(() -> readGate.releaseReads());
     lastRotationNanos = getNowNanos();
+  }
+
+  /** Completes the state of a replica whose group has stopped for a salvage. */
+  void finishStop() {
+    salvagedRemovals.saveRecords(state, services.records(), partition, services.environment().cluster().partitionCount());
   }
 
   ReplicaScrub getScrub() {
@@ -177,6 +184,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
         lastRotationNanos = getNowNanos();
         state.apply(command);
       }
+      case Command.Write write when !group.hasState() ->
+          result = salvagedRemovals.applyWrite(state, write);
       case Command.Scrub step -> scrub.applyStep(step);
       case Command.Discard discard -> scrub.applyDiscard(discard);
       default -> result = state.apply(command);

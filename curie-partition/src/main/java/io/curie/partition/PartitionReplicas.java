@@ -152,6 +152,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
         groupStopper.get().stream()
             .filter(stopped -> replicas.containsKey(stopped.groupId()))
             .toList();
+    replicas.values().forEach(PartitionReplica::finishStop);
     return stoppedReplicas;
   }
 

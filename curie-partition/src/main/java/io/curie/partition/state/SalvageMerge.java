@@ -1,5 +1,6 @@
 package io.curie.partition.state;
 
+import io.curie.crdt.RemovedEntries.Removal;
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
@@ -41,6 +42,7 @@ public record SalvageMerge(
     private final Map<Integer, BranchHistory> histories = new TreeMap<>();
     private final Map<Integer, BranchHistory> salvagedHistories = new TreeMap<>();
     private final Map<Long, PrunedFloor> prunedFloors = new HashMap<>();
+    private final List<Removal> removals = new ArrayList<>();
 
     public Copy(VersionVector sequences) {
       this.sequences = sequences;
@@ -60,8 +62,10 @@ public record SalvageMerge(
               floor,
               BinaryOperator.maxBy(Comparator.comparingLong(PrunedFloor::lastSequence)));
         }
+      } else if (SalvagedRemovals.RECORDS.contains(key)) {
+        removals.addAll(SalvagedRemovals.RECORDS.readList(record));
       }
-      return !BranchHistory.RECORDS.precedes(key) || !FloorArchive.RECORDS.precedes(key);
+      return !BranchHistory.RECORDS.precedes(key) || !FloorArchive.RECORDS.precedes(key) || !SalvagedRemovals.RECORDS.precedes(key);
     }
 
     private BranchHistory getHistory(int actor) {
@@ -97,7 +101,7 @@ public record SalvageMerge(
       if (actor == siteActor
           && commonSequence >= committedSequence
           && commonSequence < sharedSequence) {
-        replacedSuffix = new ReplacedSuffix(actor, commonSequence);
+        replacedSuffix = new ReplacedSuffix(actor, commonSequence, salvaged.removals);
         renamed = replacedSuffix.removeFrom(renamed);
       } else if (finalActors.contains(actor)) {
         if (salvaged.sequences.get(actor) > commonSequence) {
@@ -121,7 +125,7 @@ public record SalvageMerge(
         && forks.stream().anyMatch(fork -> fork.actor() == BranchHistory.getActor(key))) {
       return createHistoryRow(key, salvaged, existing);
     }
-    if (isObsolete(salvaged)) {
+    if (SalvagedRemovals.RECORDS.contains(key) || isObsolete(salvaged)) {
       return null;
     }
     RecordDiff diff = Fork.rename(forks, salvaged, existing, current.prunedFloors);
@@ -166,8 +170,7 @@ public record SalvageMerge(
     if (replacedSuffix == null) {
       return false;
     }
-    // A removal by the suffix leaves no entry to revert, so only records that another actor may
-    // have changed are merged. An empty record has no frontier.
+    // The cluster lacks only the changes of another actor. An empty record has no frontier.
     VersionVector changes = salvaged.isEmpty() ? salvagedSequences : salvaged.getFrontier();
     for (Fork fork : forks) {
       changes = fork.rename(changes);

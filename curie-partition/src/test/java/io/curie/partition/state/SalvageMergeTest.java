@@ -1,5 +1,7 @@
 package io.curie.partition.state;
 
+import io.curie.crdt.Delta;
+import io.curie.crdt.RemovedEntries;
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,7 +43,7 @@ final class SalvageMergeTest {
         builder()
             .increment("count", 1)
             .set("status", "new")
-            .set("lab", "pending")
+            .set("lab", "pending").set("phone", "555").set("ward", "A")
             .add("tags", "old"));
     cluster.join(deposed);
     secondSite.join(deposed);
@@ -50,21 +52,25 @@ final class SalvageMergeTest {
         builder()
             .increment("count", 20)
             .increment("visits", 20)
-            .set("status", "open")
+            .set("status", "open").unset("phone").set("ward", "B")
             .add("tags", "retried");
+    var removed = new RemovedEntries();
     deposed.update(SALVAGED_ACTOR, SHARED_KEY, write);
+    removed.recordWrite(4, cluster.getRecord(SHARED_KEY), deposed.getRecord(SHARED_KEY));
     deposed.update(SALVAGED_ACTOR, SUFFIX_KEY, builder().unset("phone"));
     secondSite.startBranch(SECOND_DEAD_ACTOR, 2);
-    secondSite.update(
+    Delta remoteDelta = secondSite.update(
         SECOND_DEAD_ACTOR,
         SHARED_KEY,
         builder()
             .increment("count", 300)
             .increment("visits", 300)
-            .set("lab", "positive")
+            .set("lab", "positive").unset("ward")
             .remove("tags", "old")
             .add("tags", "second"));
     deposed.join(secondSite);
+    removed.recordRemoteDelta(remoteDelta);
+    deposed.records.put(SalvagedRemovals.RECORDS.findKey("0", 0, 1), SalvagedRemovals.createRecord(removed.listRemovals(), new Dot(SALVAGED_ACTOR, 5)));
     cluster.startBranch(SALVAGED_ACTOR, 3);
     if (isRetried) {
       cluster.update(SALVAGED_ACTOR, SHARED_KEY, write);
@@ -81,6 +87,7 @@ final class SalvageMergeTest {
                     "visits", isRetried ? 320 : 300,
                     "status", isRetried ? "open" : "new",
                     "lab", "positive",
+                    isRetried ? "ward" : "phone", isRetried ? "B" : "555",
                     "tags", isRetried ? List.of("retried", "second") : List.of("second"))));
     assertThat(cluster.read(SUFFIX_KEY).fields().asMap()).containsKey("phone");
   }
@@ -121,8 +128,8 @@ final class SalvageMergeTest {
       write(actor, key, BranchHistory.fromRecord(getRecord(key)).append(branch));
     }
 
-    void update(int actor, RecordKey key, Update.Builder update) {
-      write(actor, key, Mutation.of(update.build()));
+    Delta update(int actor, RecordKey key, Update.Builder update) {
+      return write(actor, key, Mutation.of(update.build()));
     }
 
     void join(PartitionCopy source) {
@@ -153,11 +160,13 @@ final class SalvageMergeTest {
       return RecordBody.fromBytes(getRecord(key).render(null, List.of()));
     }
 
-    private void write(int actor, RecordKey key, Mutation mutation) {
+    private Delta write(int actor, RecordKey key, Mutation mutation) {
       var dot = new Dot(actor, sequences.get(actor) + 1);
       CrdtRecord record = getRecord(key);
-      records.put(key, record.apply(record.evaluate(mutation, null, dot, 0)));
+      Delta delta = record.evaluate(mutation, null, dot, 0);
+      records.put(key, record.apply(delta));
       sequences = sequences.with(actor, dot.sequence());
+      return delta;
     }
 
     private void joinRecord(RecordKey key, RecordDiff diff, VersionVector sourceSequences) {

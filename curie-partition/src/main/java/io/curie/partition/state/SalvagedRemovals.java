@@ -1,0 +1,83 @@
+package io.curie.partition.state;
+
+import com.google.common.collect.Lists;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.RemovedEntries;
+import io.curie.crdt.RemovedEntries.Removal;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.stream.DeltaLogView;
+import io.curie.protocol.FieldPath;
+import io.curie.records.RecordStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks what the writes remove that a replica applies after its stop for a salvage. They may be
+ * uncommitted, and a removal leaves no entry by which a {@link SalvageMerge} could revert it.
+ */
+public final class SalvagedRemovals {
+  static final InternalRecords<Removal> RECORDS =
+      new InternalRecords<>(
+          "_removals", FieldPath.parse("removals"), Removal::encode, Removal::decode);
+
+  private static final int REMOVALS_PER_RECORD = 4096;
+
+  private final Map<RecordKey, RemovedEntries> entriesByKey = new TreeMap<>();
+  private VersionVector startSequences = VersionVector.EMPTY;
+
+  public @Nullable ApplyResult applyWrite(PartitionState state, Command.Write command) {
+    if (entriesByKey.isEmpty()) {
+      startSequences = state.getDeltas().getAppliedSequences();
+    }
+    RecordKey key = command.write().key();
+    CrdtRecord before = state.getRecord(key);
+    long previousSequence = state.getLocalSequence();
+    ApplyResult result = state.apply(command);
+    if (state.getLocalSequence() > previousSequence) {
+      entriesByKey
+          .computeIfAbsent(key, _ -> new RemovedEntries())
+          .recordWrite(state.getLocalSequence(), before, state.getRecord(key));
+    }
+    return result;
+  }
+
+  /** Adds the removals to the stopped partition's records, once its whole log is applied. */
+  public void saveRecords(
+      PartitionState state, RecordStore records, int partition, int partitionCount) {
+    if (entriesByKey.isEmpty()) {
+      return;
+    }
+    var lastDot =
+        new Dot(Objects.requireNonNull(state.findLocalTip()).actor(), state.getLocalSequence());
+    DeltaLogView deltas = state.getDeltas();
+    deltas.forEachChange(
+        startSequences.with(lastDot.actor(), lastDot.sequence()),
+        deltas.getAppliedSequences(),
+        (key, dot) -> {
+          RemovedEntries entries = entriesByKey.get(key);
+          if (entries != null) {
+            entries.recordRemoteDelta(
+                Objects.requireNonNull(deltas.findDelta(dot.actor(), dot.sequence(), key)));
+          }
+        });
+    List<Removal> removals =
+        entriesByKey.values().stream().flatMap(entries -> entries.listRemovals().stream()).toList();
+    entriesByKey.clear();
+
+    int index = 0;
+    for (List<Removal> part : Lists.partition(removals, REMOVALS_PER_RECORD)) {
+      RecordKey key = RECORDS.findKey(Integer.toString(index++), partition, partitionCount);
+      records.put(partition, key, records.get(partition, key), createRecord(part, lastDot));
+    }
+  }
+
+  static CrdtRecord createRecord(List<Removal> removals, Dot dot) {
+    return CrdtRecord.EMPTY.apply(
+        CrdtRecord.EMPTY.evaluate(RECORDS.createMutation(removals), null, dot, 0));
+  }
+}

@@ -1,0 +1,80 @@
+package io.curie.partition.state;
+
+import static io.curie.protocol.Update.builder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.control.api.Epoch;
+import io.curie.control.api.Pin;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.RemovedEntries.Removal;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.PinnedState;
+import io.curie.partition.stream.DeltaRun;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Update;
+import io.curie.records.RecordStore;
+import io.curie.runtime.Tuning;
+import io.curie.storage.MemoryStorage;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class SalvagedRemovalsTest implements PartitionState.Listener {
+  private static final int ACTOR = 2;
+  private static final int REMOTE_ACTOR = 1 << 27;
+  private static final RecordKey KEY = RecordKey.of("cases", "case");
+
+  private final RecordStore records =
+      new RecordStore(new MemoryStorage().openStore(Runnable::run), 1 << 16);
+  private final PartitionState state = new PartitionState(records, 0, 1, Tuning.DEFAULT, this);
+  private int writeCount;
+
+  @Test
+  void listsTheEntriesThatOnlyLocalWritesRemoved() {
+    advanceTo(VersionVector.EMPTY.with(ACTOR, 1));
+    state.apply(createWrite(builder().set("ward", "A")));
+    state.apply(createWrite(builder().set("phone", "555")));
+    CrdtRecord committed = state.getRecord(KEY);
+    var entry = new ByteWriter().writeVarLong(1).writeVarLong(2);
+    KEY.encode(entry);
+    committed
+        .evaluate(Mutation.of(builder().unset("ward").build()), null, new Dot(REMOTE_ACTOR, 1), 0)
+        .encode(entry);
+
+    var removals = new SalvagedRemovals();
+    removals.applyWrite(state, createWrite(builder().unset("phone").set("ward", "B")));
+    state.apply(
+        new Command.StageDeltas(new DeltaRun(REMOTE_ACTOR, 1, List.of(entry.toByteArray()))));
+    advanceTo(VersionVector.EMPTY.with(ACTOR, 2).with(REMOTE_ACTOR, 1));
+    removals.saveRecords(state, records, 0, 1);
+
+    List<Removal> saved =
+        state.getRows().listKeys(null, 10).stream()
+            .filter(SalvagedRemovals.RECORDS::contains)
+            .flatMap(key -> SalvagedRemovals.RECORDS.readList(state.getRecord(key)).stream())
+            .toList();
+    assertThat(saved).map(Removal::sequence).containsExactly(3L);
+    assertThat(saved.getFirst().id().dot()).isEqualTo(new Dot(ACTOR, 2));
+  }
+
+  @Override
+  public void onPinReached(long pinId, PinnedState pinnedState) {}
+
+  @Override
+  public void onPinsChanged(List<Pin> pins) {}
+
+  @Override
+  public void onErasedData() {}
+
+  private Command.Write createWrite(Update.Builder update) {
+    var id = new WriteId(new WriteId.Group(0, 0, 0), writeCount++, 0);
+    return new Command.Write(new WriteCommand(KEY, Mutation.of(update.build()), null, id), 0);
+  }
+
+  private void advanceTo(VersionVector vector) {
+    var epoch = new Epoch(vector.get(ACTOR), ACTOR, vector, List.of(), null, List.of(), List.of());
+    state.apply(new Command.Advance(epoch, /* isVersion1= */ false));
+  }
+}
