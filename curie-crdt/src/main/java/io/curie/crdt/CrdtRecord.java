@@ -182,7 +182,7 @@ public final class CrdtRecord {
       renderer.writeFields(entries, fields);
     }
     return renderer.finish(
-        hasConflicts() ? RecordFlags.findSurvivingEdit(entries) : null, siteNames);
+        hasConflicts() ? RecordFlags.findSurvivingEdit(this) : null, siteNames);
   }
 
   /**
@@ -222,6 +222,7 @@ public final class CrdtRecord {
       return this;
     }
     if (!isPresent()
+        || openReader().getSegmentCount() == 0
         || delta.isErasure()
         || Entries.containsResolution(delta.getEntries())
         || getSuppressedEntries().mayChangeWith(delta)) {
@@ -489,7 +490,7 @@ public final class CrdtRecord {
   /** Completes a new record, before it is published. */
   private void initializeFlags() {
     int layoutFlags = (bytes[FLAGS_OFFSET] & HAS_RESOLUTIONS) | (isSegmented() ? IS_SEGMENTED : 0);
-    bytes[FLAGS_OFFSET] = (byte) (layoutFlags | RecordFlags.compute(openReader(), getSummary()));
+    bytes[FLAGS_OFFSET] = (byte) (layoutFlags | RecordFlags.compute(openReader(), getSummary(), hasFlag(HAS_RESOLUTIONS)));
   }
 
   private static boolean isUnchanged(List<Entry> before, List<Entry> after) {

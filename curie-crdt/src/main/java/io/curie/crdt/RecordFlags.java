@@ -20,9 +20,11 @@ final class RecordFlags {
   private RecordFlags() {}
 
   /** Returns the flags that depend on the visible {@code entries}. */
-  static int compute(EntryReader entries, Summary summary) {
+  static int compute(EntryReader entries, Summary summary, boolean hasResolutions) {
     if (summary.visibleCount() == 0) {
-      return summary.orphanCount() > 0 ? HAS_ORPHAN_FLOORS : 0;
+      // A discard survives a concurrent delete, and users must be able to find what it stores.
+      return (hasResolutions ? IS_PRESENT | HAS_CONFLICTS : 0)
+          | (summary.orphanCount() > 0 ? HAS_ORPHAN_FLOORS : 0);
     }
     if (summary.visibleCount() == 1 && Entries.isErased(entries.getSegment(0))) {
       return IS_ERASED;
@@ -50,9 +52,9 @@ final class RecordFlags {
   }
 
   /** Returns the stamp of the latest edit, or null unless the record was deleted concurrently. */
-  static @Nullable Stamp findSurvivingEdit(EntryReader reader) {
-    return isDeletedConcurrently(reader)
-        ? reader.listAll().stream()
+  static @Nullable Stamp findSurvivingEdit(CrdtRecord record) {
+    return isDeletedConcurrently(record.openReader())
+        ? record.listStoredEntries().stream()
             .filter(entry -> !entry.isFloor())
             .map(Entry::stamp)
             .max(Comparator.naturalOrder())

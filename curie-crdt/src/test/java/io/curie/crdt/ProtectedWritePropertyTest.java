@@ -198,6 +198,8 @@ final class ProtectedWritePropertyTest {
             CrdtRecord before = CrdtRecord.fromBytes(replica.record.toBytes());
             tryWrite(() -> history.writeDelta(replica, mutation, read.getContext()));
             assertRestoresNothing(before, replica.record);
+            assertThat(replica.record.listStoredEntries().stream().allMatch(Entry::isFloor))
+                .isEqualTo(!replica.record.isPresent());
             if (replica.record.isPresent()) {
               RecordBody body = replica.read();
               assertThat(replica.record.hasConflicts())

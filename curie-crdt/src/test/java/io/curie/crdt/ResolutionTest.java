@@ -1,5 +1,8 @@
 package io.curie.crdt;
 
+import io.curie.protocol.Update;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.curie.crdt.RecordScenarioTest.assertFailure;
 import static io.curie.crdt.RecordScenarioTest.assertFields;
 import static io.curie.crdt.RecordScenarioTest.listConflictValues;
@@ -114,6 +117,36 @@ final class ResolutionTest {
 
     assertFields(siteA, Map.of("f", 3, "g", 1));
     assertThat(siteA.record.hasConflicts()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"register", "object", "set", "counter"})
+  void deleteThatSawOnlyTheKeptValueLeavesAListedRecord(String discardedType) {
+    var siteC = new Replica(2);
+    siteA.update(builder().set("name", "Ann"));
+    Replica.converge(siteA, siteB, siteC);
+    siteC.receive(siteA.update(builder().set("f", "kept")));
+    Update.Builder discarded =
+        switch (discardedType) {
+          case "register" -> builder().set("f", "discarded");
+          case "object" -> builder().set("f", Map.of("result", "discarded"));
+          case "set" -> builder().add("f", "discarded");
+          default -> builder().increment("f", 5);
+        };
+    siteB.update(discarded);
+    converge();
+    keepValue(siteA, listConflictValues(siteA, "f").indexOf(Value.of("kept")));
+    siteA.receive(siteC.write(Mutation.DELETE, null));
+    Replica.converge(siteA, siteB, siteC);
+
+    assertFields(siteC, Map.of());
+    assertThat(siteC.read().deletedConcurrently()).isTrue();
+    assertThat(siteC.record.hasConflicts()).isTrue();
+    siteB.save(builder().keep(true), siteB.getContext());
+    assertThat(siteB.record.hasConflicts()).isFalse();
+    siteA.receive(siteC.write(Mutation.DELETE, siteC.getContext()));
+    assertThat(siteA.record.isPresent()).isFalse();
+    assertThat(siteA.record.listStoredEntries()).allMatch(Entry::isFloor);
   }
 
   @Test
