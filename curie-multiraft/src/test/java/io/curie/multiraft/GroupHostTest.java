@@ -217,12 +217,7 @@ final class GroupHostTest {
   @Test
   void restartsWithIntactDisksNeedOnlyMajority() {
     for (int round = 0; round < 50; round++) {
-      TestNode leader = cluster.findLeader(GROUP);
-      for (int count = 0; count < 200; count++) {
-        cluster.propose(leader, GROUP);
-      }
-      cluster.runFor(round % 5);
-      List.of(first, second, third).forEach(node -> node.crash(/* mayGarble= */ false));
+      crashDuringWrites(round % 5, /* mayGarble= */ false);
       second.start();
       third.start();
       cluster.runUntil(1_500, () -> cluster.findLeader(GROUP) != null);
@@ -273,6 +268,26 @@ final class GroupHostTest {
       first.start();
       verifyConvergence();
     }
+  }
+
+  @Test
+  void groupRestartsAfterAPowerLossThatGarblesBlocks() {
+    for (int round = 0; round < 50; round++) {
+      crashDuringWrites(round % 5, /* mayGarble= */ true);
+      List.of(first, second, third).forEach(TestNode::start);
+      cluster.runUntil(1_500, () -> cluster.findLeader(GROUP) != null);
+      writeCommands(1);
+      cluster.runFor(1_000);
+    }
+  }
+
+  private void crashDuringWrites(int delayMillis, boolean mayGarble) {
+    TestNode leader = cluster.findLeader(GROUP);
+    for (int count = 0; count < 200; count++) {
+      cluster.propose(leader, GROUP);
+    }
+    cluster.runFor(delayMillis);
+    List.of(first, second, third).forEach(node -> node.crash(mayGarble));
   }
 
   @Test

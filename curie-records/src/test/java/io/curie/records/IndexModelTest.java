@@ -140,6 +140,7 @@ final class IndexModelTest {
       joinWithBatch(
           key,
           new RecordJoin(known, source.diff(known).toBytes(), known.max(source.getFrontier())));
+      assertThat(preparedModel.get(key).getDigest()).isEqualTo(source.getDigest());
     }
   }
 

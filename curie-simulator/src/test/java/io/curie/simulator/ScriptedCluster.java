@@ -117,12 +117,16 @@ final class ScriptedCluster {
 
   /** Returns all records of a site, or null if it cannot scan them now. */
   Map<String, RecordBody> scan(int site) {
-    if (!(call(site, new Request.Scan(TABLE, 10_000, null, null))
+    Map<String, RecordBody> records = new TreeMap<>();
+    byte[] cursor = null;
+    do {
+    if (!(call(site, new Request.Scan(TABLE, 10_000, cursor, null))
         instanceof Response.RecordPage page)) {
       return null;
     }
-    Map<String, RecordBody> records = new TreeMap<>();
     page.records().forEach(record -> records.put(record.key(), record.decodeBody()));
+    cursor = page.cursor();
+    } while (cursor != null);
     return records;
   }
 

@@ -1,5 +1,6 @@
 package io.curie.bench.check;
 
+import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +21,13 @@ import java.util.stream.Stream;
  * writes, and otherwise may also remove any other item that can have reached its site.
  */
 final class EditChecker {
+  /** A discard, and the writes whose items its read returned. */
+  private record Discard(Operation write, List<Operation> observedWrites) {
+    boolean mayBeConcurrentWith(Operation other) {
+      return !write.precedes(other) && !other.precedes(write) && observedWrites.stream().noneMatch(other::precedes);
+    }
+  }
+
   private static final class Item {
     final String name;
     final Operation addition;
@@ -33,7 +41,7 @@ final class EditChecker {
     final Map<Integer, Operation> disappearances = new HashMap<>();
 
     /** The discards in its field that do not name it, and so undo a concurrent one that does. */
-    final List<Operation> keepingDiscards = new ArrayList<>();
+    final List<Discard> keepingDiscards = new ArrayList<>();
 
     Item(String name, Operation addition) {
       this.name = name;
@@ -45,7 +53,7 @@ final class EditChecker {
 
     boolean mayUndo(Operation removal) {
       return keepingDiscards.stream()
-              .anyMatch(other -> !other.precedes(removal) && !removal.precedes(other))
+              .anyMatch(other -> other.mayBeConcurrentWith(removal))
           && removal.parseRequest().has("discard");
     }
   }
@@ -106,6 +114,7 @@ final class EditChecker {
     Set<String> replacedFields = new HashSet<>(Json.listTexts(request.path("unset")));
     request.path("set").fieldNames().forEachRemaining(replacedFields::add);
     Set<String> observedItems = listRecordItems(lastRead);
+    List<Operation> observedWrites = observedItems.stream().map(items::get).filter(Objects::nonNull).map(item -> item.addition).toList();
     for (Item item : items.values()) {
       String field = item.name.substring(0, item.name.indexOf(':'));
       boolean isReplaced = write.kind() == Call.Kind.DELETE || replacedFields.contains(field);
@@ -121,7 +130,7 @@ final class EditChecker {
       } else if (request.path("discard").has(field)
           && write.outcome() != Outcome.REFUSED
           && history.mayObserve(write, item.addition)) {
-        item.keepingDiscards.add(write);
+        item.keepingDiscards.add(new Discard(write, observedWrites));
       }
     }
   }

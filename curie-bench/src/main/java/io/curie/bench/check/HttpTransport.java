@@ -1,5 +1,6 @@
 package io.curie.bench.check;
 
+import java.util.concurrent.TimeUnit;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.curie.bench.driver.Endpoints;
 import io.curie.support.HttpClient;
@@ -123,7 +124,8 @@ final class HttpTransport implements Transport, AutoCloseable {
   private Reply exchange(String url, FullHttpRequest request, Duration timeout)
       throws InterruptedException {
     try {
-      byte[] body = client.sendAsync(url, request, timeout).get().body();
+      // The client limits only the time between two bytes.
+      byte[] body = client.sendAsync(url, request, timeout).copy().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).get().body();
       return Reply.ofBody(Json.parse(new String(body, StandardCharsets.UTF_8)));
     } catch (ExecutionException e) {
       String code =
