@@ -67,10 +67,10 @@ The replaced suffix can also admit writes of a second dead site that the cluster
 | --- | --- |
 | Skip it anyway, as if a lagging follower had survived | Not built. It drops acknowledged writes that the salvage holds. |
 | Save the records from before each uncommitted write, and replay without it | Not built. It is exact, but needs a new file of patient data that an erasure must purge, and a catch-up in the suffix has no deltas to replay. |
-| **Revert the suffix with the cluster's record, which has all that was committed** | Chosen. The suffix's entries give way to the cluster's at the same path, element or counter run. |
+| Revert the suffix with the cluster's record, which has all that was committed | Built first: the suffix's entries gave way to the cluster's at the same path. A removal leaves no entry, so an `unset` stayed while the rest of its update was reverted. And a value that both the suffix and the second site had removed came back. |
+| **The same, with the ids of the entries that only the suffix removed** | Chosen. The stopped replica lists them while it applies its log, and omits those that a remote delta removes too. They travel as records of the salvage, and hold no patient data. |
 
-Only records that the second site may have changed are merged. In those, a removal by the suffix stays, because it leaves no entry and looks like one by
-the second site. It removed only what it had observed, and a retry cannot double it.
+Only records that the second site may have changed are merged. A catch-up in the suffix has no deltas, so a value that both it and the suffix removed returns.
 
 The partitions are then not at one epoch. That is harmless for the site's own writes, which are all there, and `rejoin` waits until the
 rebuilt site has the remote epochs that they depend on.

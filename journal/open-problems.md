@@ -13,11 +13,10 @@ That a slow multi-get turns to a held read has no scripted test.
 
 ## Resolutions and rollbacks
 
-- If a deposed leader's replaced write and a second dead site [changed one record](ending-incarnations.md#reading-a-site-without-a-quorum), a rejoin applies that write's removals.
-  A salvage is refused if an earlier rejoin merged another branch of the same incarnation. Only `restore-table` can then copy it.
+- A salvage is refused if an earlier rejoin merged another branch of the same incarnation. Only `restore-table` can then copy it.
   Floors that version 0.1.0 pruned after a retirement are not archived, so the later increments of those counters are still lost.
-- A catch-up needs no [confirmation](rollback-admission.md#decision). If a partition's statuses are lost throughout one while its rows arrive, staged deltas of a lost branch
-  beyond the pin could be applied. No run has shown this.
+- Deltas that arrive [beyond a catch-up's pin](rollback-admission.md#catch-ups) are compared with it only by epoch. A fourth site could relay a lost branch whose epochs all follow
+  the pin's. No run has shown this.
 
 ## Disks and misconfigured nodes
 

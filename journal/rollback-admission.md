@@ -36,6 +36,19 @@ That operator at first always kept site 0, and 1 of 1,100 seeds lost a write: tw
 gave the same new dots. It now refuses the second. The manual says to keep the sites with the lost branch, but only a log line named one of them. The rolled-back site's status now lists them all as `diverged`,
 and the operator follows it. With that, 300 of 300 seeds passed.
 
+## Catch-ups
+
+A catch-up's epoch needs no confirmation, because one source supplies all its partitions. But that epoch also applied every staged delta that its vector covered,
+whichever branch it came from. Random runs never showed that. Two scripted scenarios did at the first attempt, with sums that neither branch had:
+
+| Scenario | Counter | Fix |
+| --- | --- | --- |
+| The receiver had staged the lost branch, and one partition's statuses were lost during the transfer | 401, instead of 1 or 301 | A leader requests rows only after it and the source have accepted each other's status |
+| The source held the lost branch, and the rolled-back site streamed its new one beyond the pin. It needs only a cut between those two and a slow transfer. | 1,071,001, instead of 1,001 or 1,100,001 | A pin has every delta of its epochs, so the admission drops an actor's staged deltas if the first is in one of them |
+
+The first fix does not cover the second scenario, since statuses compare only the deltas before a gap. The dropped deltas are still in their origin, and its rejoin
+merges them. In 300 random seeds the rule dropped nothing.
+
 ## Tokens
 
 A site accepts a token whose revocation it lost until it learns of the rollback.

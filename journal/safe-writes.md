@@ -76,7 +76,8 @@ Suppressed entries are kept in the record's header, so rendering, indexes and fo
 - A counter's floor cannot be taken back, since a run keeps only the highest. So a resolution carries its floors, and one takes effect only if all observers discard the run.
   A concurrent increment still survives alone.
 - Suppressed values are not pruned once all sites have the resolution: a retired site may rejoin with the opposite choice.
-  If a delete saw only the kept value, the absent record keeps the discarded one until another delete or an erasure.
+  If a delete saw only the kept value, the record at first became absent with the discarded one inside. No scan found it, so even a table's drop left the value in every
+  later backup. Such a record is now empty and `deleted_concurrently`, as after a `keep` and a delete.
 
 In 9,000 random histories, two resolutions left exactly the kept values, and deltas and joins converged. The simulator's discards now keep hidden values too.
 

@@ -181,8 +181,7 @@ public final class CrdtRecord {
     } else {
       renderer.writeFields(entries, fields);
     }
-    return renderer.finish(
-        hasConflicts() ? RecordFlags.findSurvivingEdit(this) : null, siteNames);
+    return renderer.finish(hasConflicts() ? RecordFlags.findSurvivingEdit(this) : null, siteNames);
   }
 
   /**
@@ -490,7 +489,10 @@ public final class CrdtRecord {
   /** Completes a new record, before it is published. */
   private void initializeFlags() {
     int layoutFlags = (bytes[FLAGS_OFFSET] & HAS_RESOLUTIONS) | (isSegmented() ? IS_SEGMENTED : 0);
-    bytes[FLAGS_OFFSET] = (byte) (layoutFlags | RecordFlags.compute(openReader(), getSummary(), hasFlag(HAS_RESOLUTIONS)));
+    bytes[FLAGS_OFFSET] =
+        (byte)
+            (layoutFlags
+                | RecordFlags.compute(openReader(), getSummary(), hasFlag(HAS_RESOLUTIONS)));
   }
 
   private static boolean isUnchanged(List<Entry> before, List<Entry> after) {

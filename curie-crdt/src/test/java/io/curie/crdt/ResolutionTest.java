@@ -1,8 +1,5 @@
 package io.curie.crdt;
 
-import io.curie.protocol.Update;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.curie.crdt.RecordScenarioTest.assertFailure;
 import static io.curie.crdt.RecordScenarioTest.assertFields;
 import static io.curie.crdt.RecordScenarioTest.listConflictValues;
@@ -13,11 +10,14 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordBody;
+import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Discards that are concurrent with each other and with other writes. */
 final class ResolutionTest {

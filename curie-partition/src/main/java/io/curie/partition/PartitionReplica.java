@@ -1,6 +1,5 @@
 package io.curie.partition;
 
-import io.curie.partition.state.SalvagedRemovals;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
@@ -23,6 +22,7 @@ import io.curie.partition.state.Command;
 import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
 import io.curie.partition.state.PartitionView;
+import io.curie.partition.state.SalvagedRemovals;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.ErrorCode;
@@ -86,7 +86,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   /** Completes the state of a replica whose group has stopped for a salvage. */
   void finishStop() {
-    salvagedRemovals.saveRecords(state, services.records(), partition, services.environment().cluster().partitionCount());
+    salvagedRemovals.saveRecords(
+        state, services.records(), partition, services.environment().cluster().partitionCount());
   }
 
   ReplicaScrub getScrub() {

@@ -120,12 +120,12 @@ final class ScriptedCluster {
     Map<String, RecordBody> records = new TreeMap<>();
     byte[] cursor = null;
     do {
-    if (!(call(site, new Request.Scan(TABLE, 10_000, cursor, null))
-        instanceof Response.RecordPage page)) {
-      return null;
-    }
-    page.records().forEach(record -> records.put(record.key(), record.decodeBody()));
-    cursor = page.cursor();
+      if (!(call(site, new Request.Scan(TABLE, 10_000, cursor, null))
+          instanceof Response.RecordPage page)) {
+        return null;
+      }
+      page.records().forEach(record -> records.put(record.key(), record.decodeBody()));
+      cursor = page.cursor();
     } while (cursor != null);
     return records;
   }

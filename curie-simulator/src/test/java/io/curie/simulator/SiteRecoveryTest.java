@@ -1,10 +1,10 @@
 package io.curie.simulator;
 
-import io.curie.partition.catchup.CatchUpMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.api.ControlMessage;
 import io.curie.multiraft.GroupMessage;
+import io.curie.partition.catchup.CatchUpMessage;
 import io.curie.partition.stream.StreamMessage;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
@@ -479,7 +479,10 @@ final class SiteRecoveryTest {
 
   private void overflowBacklog(int writeCount, long amount) {
     for (int index = 0; index < writeCount; index++) {
-      sites.update(2, "counted", Update.builder().increment("count", amount).set("note", "x".repeat(500) + index));
+      sites.update(
+          2,
+          "counted",
+          Update.builder().increment("count", amount).set("note", "x".repeat(500) + index));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.curie.bench.check;
 
-import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -24,7 +24,9 @@ final class EditChecker {
   /** A discard, and the writes whose items its read returned. */
   private record Discard(Operation write, List<Operation> observedWrites) {
     boolean mayBeConcurrentWith(Operation other) {
-      return !write.precedes(other) && !other.precedes(write) && observedWrites.stream().noneMatch(other::precedes);
+      return !write.precedes(other)
+          && !other.precedes(write)
+          && observedWrites.stream().noneMatch(other::precedes);
     }
   }
 
@@ -52,8 +54,7 @@ final class EditChecker {
     }
 
     boolean mayUndo(Operation removal) {
-      return keepingDiscards.stream()
-              .anyMatch(other -> other.mayBeConcurrentWith(removal))
+      return keepingDiscards.stream().anyMatch(other -> other.mayBeConcurrentWith(removal))
           && removal.parseRequest().has("discard");
     }
   }
@@ -114,7 +115,12 @@ final class EditChecker {
     Set<String> replacedFields = new HashSet<>(Json.listTexts(request.path("unset")));
     request.path("set").fieldNames().forEachRemaining(replacedFields::add);
     Set<String> observedItems = listRecordItems(lastRead);
-    List<Operation> observedWrites = observedItems.stream().map(items::get).filter(Objects::nonNull).map(item -> item.addition).toList();
+    List<Operation> observedWrites =
+        observedItems.stream()
+            .map(items::get)
+            .filter(Objects::nonNull)
+            .map(item -> item.addition)
+            .toList();
     for (Item item : items.values()) {
       String field = item.name.substring(0, item.name.indexOf(':'));
       boolean isReplaced = write.kind() == Call.Kind.DELETE || replacedFields.contains(field);

@@ -1,6 +1,5 @@
 package io.curie.bench.check;
 
-import java.util.concurrent.TimeUnit;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.curie.bench.driver.Endpoints;
 import io.curie.support.HttpClient;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -125,7 +125,13 @@ final class HttpTransport implements Transport, AutoCloseable {
       throws InterruptedException {
     try {
       // The client limits only the time between two bytes.
-      byte[] body = client.sendAsync(url, request, timeout).copy().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).get().body();
+      byte[] body =
+          client
+              .sendAsync(url, request, timeout)
+              .copy()
+              .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+              .get()
+              .body();
       return Reply.ofBody(Json.parse(new String(body, StandardCharsets.UTF_8)));
     } catch (ExecutionException e) {
       String code =

@@ -466,7 +466,8 @@ public final class PartitionState implements PartitionView {
     if (admitted != null) {
       admitDeltas(admitted.vectorBefore());
       rows.admit(admitted.id());
-      // A pin has every delta of its epochs, so any others are of a rolled-back site's other branch.
+      // A pin has every delta of its epochs, so any others are of a rolled-back site's other
+      // branch.
       dropUnapplied(deltas.listActorsStagedWithin(admitted.vectorAfter()));
       feed.publish();
     } else if (listed == null || !listed.isAdmitted()) {

@@ -1,6 +1,5 @@
 package io.curie.partition.state;
 
-import io.curie.crdt.RemovedEntries.Removal;
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
@@ -9,6 +8,7 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RemovedEntries.Removal;
 import io.curie.crdt.ReplacedSuffix;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.Row;
@@ -65,7 +65,9 @@ public record SalvageMerge(
       } else if (SalvagedRemovals.RECORDS.contains(key)) {
         removals.addAll(SalvagedRemovals.RECORDS.readList(record));
       }
-      return !BranchHistory.RECORDS.precedes(key) || !FloorArchive.RECORDS.precedes(key) || !SalvagedRemovals.RECORDS.precedes(key);
+      return !BranchHistory.RECORDS.precedes(key)
+          || !FloorArchive.RECORDS.precedes(key)
+          || !SalvagedRemovals.RECORDS.precedes(key);
     }
 
     private BranchHistory getHistory(int actor) {

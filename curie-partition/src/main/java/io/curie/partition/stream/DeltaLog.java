@@ -158,7 +158,9 @@ public final class DeltaLog implements DeltaLogView {
 
   /** Returns the actors of which {@code epochs} covers a staged entry. */
   public List<Integer> listActorsStagedWithin(VersionVector epochs) {
-    return logs.keySet().stream().filter(actor -> hasStagedWithin(actor, epochs.get(actor))).toList();
+    return logs.keySet().stream()
+        .filter(actor -> hasStagedWithin(actor, epochs.get(actor)))
+        .toList();
   }
 
   /**

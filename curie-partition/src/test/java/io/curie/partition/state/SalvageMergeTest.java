@@ -1,17 +1,17 @@
 package io.curie.partition.state;
 
-import io.curie.crdt.Delta;
-import io.curie.crdt.RemovedEntries;
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
+import io.curie.crdt.RemovedEntries;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
@@ -43,7 +43,9 @@ final class SalvageMergeTest {
         builder()
             .increment("count", 1)
             .set("status", "new")
-            .set("lab", "pending").set("phone", "555").set("ward", "A")
+            .set("lab", "pending")
+            .set("phone", "555")
+            .set("ward", "A")
             .add("tags", "old"));
     cluster.join(deposed);
     secondSite.join(deposed);
@@ -52,25 +54,31 @@ final class SalvageMergeTest {
         builder()
             .increment("count", 20)
             .increment("visits", 20)
-            .set("status", "open").unset("phone").set("ward", "B")
+            .set("status", "open")
+            .unset("phone")
+            .set("ward", "B")
             .add("tags", "retried");
     var removed = new RemovedEntries();
     deposed.update(SALVAGED_ACTOR, SHARED_KEY, write);
     removed.recordWrite(4, cluster.getRecord(SHARED_KEY), deposed.getRecord(SHARED_KEY));
     deposed.update(SALVAGED_ACTOR, SUFFIX_KEY, builder().unset("phone"));
     secondSite.startBranch(SECOND_DEAD_ACTOR, 2);
-    Delta remoteDelta = secondSite.update(
-        SECOND_DEAD_ACTOR,
-        SHARED_KEY,
-        builder()
-            .increment("count", 300)
-            .increment("visits", 300)
-            .set("lab", "positive").unset("ward")
-            .remove("tags", "old")
-            .add("tags", "second"));
+    Delta remoteDelta =
+        secondSite.update(
+            SECOND_DEAD_ACTOR,
+            SHARED_KEY,
+            builder()
+                .increment("count", 300)
+                .increment("visits", 300)
+                .set("lab", "positive")
+                .unset("ward")
+                .remove("tags", "old")
+                .add("tags", "second"));
     deposed.join(secondSite);
     removed.recordRemoteDelta(remoteDelta);
-    deposed.records.put(SalvagedRemovals.RECORDS.findKey("0", 0, 1), SalvagedRemovals.createRecord(removed.listRemovals(), new Dot(SALVAGED_ACTOR, 5)));
+    deposed.records.put(
+        SalvagedRemovals.RECORDS.findKey("0", 0, 1),
+        SalvagedRemovals.createRecord(removed.listRemovals(), new Dot(SALVAGED_ACTOR, 5)));
     cluster.startBranch(SALVAGED_ACTOR, 3);
     if (isRetried) {
       cluster.update(SALVAGED_ACTOR, SHARED_KEY, write);
@@ -83,12 +91,18 @@ final class SalvageMergeTest {
         .isEqualTo(
             Value.from(
                 Map.of(
-                    "count", isRetried ? 321 : 301,
-                    "visits", isRetried ? 320 : 300,
-                    "status", isRetried ? "open" : "new",
-                    "lab", "positive",
-                    isRetried ? "ward" : "phone", isRetried ? "B" : "555",
-                    "tags", isRetried ? List.of("retried", "second") : List.of("second"))));
+                    "count",
+                    isRetried ? 321 : 301,
+                    "visits",
+                    isRetried ? 320 : 300,
+                    "status",
+                    isRetried ? "open" : "new",
+                    "lab",
+                    "positive",
+                    isRetried ? "ward" : "phone",
+                    isRetried ? "B" : "555",
+                    "tags",
+                    isRetried ? List.of("retried", "second") : List.of("second"))));
     assertThat(cluster.read(SUFFIX_KEY).fields().asMap()).containsKey("phone");
   }
 
