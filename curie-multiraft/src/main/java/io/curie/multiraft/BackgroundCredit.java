@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class BackgroundCredit<R> {
   /**
    * The groups that an idle shard leads divide this window, which hides the latency of a commit.
+   * The windows of all leaders queue at the slowest replica, ahead of its reads and epochs.
    */
-  static final int SHARD_WINDOW_ENTRY_COUNT = 24;
+  static final int SHARD_WINDOW_ENTRY_COUNT = 8;
 
   /** Replaces a grant that was lost with its message or in a restart. */
   private static final int TIMEOUT_TICKS = 20;
