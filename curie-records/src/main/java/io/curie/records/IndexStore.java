@@ -3,11 +3,9 @@ package io.curie.records;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Where;
-import io.curie.runtime.memory.CacheBudget;
 import io.curie.storage.Store;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
-import io.curie.storage.ValueCache;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -48,16 +46,16 @@ public final class IndexStore {
   private final Store store;
   private final TagStates tagStates;
   private final long bufferBytes;
-  private final ValueCache blockCache;
+  private final BlockCache blockCache;
   private final TermLog termLog;
   private final List<IndexWriter> writers = new ArrayList<>();
   private int nextIndexId = FIRST_INDEX_ID;
 
-  IndexStore(Store store, CacheBudget memory, TagStates tagStates) {
+  IndexStore(Store store, BlockCache blockCache, long bufferBytes, TagStates tagStates) {
     this.tagStates = tagStates;
     this.store = store;
-    bufferBytes = memory.getPostingBufferBytes();
-    blockCache = new ValueCache(memory.getPostingBlockBytes(), MAX_BLOCK_BYTES / 4);
+    this.bufferBytes = bufferBytes;
+    this.blockCache = blockCache;
     termLog = new TermLog((int) Math.max(1, bufferBytes / BUFFER_BYTES_PER_TERM_LOG_ENTRY));
     byte[] state = store.get(StoreTable.METADATA, STATE_KEY);
     if (state != null) {

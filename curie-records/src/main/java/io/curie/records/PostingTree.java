@@ -6,7 +6,6 @@ import io.curie.crdt.TermRange;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreTable;
-import io.curie.storage.ValueCache;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +41,7 @@ final class PostingTree {
   private record ChangedLeaf(byte[] lowerBound, long firstChangePosition) {}
 
   private final Store store;
-  private final ValueCache blockCache;
+  private final BlockCache blockCache;
   private final byte[] headerPrefix;
   private final int maxBlockBytes;
   private final LeafList leaves = new LeafList();
@@ -68,7 +67,7 @@ final class PostingTree {
 
   /** Opens the tree whose keys start with {@code idPrefix}, as the last checkpoint left it. */
   PostingTree(
-      Store store, ValueCache blockCache, byte[] idPrefix, int maxBlockBytes, TagStates tagStates) {
+      Store store, BlockCache blockCache, byte[] idPrefix, int maxBlockBytes, TagStates tagStates) {
     this.store = store;
     this.blockCache = blockCache;
     this.maxBlockBytes = maxBlockBytes;

@@ -6,7 +6,6 @@ import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreSnapshot;
 import io.curie.storage.StoreTable;
-import io.curie.storage.ValueCache;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 record PostingView(
     StoreReader store,
-    @Nullable ValueCache cache,
+    @Nullable BlockCache cache,
     byte[] idPrefix,
     LeafList leaves,
     TagStates tagStates)

@@ -2,7 +2,6 @@ package io.curie.records;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
-import io.curie.runtime.memory.CacheBudget;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.ValueCache;
 import java.util.LinkedHashMap;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordCache {
   private static final int MAX_COPIED_BYTES = 16 << 10;
-  private static final int EXPECTED_ENTRY_BYTES = 256;
 
   /** The heap that an object may need beyond its encoding, for its parsed segments. */
   private static final int OBJECT_OVERHEAD_BYTES = 8 << 10;
@@ -40,11 +38,9 @@ final class RecordCache {
   private final long maxObjectBytes;
   private long objectBytes;
 
-  RecordCache(CacheBudget memory) {
-    maxObjectBytes = memory.getRecordBytes() / 8;
-    encodedRecords =
-        new ValueCache(
-            memory.getRecordBytes() - maxObjectBytes, memory.nativeBytes(), EXPECTED_ENTRY_BYTES);
+  RecordCache(ValueCache encodedRecords, long maxObjectBytes) {
+    this.encodedRecords = encodedRecords;
+    this.maxObjectBytes = maxObjectBytes;
   }
 
   /** A segmented record that is being edited is neither encoded nor decoded for each edit. */

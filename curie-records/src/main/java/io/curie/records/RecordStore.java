@@ -1,5 +1,6 @@
 package io.curie.records;
 
+import io.curie.storage.ValueCache;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * must always be used with the same partition. Not thread-safe.
  */
 public final class RecordStore {
+  private static final int EXPECTED_CACHE_ENTRY_BYTES = 256;
   private static final int CLEAR_STEP_KEY_COUNT = 32;
   private static final int CLEAR_STEP_LEAF_COUNT = 8;
 
@@ -42,10 +44,12 @@ public final class RecordStore {
   public RecordStore(Store store, CacheBudget memory) {
     this.store = store;
     clearingReadAhead = new ReadAhead(store, StoreTable.RECORDS);
-    cache = new RecordCache(memory);
+    var values = new ValueCache(memory.getEncodedBytes(), memory.nativeBytes(), EXPECTED_CACHE_ENTRY_BYTES);
+    cache = new RecordCache(values, memory.getObjectBytes());
     generations = new Generations(store);
     rows = new RecordRows(store, cache, generations);
-    derived = new DerivedData(store, new IndexStore(store, memory, generations.getTagStates()));
+    var indexes = new IndexStore(store, new BlockCache(values), memory.getPostingBufferBytes(), generations.getTagStates());
+    derived = new DerivedData(store, indexes);
     tagSweep = new TagSweep(derived.indexes());
     prepared = new PreparedRecords(rows, derived, tagSweep);
     writeBack = new WriteBack(rows, derived, tagSweep);

@@ -24,8 +24,9 @@ public record CacheBudget(long heapBytes, long nativeBytes) {
     return Math.min(nodeNativeBytes, MIN_ENGINE_BYTES + (nodeNativeBytes - MIN_ENGINE_BYTES) / 4);
   }
 
-  public long getRecordBytes() {
-    return heapBytes - heapBytes / 4;
+  /** Returns the heap of the large records that are cached as objects. */
+  public long getObjectBytes() {
+    return heapBytes * 3 / 32;
   }
 
   /** Replaying the maximum from the posting logs after a restart takes about a second. */
@@ -33,7 +34,8 @@ public record CacheBudget(long heapBytes, long nativeBytes) {
     return Math.min(heapBytes / 8, MAX_POSTING_BUFFER_BYTES);
   }
 
-  public long getPostingBlockBytes() {
-    return heapBytes - getRecordBytes() - getPostingBufferBytes();
+  /** Returns the heap that encoded records and blocks of postings share. */
+  public long getEncodedBytes() {
+    return heapBytes - getObjectBytes() - getPostingBufferBytes();
   }
 }
