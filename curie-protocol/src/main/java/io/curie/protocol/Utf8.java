@@ -1,5 +1,6 @@
 package io.curie.protocol;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -11,6 +12,8 @@ public final class Utf8 {
   public static final Comparator<String> CODE_POINT_ORDER = Utf8::compare;
 
   private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+  private static final int MIN_COPIED_LENGTH = 16;
+  private static final int MAX_COPIED_LENGTH = 64 << 10;
 
   private Utf8() {}
 
@@ -45,17 +48,16 @@ public final class Utf8 {
     return byteCount;
   }
 
-  /**
-   * Throws as {@link #getEncodedLength} does. For a Latin-1 string the compiler proves the test
-   * false, and removes the loop.
-   */
+  /** Throws as {@link #getEncodedLength} does. */
   static void checkEncodable(String parameter, String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (Character.isSurrogate(text.charAt(index))) {
-        getEncodedLength(parameter, text);
-        return;
-      }
+    if (text.length() < MIN_COPIED_LENGTH || text.length() > MAX_COPIED_LENGTH || !isLatin1(text)) {
+      getEncodedLength(parameter, text);
     }
+  }
+
+  /** Its intrinsics are several times faster than a loop over the characters. */
+  private static boolean isLatin1(String text) {
+    return new String(text.getBytes(ISO_8859_1), ISO_8859_1).equals(text);
   }
 
   static String readRaw(ByteReader reader, int length) {
