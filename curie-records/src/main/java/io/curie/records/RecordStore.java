@@ -74,10 +74,6 @@ public final class RecordStore {
     return derived.indexes();
   }
 
-  public LeaderResults getLeaderResults() {
-    return new LeaderResults(rows, derived);
-  }
-
   public PreparedRecords getPrepared() {
     return prepared;
   }

@@ -1,9 +1,5 @@
 package io.curie.bench.workload;
 
-import org.jspecify.annotations.Nullable;
-import java.io.DataOutputStream;
-import io.curie.protocol.ByteWriter;
-import io.curie.protocol.ByteReader;
 import com.sun.management.OperatingSystemMXBean;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
@@ -43,9 +39,6 @@ import java.util.concurrent.LinkedBlockingQueue;
  * Times the storage work of one replica under the registry workload. The arguments are a {@link
  * DeltaTrace}, its record count, an empty directory, and the heap in MiB whose shares the caches
  * and the write buffer get. With {@code heal} for the trace, it times three catch-ups instead.
- *
- * <p>With {@code -Dleader=FILE} it also writes its results to that file, untimed. A later run with
- * {@code -Dfollower=FILE} applies those instead of merging.
  */
 final class ReplicaBenchmark {
   private static final int PARTITION_COUNT = 12;
@@ -62,10 +55,6 @@ final class ReplicaBenchmark {
   private final Store store;
   private final RecordStore records;
   private final long checkpointBytes;
-  private final ByteWriter results = new ByteWriter();
-  private ByteReader receivedResults = new ByteReader(new byte[0]);
-  private @Nullable DataOutputStream resultOutput;
-  private @Nullable DataInputStream resultInput;
   private boolean isCheckpointing;
 
   /** Stands for the write-ahead log, whose size also starts a checkpoint. */
@@ -130,11 +119,6 @@ final class ReplicaBenchmark {
   }
 
   private void replayTrace(Path file) throws IOException, InterruptedException {
-    if (System.getProperty("leader") != null) {
-      resultOutput = new DataOutputStream(Files.newOutputStream(Path.of(System.getProperty("leader"))));
-    } else if (System.getProperty("follower") != null) {
-      resultInput = new DataInputStream(Files.newInputStream(Path.of(System.getProperty("follower"))));
-    }
     long phaseBytes = Files.size(file) / PHASE_COUNT;
     try (var input =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16))) {
@@ -145,17 +129,7 @@ final class ReplicaBenchmark {
             RecordKey key = DeltaTrace.createKey(input.readUTF());
             batch.add(new Operation(key, input.readNBytes(input.readInt())));
           }
-          if (resultInput != null) {
-            byte[] bytes = new byte[resultInput.readInt()];
-            resultInput.readFully(bytes);
-            receivedResults = new ByteReader(bytes);
-          }
           runBatch(batch);
-          if (resultOutput != null) {
-            resultOutput.writeInt(results.size());
-            resultOutput.write(results.array(), 0, results.size());
-            results.truncate(0);
-          }
         }
         printPhase("mix");
       }
@@ -230,25 +204,16 @@ final class ReplicaBenchmark {
     shardNanos += getThreadCpuNanos() - startNanos;
   }
 
-  private void applyDeltas(RecordKey key, List<Delta> deltas) {
+  private CrdtRecord applyDeltas(RecordKey key, List<Delta> deltas) {
     int partition = getPartition(key);
-    if (resultOutput != null) {
-      records.getLeaderResults().applyDeltas(partition, key, deltas, results);
-    } else if (resultInput != null) {
-      records.getLeaderResults().applyResult(partition, key, deltas, receivedResults);
-    } else {
-      records.apply(partition, key, records.get(partition, key), deltas);
-    }
+    return records.apply(partition, key, records.get(partition, key), deltas);
   }
 
   private void runOperation(Operation operation, Map<RecordKey, List<Delta>> deltasByKey) {
     RecordKey key = operation.key();
     if (operation.delta().length == 0) {
       List<Delta> deltas = Objects.requireNonNullElse(deltasByKey.remove(key), List.of());
-      if (!deltas.isEmpty()) {
-        applyDeltas(key, deltas);
-      }
-      contentDigest += records.get(getPartition(key), key).getDigest();
+      contentDigest += applyDeltas(key, deltas).getDigest();
       return;
     }
     deltasByKey
