@@ -1,6 +1,5 @@
 package io.curie.records;
 
-import io.curie.storage.ValueCache;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
@@ -12,6 +11,7 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
+import io.curie.storage.ValueCache;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +44,17 @@ public final class RecordStore {
   public RecordStore(Store store, CacheBudget memory) {
     this.store = store;
     clearingReadAhead = new ReadAhead(store, StoreTable.RECORDS);
-    var values = new ValueCache(memory.getEncodedBytes(), memory.nativeBytes(), EXPECTED_CACHE_ENTRY_BYTES);
+    var values =
+        new ValueCache(memory.getEncodedBytes(), memory.nativeBytes(), EXPECTED_CACHE_ENTRY_BYTES);
     cache = new RecordCache(values, memory.getObjectBytes());
     generations = new Generations(store);
     rows = new RecordRows(store, cache, generations);
-    var indexes = new IndexStore(store, new BlockCache(values), memory.getPostingBufferBytes(), generations.getTagStates());
+    var indexes =
+        new IndexStore(
+            store,
+            new BlockCache(values),
+            memory.getPostingBufferBytes(),
+            generations.getTagStates());
     derived = new DerivedData(store, indexes);
     tagSweep = new TagSweep(derived.indexes());
     prepared = new PreparedRecords(rows, derived, tagSweep);

@@ -88,7 +88,11 @@ final class PostingTreeTest {
     store = storage.openStore(Runnable::run);
     tree =
         new PostingTree(
-            store, new BlockCache(new ValueCache(1 << 16, 64)), new byte[] {16}, blockBytes, new TagStates());
+            store,
+            new BlockCache(new ValueCache(1 << 16, 64)),
+            new byte[] {16},
+            blockBytes,
+            new TagStates());
     tree.setMaxLogBytes(logBytes);
     store.setCheckpointListener(tree::flushLog);
   }

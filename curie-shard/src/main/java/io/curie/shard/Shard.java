@@ -57,11 +57,6 @@ public final class Shard {
   private final Scrubber scrubber;
   private final Purger purger;
 
-  /** Creates a shard whose caches have {@code cacheBytes} of heap and no native memory. */
-  public Shard(Environment host, WriteAheadLog log, Store store, long cacheBytes) {
-    this(host, log, store, new CacheBudget(cacheBytes, 0));
-  }
-
   public Shard(Environment host, WriteAheadLog log, Store store, CacheBudget caches) {
     records = new RecordStore(store, caches);
     address = host.address();

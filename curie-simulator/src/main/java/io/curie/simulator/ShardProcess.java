@@ -10,6 +10,7 @@ import io.curie.runtime.Message;
 import io.curie.runtime.Network;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.Tuning;
+import io.curie.runtime.memory.CacheBudget;
 import io.curie.shard.MessageCodec;
 import io.curie.shard.Shard;
 import io.curie.storage.MemoryStorage;
@@ -72,7 +73,7 @@ final class ShardProcess implements Clock, Network {
     var environment =
         new Environment(address, cluster.getConfig(), tuning, this, scheduler, random, this);
     var log = new WriteAheadLog(disk, SEGMENT_BYTES, random);
-    shard = new Shard(environment, log, store, cluster.getRecordCacheBytes());
+    shard = new Shard(environment, log, store, new CacheBudget(cluster.getRecordCacheBytes(), 0));
     execute(() -> shard.start(node.toString()));
   }
 
