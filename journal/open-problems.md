@@ -2,14 +2,8 @@
 
 ## Failing seeds
 
-These fail at `2baf8f7e`, [2 of 100,000](simulation-checker.md#large-runs). No run of that size has passed yet, and no fix has confirmed the causes.
-
-| Seed | Failure | Cause | Proposed fix |
-| --- | --- | --- | --- |
-| 65249697 | A site showed an effect without its cause | A rolled-back site wrote in an epoch that its lost branch had sealed, and restarted again before it met its peers. `hasRestartedWithin` knows only the last restart. | Keep the first restart that some site has not acknowledged. |
-| 65279633 | A shard stopped: `an index lacks the posting of a stored record` | A new replica was clearing a snapshot that a new leader's had superseded, just after a catch-up was aborted. Not traced further. | |
-
-That a slow multi-get turns to a held read has no scripted test.
+No run of 100,000 seeds has passed yet. The [last one](simulation-checker.md#large-runs) had five failures, which are fixed. Seeds 65249697, 65279633 and 65296986
+pass with their fixes, but have no scripted regression test.
 
 ## Resolutions and rollbacks
 

@@ -63,7 +63,7 @@ A seed replays only at its own commit.
 | `5d1c770d` | 8,000 | 1, the same. All five pass with the fix. |
 | `451ccfd7` | About 3,500; stopped early | 29 of `liveness`. They were not traced one by one, and did not recur once the loop of coordinators was fixed. |
 | `e0f9288c` | 8,000, including those | 1: a lost handshake |
-| `2baf8f7e` | 100,000 from 65248000 | 5. Fixed: a value restored after a read that showed none (65334311), replay credit that outlived its leader (65259916), and a multi-get that spent 7 s on optimistic attempts at lagging followers (65296986). Two are [open](open-problems.md#failing-seeds). |
+| `2baf8f7e` | 100,000 from 65248000 | 5, all fixed: a value restored after a read that showed none (65334311), replay credit that outlived its leader (65259916), and a multi-get that spent 7 s on optimistic attempts at lagging followers (65296986). In 65249697, a rolled-back site wrote in a sealed epoch and restarted again, and only its last restart was checked; a partition now keeps 256. In 65279633, an interrupted snapshot left a discarded version without its write-back entry, which the row now gets at once. |
 
 Another 12,000 seeds shortly before that commit, and 1,500 at `698e740`, had no failure.
 

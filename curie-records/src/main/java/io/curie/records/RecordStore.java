@@ -230,6 +230,10 @@ public final class RecordStore {
       prepared.installRow(storeKey, chain.record(), preparedChain);
       return preparedChain.record().isErased();
     }
+    if (chain.hasHiddenChange()) {
+      // The row must be rewritten even if the transfer ends before its staging row.
+      store.put(StoreTable.STAGING, storeKey, WriteBackEntry.withoutTags(true).toBytes());
+    }
     derived.update(storeKey, CrdtRecord.EMPTY, chain.record());
     return chain.record().isErased();
   }

@@ -36,7 +36,10 @@ import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,8 @@ import org.jspecify.annotations.Nullable;
  * of its parts, in the order of {@link #save}.
  */
 public final class PartitionState implements PartitionView {
+  private static final int MAX_RESTART_COUNT = 256;
+
   /** Receives the effects of commands on what is local to one replica. */
   public interface Listener {
     /** Takes ownership of {@code state}, whose pin the next {@link #onPinsChanged} lists. */
@@ -90,8 +95,8 @@ public final class PartitionState implements PartitionView {
    */
   private long restartSequence;
 
-  /** The epoch of {@link #restartSequence}, or 0 if format version 1 stored it. */
-  private long restartEpoch;
+  /** The epochs of the latest branches that may follow a rollback, by their first sequences. */
+  private final NavigableMap<Long, Long> restartEpochs = new TreeMap<>();
 
   /** Opens the state that {@code store} holds, which is empty if nothing was ever saved. */
   public PartitionState(
@@ -121,7 +126,11 @@ public final class PartitionState implements PartitionView {
       }
     }
     feed = new ChangeFeed(store, partition, tuning, saved);
-    restartEpoch = saved != null && saved.hasRemaining() ? saved.readVarLong() : 0;
+    if (saved != null && saved.hasRemaining()) {
+      for (int count = saved.readCount(); count > 0; count--) {
+        restartEpochs.put(saved.readVarLong(), saved.readVarLong());
+      }
+    }
   }
 
   static byte[] getMetadataKey(int partition) {
@@ -137,7 +146,8 @@ public final class PartitionState implements PartitionView {
     writer.writeVarLong(lastWriteEpoch).writeVarLong(restartSequence);
     writer.writeNullable(epoch, EpochCodec::encode);
     feed.save(writer);
-    writer.writeVarLong(restartEpoch);
+    writer.writeVarInt(restartEpochs.size());
+    restartEpochs.forEach((sequence, number) -> writer.writeVarLong(sequence).writeVarLong(number));
     store.put(StoreTable.METADATA, getMetadataKey(partition), writer.toByteArray());
   }
 
@@ -271,7 +281,8 @@ public final class PartitionState implements PartitionView {
 
   @Override
   public boolean hasRestartedWithin(long sequence, long lastEpoch) {
-    return sequence < restartSequence && restartEpoch != 0 && restartEpoch <= lastEpoch;
+    Map.Entry<Long, Long> restart = restartEpochs.higherEntry(sequence);
+    return restart != null && restart.getValue() <= lastEpoch;
   }
 
   @Override
@@ -417,7 +428,10 @@ public final class PartitionState implements PartitionView {
     evaluate(key, before, BranchHistory.fromRecord(before).append(branch), null, 0);
     if (start.mayFollowRollback()) {
       restartSequence = branch.firstSequence();
-      restartEpoch = getEpochNumber();
+      restartEpochs.put(restartSequence, getEpochNumber());
+      if (restartEpochs.size() > MAX_RESTART_COUNT) {
+        restartEpochs.pollFirstEntry();
+      }
     }
   }
 
