@@ -42,6 +42,7 @@ import io.curie.shard.replica.Tokens;
 import io.curie.shard.replica.Version;
 import io.curie.shard.routing.TermDirectory;
 import io.curie.shard.routing.TermExecutor;
+import io.curie.shard.routing.TermOwner;
 import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.CallServer;
 import io.curie.shard.rpc.ReplicaReply;
@@ -135,12 +136,15 @@ public final class RequestRouter {
             tokens);
     var monitor = new ReplicaMonitor(scheduler, partitions);
     var readBatcher = new ReadBatcher(environment, monitor);
+    var queries = new QueryExecutor(work, readBatcher, renderer, records, catalogs, limits);
+    var termDirectory = new TermDirectory(siteClient, epochs);
     executor =
         new ReplicaExecutor(
             new RecordExecutor(partitions, monitor, readBatcher, renderer, limits),
-            new QueryExecutor(work, readBatcher, renderer, records, catalogs, limits),
+            queries,
             new SiteCounter(siteClient, epochs),
-            new TermDirectory(siteClient, epochs),
+            termDirectory,
+            new TermOwner(siteClient, partitions, termDirectory, queries),
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),
             new ChangeExecutor(readBatcher, records, renderer, limits, environment.random()),
             new CatalogExecutor(readBatcher, siteNames, catalogs, indexBuilder),
@@ -165,6 +169,10 @@ public final class RequestRouter {
     if (environment.address().shard() == 0) {
       environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::confirmSuspendedTokens);
     }
+  }
+
+  TermOwner getTermOwner() {
+    return executor.termOwner();
   }
 
   /** Returns this shard's latest copy of the catalog. */

@@ -14,4 +14,5 @@ public record LeaderServices(
     EpochService epochs,
     SiteDirectory directory,
     WorkScheduler work,
-    LargeMessageLimit largeMessages) {}
+    LargeMessageLimit largeMessages,
+    PostingGrants.Revoker revoker) {}
