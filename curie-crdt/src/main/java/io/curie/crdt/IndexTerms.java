@@ -75,19 +75,6 @@ public final class IndexTerms {
     return new RecordTerms(displayed, addsTerms ? concurrent : List.of());
   }
 
-  /** Returns false only if {@code delta} changes no term. */
-  public boolean mayBeChangedBy(Delta delta) {
-    return delta.isErasure() || (delta.getFieldMask() & fieldMask) != 0;
-  }
-
-  /** Returns false only if {@code mutation} changes no term of a present record. */
-  public boolean mayBeChangedBy(Mutation mutation) {
-    return !(mutation instanceof Mutation.Edit edit)
-        || edit.edits().stream()
-            .map(each -> EntryKey.encodePath(each.path()))
-            .anyMatch(path -> (EntryKey.getFieldMask(path, 0, path.length) & fieldMask) != 0);
-  }
-
   /** Returns the product of the fields' values. */
   private static List<byte[]> combineValues(List<List<byte[]>> valuesByField) {
     List<byte[]> terms = List.of(new byte[0]);

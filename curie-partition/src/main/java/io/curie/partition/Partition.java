@@ -4,7 +4,6 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
-import io.curie.partition.leader.PostingGrants;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.state.ApplyResult;
 import io.curie.partition.state.WriteCommand;
@@ -71,16 +70,6 @@ public interface Partition {
 
   /** Returns the holds of the current leadership, or null if this replica does not lead. */
   @Nullable WriteHolds findWriteHolds();
-
-  /** Returns the grants of the current leadership, or null if this replica does not lead. */
-  default @Nullable PostingGrants findPostingGrants() {
-    return null;
-  }
-
-  /** Returns whether the site lists a catch-up, whose rows may change any key. */
-  default boolean isCatchingUp() {
-    return false;
-  }
 
   /** Returns the record with all admitted changes, which is empty if nothing is stored. */
   CrdtRecord getRecord(RecordKey key);

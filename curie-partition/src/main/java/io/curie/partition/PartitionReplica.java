@@ -14,7 +14,6 @@ import io.curie.partition.catchup.CatchUpSource;
 import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.leader.BranchIndex;
 import io.curie.partition.leader.PartitionLeader;
-import io.curie.partition.leader.PostingGrants;
 import io.curie.partition.leader.RestartDetector;
 import io.curie.partition.leader.WriteHolds;
 import io.curie.partition.scrub.ReplicaScrub;
@@ -346,17 +345,6 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   @Override
   public @Nullable WriteHolds findWriteHolds() {
     return leader == null ? null : leader.getWriteHolds();
-  }
-
-  @Override
-  public @Nullable PostingGrants findPostingGrants() {
-    return leader == null ? null : leader.getPostingGrants();
-  }
-
-  @Override
-  public boolean isCatchingUp() {
-    Epoch latest = services.epochs().getLatestEpoch();
-    return latest == null || latest.catchUp() != null;
   }
 
   @Override

@@ -4,7 +4,6 @@ import io.curie.control.api.EpochService;
 import io.curie.control.api.SiteDirectory;
 import io.curie.partition.catchup.RowWindows;
 import io.curie.partition.leader.LeaderServices;
-import io.curie.partition.leader.PostingGrants;
 import io.curie.partition.purge.PurgeQueue;
 import io.curie.partition.scrub.ScrubFindings;
 import io.curie.partition.stream.LargeMessageLimit;
@@ -22,10 +21,8 @@ public record ShardServices(
     ScrubFindings scrubFindings,
     PurgeQueue purges,
     RowWindows rowWindows,
-    LargeMessageLimit largeMessages,
-    PostingGrants.Revoker revoker) {
+    LargeMessageLimit largeMessages) {
   LeaderServices toLeaderServices() {
-    return new LeaderServices(
-        environment, records, epochs, directory, work, largeMessages, revoker);
+    return new LeaderServices(environment, records, epochs, directory, work, largeMessages);
   }
 }

@@ -9,7 +9,6 @@ import io.curie.shard.replica.QueryExecutor;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.routing.TermDirectory;
 import io.curie.shard.routing.TermExecutor;
-import io.curie.shard.routing.TermOwner;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import java.util.function.Consumer;
@@ -20,7 +19,6 @@ record ReplicaExecutor(
     QueryExecutor queries,
     SiteCounter counter,
     TermDirectory termDirectory,
-    TermOwner termOwner,
     TermExecutor terms,
     ChangeExecutor changes,
     CatalogExecutor catalog,
@@ -36,9 +34,6 @@ record ReplicaExecutor(
       case ReplicaRequest.CheckTip check -> records.checkTip(check, callback);
       case ReplicaRequest.ReadPage read -> queries.readPage(read, callback);
       case ReplicaRequest.CountMatches count -> queries.countMatches(count, callback);
-      case ReplicaRequest.ReadOwnedPage read -> termOwner.readPage(read, callback);
-      case ReplicaRequest.GrantPostings grant -> termOwner.grantPostings(grant, callback);
-      case ReplicaRequest.RevokePostings revoke -> termOwner.revokePostings(revoke, callback);
       case ReplicaRequest.CountSite count -> counter.countSite(count, callback);
       case ReplicaRequest.FindRoute find -> callback.accept(termDirectory.findRoute(find));
       case ReplicaRequest.ReadTerms read -> terms.readTerms(read, callback);

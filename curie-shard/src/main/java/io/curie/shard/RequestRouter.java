@@ -42,7 +42,6 @@ import io.curie.shard.replica.Tokens;
 import io.curie.shard.replica.Version;
 import io.curie.shard.routing.TermDirectory;
 import io.curie.shard.routing.TermExecutor;
-import io.curie.shard.routing.TermOwner;
 import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.CallServer;
 import io.curie.shard.rpc.ReplicaReply;
@@ -136,15 +135,12 @@ public final class RequestRouter {
             tokens);
     var monitor = new ReplicaMonitor(scheduler, partitions);
     var readBatcher = new ReadBatcher(environment, monitor);
-    var queries = new QueryExecutor(work, readBatcher, renderer, records, catalogs, limits);
-    var termDirectory = new TermDirectory(siteClient, epochs);
     executor =
         new ReplicaExecutor(
             new RecordExecutor(partitions, monitor, readBatcher, renderer, limits),
-            queries,
+            new QueryExecutor(work, readBatcher, renderer, records, catalogs, limits),
             new SiteCounter(siteClient, epochs),
-            termDirectory,
-            new TermOwner(siteClient, partitions, termDirectory, queries),
+            new TermDirectory(siteClient, epochs),
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),
             new ChangeExecutor(readBatcher, records, renderer, limits, environment.random()),
             new CatalogExecutor(readBatcher, siteNames, catalogs, indexBuilder),
@@ -169,10 +165,6 @@ public final class RequestRouter {
     if (environment.address().shard() == 0) {
       environment.scheduler().repeat(CONFIRMATION_PERIOD, dispatcher::confirmSuspendedTokens);
     }
-  }
-
-  TermOwner getTermOwner() {
-    return executor.termOwner();
   }
 
   /** Returns this shard's latest copy of the catalog. */

@@ -13,7 +13,6 @@ import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.PartitionReplicas;
 import io.curie.partition.ShardServices;
 import io.curie.partition.catchup.RowWindows;
-import io.curie.partition.leader.PostingGrants;
 import io.curie.partition.purge.PurgeQueue;
 import io.curie.partition.purge.Purger;
 import io.curie.partition.scrub.ScrubDigest;
@@ -78,8 +77,7 @@ public final class Shard {
             new ScrubForwarder(),
             new PurgeQueue(store),
             new RowWindows(environment),
-            new LargeMessageLimit(environment.clock()),
-            new RevocationForwarder());
+            new LargeMessageLimit(environment.clock()));
     replicas = new PartitionReplicas(services, this::stopGroups);
     router =
         new RequestRouter(
@@ -220,19 +218,6 @@ public final class Shard {
     return group.getId() == GroupHost.CONTROL_GROUP
         ? control.createStateMachine(group)
         : replicas.createStateMachine(group);
-  }
-
-  /** Lets the replicas reach the router, which is created after them. */
-  private final class RevocationForwarder implements PostingGrants.Revoker {
-    @Override
-    public void revokeTerm(int partition, long termHash, Runnable onRevoked) {
-      router.getTermOwner().revokeTerm(partition, termHash, onRevoked);
-    }
-
-    @Override
-    public void revokeAll(int partition, Runnable onRevoked) {
-      router.getTermOwner().revokeAll(partition, onRevoked);
-    }
   }
 
   /** Lets the replicas reach the scrubber, which is created after them. */

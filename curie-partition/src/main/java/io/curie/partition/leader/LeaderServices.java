@@ -14,5 +14,4 @@ public record LeaderServices(
     EpochService epochs,
     SiteDirectory directory,
     WorkScheduler work,
-    LargeMessageLimit largeMessages,
-    PostingGrants.Revoker revoker) {}
+    LargeMessageLimit largeMessages) {}

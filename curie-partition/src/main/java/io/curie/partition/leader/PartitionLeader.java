@@ -24,19 +24,13 @@ import io.curie.partition.state.PartitionView;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.partition.stream.ReplayCredit;
-import io.curie.partition.stream.StreamEntry;
 import io.curie.partition.stream.StreamExchange;
 import io.curie.partition.stream.StreamMessage;
-import io.curie.protocol.ByteReader;
 import io.curie.protocol.ErrorCode;
 import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
-import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,9 +55,6 @@ public final class PartitionLeader implements ChunkProposer.Host {
   private final Runnable update;
   private final WriteHolds writeHolds;
   private final WriteBackpressure backpressure;
-  private final PostingGrants postingGrants;
-  private final Queue<DeltaRun> waitingRuns = new ArrayDeque<>();
-  private final Map<DeltaRun, Runnable> revokedRuns = new IdentityHashMap<>();
   private Epoch latestEpoch;
   private long proposedEpoch;
   private @Nullable CatchUpReceiver catchUp;
@@ -86,7 +77,6 @@ public final class PartitionLeader implements ChunkProposer.Host {
     this.latestEpoch = latestEpoch;
     proposedEpoch = state.getEpochNumber();
     update = services.environment().scheduler().createTrigger(this::update);
-    postingGrants = new PostingGrants(group.getId(), services.revoker());
     writeHolds = new WriteHolds(services.environment().scheduler());
     backpressure = new WriteBackpressure(services.environment().clock(), group);
     grant = new EpochGrant(services.epochs(), latestEpoch, update);
@@ -127,32 +117,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     writeHolds.releaseAll();
   }
 
-  public PostingGrants getPostingGrants() {
-    return postingGrants;
-  }
-
   public void write(WriteCommand command, Consumer<ApplyResult> callback) {
-    var changes =
-        List.of(
-            new PostingGrants.Change(
-                command.key(), terms -> terms.mayBeChangedBy(command.mutation())));
-    postingGrants.startChanges(
-        changes,
-        () -> {
-          if (isClosed) {
-            callback.accept(new ApplyResult.NotLeader());
-            return;
-          }
-          writeRevoked(
-              command,
-              result -> {
-                postingGrants.endChanges(changes);
-                callback.accept(result);
-              });
-        });
-  }
-
-  private void writeRevoked(WriteCommand command, Consumer<ApplyResult> callback) {
     if (!group.hasDiskSpace()) {
       callback.accept(
           ApplyResult.reject(
@@ -272,10 +237,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
 
   @Override
   public void proposeStage(PlannedChunk chunk, Runnable onApplied) {
-    postingGrants.requireReset();
-    postingGrants.startChanges(
-        List.of(),
-        () -> propose(new Command.StageRows(chunk).toBytes(), _ -> onApplied.run(), () -> {}));
+    propose(new Command.StageRows(chunk).toBytes(), _ -> onApplied.run(), () -> {});
   }
 
   private void proposeStep(int keyCount, boolean isUrgent, Runnable onApplied) {
@@ -283,31 +245,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
   }
 
   private void proposeDeltas(DeltaRun run) {
-    List<PostingGrants.Change> changes =
-        run.entries().stream()
-            .map(
-                entry ->
-                    new PostingGrants.Change(
-                        StreamEntry.readKey(new ByteReader(entry)),
-                        terms ->
-                            terms.mayBeChangedBy(
-                                StreamEntry.decode(new ByteReader(entry)).delta())))
-            .toList();
-    waitingRuns.add(run);
-    postingGrants.startChanges(
-        changes,
-        () -> {
-          revokedRuns.put(
-              run,
-              () ->
-                  propose(
-                      new Command.StageDeltas(run).toBytes(),
-                      _ -> postingGrants.endChanges(changes),
-                      () -> {}));
-          while (revokedRuns.containsKey(waitingRuns.peek())) {
-            revokedRuns.remove(waitingRuns.remove()).run();
-          }
-        });
+    propose(new Command.StageDeltas(run));
   }
 
   private void proposeWrite(

@@ -20,7 +20,7 @@ public record StreamEntry(long epoch, long rank, RecordKey key, Delta delta) {
     return writer.toByteArray();
   }
 
-  public static StreamEntry decode(ByteReader reader) {
+  static StreamEntry decode(ByteReader reader) {
     return new StreamEntry(
         reader.readVarLong(), reader.readVarLong(), RecordKey.decode(reader), Delta.decode(reader));
   }

@@ -5,7 +5,6 @@ import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermGroups;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
-import io.curie.protocol.Order;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -14,14 +13,12 @@ import io.curie.records.IndexDefinition;
 import io.curie.runtime.ClusterConfig;
 import io.curie.shard.query.QueryEpochs.Bound;
 import io.curie.shard.replica.Tokens;
-import io.curie.shard.routing.TermOwner;
 import io.curie.shard.routing.TermRouter;
 import io.curie.shard.rpc.CountQuery;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.PageSourceCodec;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaReply.Row;
-import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.SiteClient;
 import java.util.ArrayList;
@@ -86,64 +83,9 @@ public final class QueryService {
                   bound.limitAsOf(route.asOfMillis()),
                   callback),
           callback);
-    } else if (!allowsStaleness || !tryReadFromOwner(index, request, bound, callback)) {
+    } else {
       readMatches(index, request, siteClient.getAllPartitions(), bound, callback);
     }
-  }
-
-  private boolean tryReadFromOwner(
-      IndexDefinition index, Request.Query request, Bound bound, Consumer<Response> callback) {
-    var source = new PageSource.Matches(index, request.where(), HitOrder.UNORDERED);
-    if (!isLargeSite()
-        || request.cursor() != null
-        || request.fields() != null
-        || request.order() != Order.ANY
-        || source.hasFilter()
-        || request.where().includesConflicts()
-        || request.where().countFixedFields(index.fields()) < index.fields().size()) {
-      return false;
-    }
-    int limit = request.limit();
-    FanOutCache.Entry cached = fanOuts.getEntry(source, limit);
-    if (cached.getFanOut() == 1) {
-      return false;
-    }
-    TermOwner.callOwner(
-        siteClient,
-        new ReplicaRequest.ReadOwnedPage(source, limit, cached.getFanOut()),
-        reply -> {
-          if (!(reply instanceof ReplicaReply.OwnedPage(List<Row> rows, List<Long> asOfMillis))) {
-            readMatches(index, request, siteClient.getAllPartitions(), bound, callback);
-            return;
-          }
-          boolean isLast = rows.size() <= limit;
-          router.recordResult(index, request.where(), isLast ? rows.size() : Long.MAX_VALUE);
-          if (!isLast) {
-            cached.recordFanOut(
-                1
-                    + 3
-                        * rows.getLast().hit().partition()
-                        * siteClient.selector().getCoverSize()
-                        / 2
-                        / siteClient.environment().cluster().partitionCount());
-          }
-          var page =
-              new PageRead.Result(
-                  isLast ? rows : rows.subList(0, limit),
-                  isLast
-                      ? null
-                      : new PageCursor(
-                          new BitSet(), siteClient.getAllPartitions(), rows.get(limit - 1).hit()),
-                  1);
-          callback.accept(
-              new Response.QueryPage(
-                  getKeys(page),
-                  null,
-                  signCursor(source, page.cursor()),
-                  /* indexing= */ false,
-                  nameSites(bound.limitAsOf(asOfMillis).asOfMillis())));
-        });
-    return true;
   }
 
   private void readMatches(

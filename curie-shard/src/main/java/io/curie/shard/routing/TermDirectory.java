@@ -18,7 +18,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,7 +173,6 @@ public final class TermDirectory {
       subscription.failedPollCount = 0;
       subscription.logPosition = terms.logPosition();
       terms.entries().forEach(filter::add);
-      listener.accept(subscription.source.partitions(), terms);
       Scan scan = subscription.scan;
       byte[] scanPosition = terms.scanPosition();
       subscription.scan = null;
@@ -201,7 +199,6 @@ public final class TermDirectory {
   private final SiteClient siteClient;
   private final EpochService epochs;
   private @Nullable Generation generation;
-  private BiConsumer<BitSet, ReplicaReply.Terms> listener = (_, _) -> {};
 
   public TermDirectory(SiteClient siteClient, EpochService epochs) {
     this.siteClient = siteClient;
@@ -224,26 +221,6 @@ public final class TermDirectory {
       generation = new Generation(slices);
     }
     return generation.findRoute(request.prefix(), request.hash());
-  }
-
-  void setListener(BiConsumer<BitSet, ReplicaReply.Terms> newListener) {
-    listener = newListener;
-  }
-
-  /** Returns the partitions whose additions to {@code hash} have reached the listener in time. */
-  BitSet listFreshPartitions(IndexPrefix prefix, long hash) {
-    var fresh = new BitSet();
-    if (generation != null
-        && generation.canServe(
-            TermFilter.getSlice(hash, siteClient.environment().cluster().partitionCount()))) {
-      for (Subscription subscription : generation.subscriptions) {
-        if (subscription.scannedPrefixIds.get(generation.getPrefixId(prefix))
-            && getNowNanos() < subscription.freshUntilNanos) {
-          fresh.or(subscription.source.partitions());
-        }
-      }
-    }
-    return fresh;
   }
 
   private long getNowNanos() {

@@ -145,14 +145,6 @@ public interface ReplicaReply {
    */
   record Group(byte[] term, long count) {}
 
-  /** A partition's postings, which stay valid until a revocation if {@code isGranted}. */
-  @Tag(60)
-  record Granted(Page page, boolean isGranted) implements ReplicaReply {}
-
-  /** A term's first rows: one more than the limit, unless the page is the last. */
-  @Tag(61)
-  record OwnedPage(List<Row> rows, List<@Fixed Long> asOfMillis) implements ReplicaReply {}
-
   /** The count of matching records, and the groups if the request asks for them. */
   @Tag(11)
   record Counts(long total, List<Group> groups) implements ReplicaReply {

@@ -75,23 +75,6 @@ public sealed interface ReplicaRequest {
       long minEpoch)
       implements ReplicaRequest {}
 
-  /** Asks a term's owner for a first page; {@link ReplicaReply.OwnedPage}. */
-  @Tag(60)
-  record ReadOwnedPage(PageSource query, int limit, int fanOut) implements ReplicaRequest {
-    public PageSource.Matches source() {
-      return (PageSource.Matches) query;
-    }
-  }
-
-  /** Asks a partition's leader for its postings of a term; {@link ReplicaReply.Granted}. */
-  @Tag(61)
-  record GrantPostings(ReadPage read) implements ReplicaRequest {}
-
-  /** Makes the owner of {@code slice} drop postings; {@link ReplicaReply.Confirmed}. */
-  @Tag(62)
-  record RevokePostings(int slice, int partition, @Fixed long hash, boolean isAll)
-      implements ReplicaRequest {}
-
   /** Counts in {@code partitions}; {@link ReplicaReply.Counts}. */
   @Tag(5)
   record CountMatches(BitSet partitions, CountQuery query, long minEpoch)
