@@ -1,5 +1,7 @@
 package io.curie.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
@@ -18,11 +20,20 @@ import org.junit.jupiter.api.Test;
  * Site 1 changes a key of partition 1 and then one of partition 0. In site 0, partition 1 admits
  * late.
  */
+@ParameterizedClass(name = "hasCachedData={0}")
+@ValueSource(booleans = {false, true})
 final class QueryFreshnessTest {
-  private final ScriptedCluster sites =
-      new ScriptedCluster(1, ClusterSettings.of(2, 3, 2, 1, Tuning.DEFAULT));
-  private final String causeKey = sites.findKey(1);
-  private final String effectKey = sites.findKey(0);
+  private final ScriptedCluster sites;
+  private final String causeKey;
+  private final String effectKey;
+
+  /** Only a cached record may be checked without a second barrier. */
+  QueryFreshnessTest(boolean hasCachedData) {
+    var settings = ClusterSettings.of(2, 3, 2, 1, Tuning.DEFAULT);
+    sites = new ScriptedCluster(1, hasCachedData ? settings.withCachedData() : settings);
+    causeKey = sites.findKey(1);
+    effectKey = sites.findKey(0);
+  }
 
   @BeforeEach
   void delayAnnouncements() {
