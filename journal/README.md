@@ -56,6 +56,8 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [posting-tree](posting-tree.md) | Blocks of postings behind a change buffer |
 | | [dashboard-queries](dashboard-queries.md) | Lists, filters, date buckets, arrays of objects and conflicting values |
 | | [index-term-overflow](index-term-overflow.md) | An overflow list for records with too many terms |
+| | [page-fan-out](page-fan-out.md) | Pages in one round, and why postings are not partitioned by term |
+| | [query-cost](query-cost.md) | The tail of queries at saturation, and cheaper counts |
 | | [term-routing](term-routing.md) | Directories for selective lookups, and shared counts |
 | | [large-sites](large-sites.md) | Packets, pacing and the control members at 40 and 100 nodes |
 | | [hot-partition](hot-partition.md) | A partition may exceed its share of the link while it uses it |

@@ -37,7 +37,8 @@ pass with their fixes, but have no scripted regression test.
 
 ## Speed
 
-- [Against 0.1.0](speed-against-0.1.0.md), the CPU per operation at saturation is 1.04x (target 0.45x), and the p99 of pages there is 1.5x. Neither is explained.
+- [Against 0.1.0](speed-against-0.1.0.md), the CPU per operation at saturation is 1.04x (target 0.45x). That is unexplained.
+- The p99 of pages there was 1.5x. A [fix](query-cost.md#the-tail) lowered it by only 12%. A count costs about a ninth of Cassandra's, against a tenth.
 - Writes miss a p99 of 10 ms even at 600 operations/s per core.
 
 ## Serial steps
@@ -68,10 +69,9 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 - Under a few requests a second, the last part of a round or write-back sometimes runs many times slower. We suspect the share of the shard that serves them.
 - A site that cannot reach the other side itself sees no new writes of its neighbors between their admission and its own catch-up from them.
 
-## Node changes and message counts
+## Node changes
 
 - Index pages, and the first change after a start, [exceed twice the normal p99](node-changes.md#latency-during-changes) while nodes change.
-- `MessageCountTest -DnodeCounts=3,40,100` [fails](term-routing.md#messages-by-site-size): messages per lookup grow by 20.7% from 40 to 100 nodes, against 20%.
 
 ## Failover
 
@@ -85,7 +85,7 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 ## Not built
 
 - Caches off the heap; followers that take the leader's result.
-- One two-way connection per node pair; pages in one round; term-partitioned postings.
+- One two-way connection per node pair.
 - `BackgroundThreads` has not shown its gain alone.
 
 ## Cost of applying
@@ -100,5 +100,7 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 
 - 5 x 40 nodes have not run since 0.1.0. [Smaller clusters](large-sites.md#one-table-and-longer-phases) at the same load per node miss the targets for p99 and remote visibility.
 - The lag of 31 s from nodes that were short of CPU has not been measured again with [weights](load-balance.md), except in the simulator.
+- A page of a rare term still [asks a third of the site](page-fan-out.md), so messages per request grow 1.6x from 40 to 100 nodes.
+- Shared counts and directory polls still wait for the running admission. Counts had the worst p99 on 2 x 7 saturated nodes: 206 ms, against 160 for pages.
 - The cause of 70 coordinator changes at 5 x 40 is unknown, though they did not recur in smaller clusters.
 - With several processes, `curie bench` has no split, and checks the 256 hottest cases only weakly.

@@ -60,7 +60,7 @@ Both targets are missed, and the gains that were measured alone do not show at s
 
 - Better: at 9,000/s, the CPU by a fifth and the p99 of pages and counts by about 30%; in the last pair, the load's CPU by a fifth.
 - Unchanged: the saturated throughput, and the CPU and p99 at 24,000/s.
-- Worse: at saturation, the CPU by 4% and the p99 of pages by half. Visibility takes twice as long below saturation, as expected of longer epochs.
+- Worse: at saturation, the CPU by 4% and the p99 of pages by half ([one cause](query-cost.md#the-tail)). Visibility takes twice as long below saturation, as expected of longer epochs.
 
 The write p99 at 9,000/s is about three times that of reads in both builds. We suspect log syncs on the disk that all 15 nodes share. No profile was taken,
 so neither that nor the missing gain in CPU is explained.

@@ -60,7 +60,8 @@ design (155 and 93 µs, 1 shard). The node sizes differ, so this is not a contro
 ## What remains
 
 The last row. Each key of a page must match during the request, so a page whose keys lie on 28 shards needs 28 barriers, whatever
-finds the keys. A cache would have to be invalidated before each write is visible, which needs leases or lets a dead cache block writes.
+finds the keys. A cache would have to be invalidated before each write is visible, which needs leases or lets a dead cache block writes
+([built and measured](page-fan-out.md)).
 The directory could skip the shards without a match, which helps only below about one match per shard.
 
 ## Routing rules
@@ -94,7 +95,7 @@ and receives 200 requests a second, which is too few for requests to share messa
 | Per get | 2.7 | 4.5 | 4.6 |
 | Per update | 6.9 | 8.2 | 8.8 |
 | Per first page of a frequent term | 4.1 | 6.5 | 6.6 |
-| Per lookup with one match | 4.1 | 7.4 | 8.9 |
+| Per lookup with one match | 4.0 | 6.6 | 7.2 |
 | Per page of a term with 15 matches | 4.1 | 102 | 228 |
 | Per count, all of the same term | 4.1 | 0.13 | 0.13 |
 | Busiest node when idle, sent and received per second | 168 | 542 | 1,037 |
@@ -103,8 +104,11 @@ and receives 200 requests a second, which is too few for requests to share messa
 Two things grow with the site. A page of a term with few matches [asks up to a third of it](../docs/queries.md#large-sites). The control
 members answer every shard's reads of the epoch register between two grants.
 
-The command below takes about 4 minutes. It prints these figures and then **fails**: the test allows a growth of less than 20% from the second
-size to the last, and lookups grow by 20.7%. `bin/test` runs it with 3, 12 and 24 nodes.
+Lookups took 7.4 and 8.9 messages while each poll had its own read barrier. A source now shares one among the polls of 0.1 s, and the directory
+subtracts its age from the 0.9 s.
+
+The command below takes about 5 minutes. It prints these figures, and allows a growth of less than 20% from the second
+size to the last, except for the rare term's page. `bin/test` runs it with 3, 12 and 24 nodes.
 
 ```sh
 mvn -pl curie-simulator -am test -Dtest=MessageCountTest -Dsurefire.failIfNoSpecifiedTests=false -DnodeCounts=3,40,100

@@ -1,7 +1,5 @@
 package io.curie.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.curie.control.coordinator.CoordinatorMessage.Announcement;
@@ -15,6 +13,8 @@ import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Site 1 changes a key of partition 1 and then one of partition 0. In site 0, partition 1 admits
