@@ -2,8 +2,7 @@
 
 ## Failing seeds
 
-No run of 100,000 seeds has passed yet. The [last one](simulation-checker.md#large-runs) had five failures, which are fixed. Seeds 65249697, 65279633 and 65296986
-pass with their fixes, but have no scripted regression test.
+No run of 100,000 seeds has passed yet. The [last one](simulation-checker.md#large-runs) had five failures, which are fixed.
 
 ## Resolutions and rollbacks
 

@@ -195,23 +195,31 @@ final class IndexModelTest {
   /** Replaces the partition with a snapshot of itself. */
   private void copyPartition(int partition) {
     try (StoreSnapshot snapshot = store.openSnapshot()) {
-      while (!records.clearPartitionStep(partition)) {
-        records.getIndexes().buildStep();
+      if (random.nextBoolean()) {
+        installRecords(snapshot, partition); // A transfer that ends before its staging rows.
       }
-      byte[] generation =
-          snapshot.get(StoreTable.METADATA, RecordStore.getGenerationKey(partition));
-      if (generation != null) {
-        records.installGeneration(partition, generation);
-      }
-      byte[] prefix = StoreKeys.getPartitionPrefix(partition);
-      try (StoreCursor rows = snapshot.openPrefixCursor(StoreTable.RECORDS, prefix);
-          StoreCursor entries = snapshot.openPrefixCursor(StoreTable.STAGING, prefix)) {
-        while (rows.next()) {
-          records.installRecordRow(partition, rows.getKey(), rows.getValue());
-        }
+      installRecords(snapshot, partition);
+      try (StoreCursor entries =
+          snapshot.openPrefixCursor(StoreTable.STAGING, StoreKeys.getPartitionPrefix(partition))) {
         while (entries.next()) {
           records.installStagingRow(partition, entries.getKey(), entries.getValue());
         }
+      }
+    }
+  }
+
+  private void installRecords(StoreSnapshot snapshot, int partition) {
+    while (!records.clearPartitionStep(partition)) {
+      records.getIndexes().buildStep();
+    }
+    byte[] generation = snapshot.get(StoreTable.METADATA, RecordStore.getGenerationKey(partition));
+    if (generation != null) {
+      records.installGeneration(partition, generation);
+    }
+    try (StoreCursor rows =
+        snapshot.openPrefixCursor(StoreTable.RECORDS, StoreKeys.getPartitionPrefix(partition))) {
+      while (rows.next()) {
+        records.installRecordRow(partition, rows.getKey(), rows.getValue());
       }
     }
   }

@@ -12,10 +12,12 @@ import io.curie.protocol.Update;
 import io.curie.protocol.Value;
 import io.curie.runtime.Tuning;
 import io.curie.shard.replica.Tokens;
+import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.simulator.OpenLoopLoad.Measure;
 import io.curie.simulator.SimulatedNetwork.LinkFault;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -180,6 +182,46 @@ final class EpochGrantTest {
     for (int round = 0; round < 40; round++) {
       verifyMultiGet(cluster.getNodes(round % 4 == 0 ? 0 : 1).get(2), keys);
     }
+  }
+
+  @Test
+  void multiGetDoesNotRepeatASlowOptimisticAttempt() {
+    startCluster(1, ClusterSettings.of(1, 3, 2, 1, Tuning.DEFAULT));
+    SimulatedNode gateway =
+        cluster.createNode(0); // It has no replica, so all its calls are observed.
+    gateway.start();
+    List<String> keys = listKeys(2);
+    for (int index = 0; index < 24; index++) {
+      repeatRequest(
+          0, new Request.UpdateRecord(Schema.TABLE, keys.get(index % 2), INCREMENT, null));
+    }
+    sites.runSeconds(2);
+    var request = new Request.MultiGet(Schema.TABLE, keys, null);
+    cluster.call(gateway, request);
+    List<ReplicaRequest> calls = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            (from, _, message) -> {
+              if (gateway.hasAddress(from) && message instanceof RequestMessage.Call call) {
+                calls.add(call.request());
+                if (call.request() instanceof ReplicaRequest.ReadRecords read
+                    && read.holdId() == ReplicaRequest.ReadRecords.NO_HOLD) {
+                  gateway.setPaused(true);
+                  cluster
+                      .getEvents()
+                      .schedule(Duration.ofMillis(600), () -> gateway.setPaused(false));
+                }
+              }
+            });
+
+    assertThat(cluster.call(gateway, request)).isInstanceOf(Response.Records.class);
+
+    assertThat(calls).hasAtLeastOneElementOfType(ReplicaRequest.HoldWrites.class);
+    assertThat(calls)
+        .filteredOn(ReplicaRequest.CheckRecords.class::isInstance)
+        .flatExtracting(call -> ((ReplicaRequest.CheckRecords) call).keys())
+        .hasSameSizeAs(keys);
   }
 
   /** Checks that the counts are those of one instant of {@link #startWriteChain}. */

@@ -262,6 +262,32 @@ final class StaleInputTest {
     assertThat(sites.awaitQuiescence()).hasSize(2);
   }
 
+  @Test
+  void secondRestartDoesNotHideAWriteInASealedEpoch() {
+    startSites(2, 3, 1);
+    sites.awaitQuiescence();
+    dropBatches(operator.getNode(sites.listLeaders(0).getFirst()));
+    var image = sites.cluster.copySite(1);
+    sites.runSeconds(10);
+    sites.cluster.restoreSite(1, image);
+    sites.runSeconds(5);
+    sites.heal();
+    sites.isolate(1);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.update(1, sites.findKey(1), Update.builder().set("note", "cause"));
+    sites.update(1, sites.findKey(0), Update.builder().set("note", "effect"));
+    sites.runSeconds(15);
+
+    sites.cluster.getNodes(1).forEach(SimulatedNode::crash);
+    assertThat(sites.cluster.startNodes()).isTrue();
+    sites.update(1, sites.findKey(1), Update.builder().set("status", "open"));
+    sites.heal();
+    sites.runSeconds(10);
+
+    assertThat(sites.scan(0)).isEmpty();
+    assertThat(new SiteOperator(sites, 1).getStatus("state")).isEqualTo(Value.of("rolled_back"));
+  }
+
   private void dropBatches(SimulatedNode receiver) {
     network.addFault(
         new SimulatedNetwork.LinkFault(
