@@ -66,7 +66,12 @@ public final class Shard {
     control = new ControlPlane(environment, store);
     EpochService epochs = control.getEpochService();
     SiteDirectory directory = control.getDirectory();
-    work = new WorkScheduler(environment.clock(), environment.scheduler(), this::isStoreBehind);
+    work =
+        new WorkScheduler(
+            environment.clock(),
+            environment.scheduler(),
+            this::isStoreBehind,
+            store.getReaderParallelism());
     var services =
         new ShardServices(
             environment,

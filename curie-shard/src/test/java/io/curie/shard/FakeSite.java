@@ -136,7 +136,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
       var router =
           new RequestRouter(
               environment,
-              new WorkScheduler(this, scheduler, () -> false),
+              new WorkScheduler(this, scheduler, () -> false, 4),
               store,
               records,
               partition -> replicas[partition],
