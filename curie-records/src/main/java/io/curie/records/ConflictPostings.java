@@ -6,8 +6,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The postings of {@link io.curie.crdt.IndexTerms#extractConflicting}. Their keys have a prefix
- * that no term has, so only a query that includes conflicts reads them.
+ * The postings of {@link io.curie.crdt.IndexTerms.RecordTerms#conflicting}. Their keys have a
+ * prefix that no term has, so only a query that includes conflicts reads them.
  */
 final class ConflictPostings {
   /** Above every term, and below that of the overflow postings. */

@@ -268,7 +268,7 @@ public final class StagedRows implements StagedRowsView {
     return joined;
   }
 
-  /** Must precede {@link #applyDelta}. Unlike that, it needs the same order on all replicas. */
+  /** Must precede {@link #applyDeltas}. Unlike that, it needs the same order on all replicas. */
   public void recordDelta(RecordKey key, Delta delta) {
     if (isPrepared(key, delta)) {
       // The key may have no row, if the source has deleted the record since.

@@ -103,7 +103,8 @@ final class Link {
   void tick() {
     connections.removeIf(connection -> !connection.isOpen());
     for (PeerConnection connection : connections) {
-      if (connection != sendConnection && connection.countSilentTick() > MAX_SILENT_TICK_COUNT) {
+      if (!connection.equals(sendConnection)
+          && connection.countSilentTick() > MAX_SILENT_TICK_COUNT) {
         connection.close();
       }
     }
