@@ -9,6 +9,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.protocol.Where;
+import io.curie.support.Parallel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -56,14 +57,15 @@ public final class Convergence {
       // An ordered page asks every partition; an unordered one would ask a single shard.
       var query =
           new Request.Query(settings.table(), index, Where.ALL, Order.ASCENDING, 1, null, null);
-      for (Driver.Connection connection : connections) {
-        waitUntil(
-            () ->
-                connection.send(query).join() instanceof Response.QueryPage page
-                    && !page.indexing(),
-            deadlineNanos,
-            fault);
-      }
+      Parallel.runForEachIndex(
+          connections,
+          site ->
+              waitUntil(
+                  () ->
+                      connections.get(site).send(query).join() instanceof Response.QueryPage page
+                          && !page.indexing(),
+                  deadlineNanos,
+                  fault));
     }
     return Clock.getSecondsSince(startNanos);
   }

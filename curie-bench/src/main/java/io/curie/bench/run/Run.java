@@ -16,6 +16,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Topology;
 import io.curie.protocol.Value;
+import io.curie.support.Parallel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -26,10 +27,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -132,14 +132,20 @@ public final class Run implements AutoCloseable {
     Phase.scheduleTasks(scheduler, this::getPhase, progress);
   }
 
-  private void declareTables() {
+  private void declareTables() throws IOException {
     for (String table : List.of(getTable(), getProbeTable())) {
-      for (int site = 0; site < getSiteCount(); site++) {
-        Driver.Connection connection = setupConnections.get(site);
-        connection.call(new Request.PutTable(table, false));
-        if (connection.scanTable(table).anyMatch(page -> !page.isEmpty())) {
-          throw new IllegalArgumentException("table " + table + " is not empty");
-        }
+      var hasRecords = new AtomicBoolean();
+      Parallel.runForEachIndex(
+          setupConnections,
+          site -> {
+            Driver.Connection connection = setupConnections.get(site);
+            connection.call(new Request.PutTable(table, false));
+            if (connection.scanTable(table).anyMatch(page -> !page.isEmpty())) {
+              hasRecords.set(true);
+            }
+          });
+      if (hasRecords.get()) {
+        throw new IllegalArgumentException("table " + table + " is not empty");
       }
     }
   }
@@ -360,16 +366,20 @@ public final class Run implements AutoCloseable {
   /**
    * Compares converged sites with each other and with the writes, and each index with a full scan.
    */
-  public void verify() throws IOException, InterruptedException {
-    try (var executor = Executors.newSingleThreadExecutor()) {
-      Future<?> scan = executor.submit(this::checkFinalRecords);
-      if (settings.process().isFirst()) {
-        compareReplicas();
-      }
-      scan.get();
-    } catch (ExecutionException e) {
-      throw new IOException("reading the final records failed: " + e.getCause(), e);
+  public void verify() throws IOException {
+    if (settings.process().isAlone()) {
+      Parallel.runAll(List.of(this::checkFinalRecords, this::compareReplicas));
+      return;
     }
+    // The nodes' hashing is background work, which would yield to the final reads.
+    if (settings.process().isFirst()) {
+      long startNanos = Clock.getNanos();
+      compareReplicas();
+      phase.addFigure("comparison_seconds", Clock.getSecondsSince(startNanos));
+      progress.accept("the sites have been compared");
+    }
+    awaitProcesses();
+    checkFinalRecords();
   }
 
   /** Returns the result of an administrative operation, or throws {@link UncheckedIOException}. */
