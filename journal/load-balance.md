@@ -13,7 +13,7 @@ One measurement and one number per shard:
 - **Delay** (`DelayProbe`). A probe starts when a 50 ms tick is due. It ends when the thread has run the tick, the log has synced what it held, and
   the replicas have applied what was committed. Reports carry the median of 250 ms. It needs no requests, and no part depends on another node.
 - **Weight** (`WeightController`), from 0 to 100%, which the coordinator announces. A shard leads that part of the partitions that prefer it, and is chosen
-  for that part of its reads. Below 100% it gives up the coordinator's role, and register reads avoid it. At 0 it sets no pace for background entries.
+  for that part of its reads. Below 100% register reads avoid it, and below 25% it gives up the coordinator's role. At 0 it sets no pace for background entries.
 - **Clients** need no new field: the Java client sends requests without a key to the leader of a random partition. `/readyz` fails at 0 if the shard is slow.
 
 | State | Weight |
@@ -40,6 +40,7 @@ Faults of the first version:
 
 - A drained coordinator gave its role away, and a successor with a reduced weight gave it back: 820 terms in 140 s. Nothing is now shed to a leaving voter.
 - An added node started at 100%, on a cold JVM.
+- Any reduction moved the coordinator's role, once for a delay of 15 ms. On 5 x 9 machines that happened three times in 220 s of load.
 - A follower that stores its log on time but cannot apply it still set the pace of a catch-up: 25.5 s in the simulator, against 17.8 s now and 12.0 s without a slow node.
 
 ## Measurements

@@ -62,6 +62,26 @@ final class SlowNodeTest {
   }
 
   @Test
+  void brieflySlowCoordinatorKeepsItsRole() {
+    var load = new RoutedLoad(sites.cluster, REQUESTS_PER_SECOND);
+    var operator = new SiteOperator(sites, 0);
+    runSeconds(2);
+    long normalSyncNanos = getNode(0).getSyncNanos();
+    getNode(0).setSyncNanos(Duration.ofMillis(22).toNanos());
+    long weightPercent = 100;
+    for (int step = 0; step < 50 && weightPercent == 100; step++) {
+      runSeconds(0.1);
+      weightPercent = operator.getStatus("nodes", 0, "weight_percent").asLong();
+    }
+    getNode(0).setSyncNanos(normalSyncNanos);
+    runSeconds(3);
+
+    assertThat(load.stopLoad()).isEmpty();
+    assertThat(weightPercent).isLessThan(50);
+    assertThat(operator.execute("status", Map.of())).containsEntry("coordinator", Value.of(0));
+  }
+
+  @Test
   void restartedNodeGetsNoRequestsUntilItHasCaughtUp() {
     var load = new RoutedLoad(sites.cluster, REQUESTS_PER_SECOND);
     getNode(2).kill();

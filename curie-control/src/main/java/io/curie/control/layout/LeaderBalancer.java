@@ -21,6 +21,9 @@ public final class LeaderBalancer {
   /** A transfer pauses a partition's writes, so few of them run at once. */
   private static final int MAX_REQUESTS_PER_ROUND = 4;
 
+  /** The first reduction of a slightly slow shard stays above this, and moves only partitions. */
+  private static final int MIN_COORDINATOR_WEIGHT_PERCENT = 25;
+
   private static final Duration HANDOFF_INTERVAL = Duration.ofMillis(20);
   private static final int MAX_HANDOFF_ATTEMPTS = 100;
 
@@ -72,7 +75,11 @@ public final class LeaderBalancer {
     if (weightPercent < ShardWeight.FULL) {
       Set<Group<?>> assignedGroups = new HashSet<>(listAssignedGroups());
       for (Group<?> group : host.getGroups()) {
-        if (group.isLeader() && !assignedGroups.contains(group)) {
+        boolean isKept =
+            group.getId() == GroupHost.CONTROL_GROUP
+                ? weightPercent >= MIN_COORDINATOR_WEIGHT_PERCENT
+                : assignedGroups.contains(group);
+        if (group.isLeader() && !isKept) {
           // A voter that is leaving would hand the leadership back.
           List<Integer> targets = directory.getLayout().getReplicas(group.getId());
           transferToAny(
