@@ -37,6 +37,8 @@ record Launcher(DevDirectory directory) {
           "-XX:MaxGCPauseMillis=8",
           "-XX:MaxTenuringThreshold=1",
           "-XX:G1HeapRegionSize=2m",
+          "-XX:-G1UseAdaptiveIHOP",
+          "-XX:InitiatingHeapOccupancyPercent=70",
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:G1NewSizePercent=15");
 
