@@ -37,6 +37,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [prepared-records](prepared-records.md) | Exact queries during a heal |
 | | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |
 | | [work-scheduler](work-scheduler.md) | One scheduler for a shard's work, with credit from followers |
+| | [background-disturbances](background-disturbances.md) | Why heals, replays, backups and refills still disturbed requests |
 | | [ending-incarnations](ending-incarnations.md) | Merging a damaged site's writes, and ending its incarnation |
 | | [rollback-admission](rollback-admission.md) | Admitting one branch of a rolled-back site, and what such a site cannot know |
 | | [peer-transport](peer-transport.md) | Noticing a silent cut, and its heal |

@@ -105,8 +105,8 @@ leader. Releases do not rely on it, since a `PartitionLeader` exists only after 
 
 ## What remains
 
-- Scans, the change feed and queries with `Curie-After` wait for the whole admission. So do other queries if it outlasts an epoch, and all requests
-  while a catch-up is in transfer. A checkpoint finishes it in one step.
+- Conflict lists and queries with `Curie-After` wait for the whole admission. So do other queries if it outlasts an epoch.
+  A checkpoint finishes it in one step.
 - A partition without a majority keeps its site's pins from being dropped.
 - Staged keys are counted in 4,096 hash buckets, so a page sometimes checks a hit without a change.
 

@@ -43,29 +43,24 @@ No run of 100,000 seeds has passed yet. The [last one](simulation-checker.md#lar
 ## Serial steps
 
 - Grants lower the median and the CPU time, but no gain in p99 from them alone is [established](epoch-grants.md#measurements) at 5 x 3 nodes.
-- Scans, the change feed, and any request during a catch-up's transfer still [wait for a whole admission](epoch-grants.md#what-remains).
+- Conflict lists, and queries if it outlasts an epoch, still [wait for a whole admission](epoch-grants.md#what-remains).
 
 ## Background work
 
-The [measurements](work-scheduler.md#real-processes) miss these targets:
+The [measurements](background-disturbances.md#real-processes) miss these targets:
 
-- A heal of half the keys at 60% of the capacity still fails 0.3% to 0.4% of the requests as `overloaded`. Its p99 is about 4x normal during the transfer,
-  and over a second around the admission, against 1.5x. The lag then needs another minute to recover.
-- `OverloadTest` reproduces that: with half the keys, a node refused 532 requests within 2 s. It demands no failure only with a quarter.
-- A backup raises the p99 5x to 8x, and the refill of one of three nodes over 50x, against 2x.
-- With records read from the disk, replaying a short cut's backlog [delays requests](rollback-admission.md#disk-reads-in-scripted-scenarios) by up to 0.4 s, against 0.25 s.
-- An idle node takes about 3.5% of a core, against 2%.
-
-The scrub's index check, verification, long queries, index flushes and the listing of floors still read the disk on the shard's thread. Replaying a stream's
-backlog, and a new replica's log, is sliced but not limited by the background share.
+- On nodes of one core at 60% of the capacity, a heal of half the keys failed no request on one machine, and 0.7% on a slower one. Its p99 is about 3x normal during the
+  transfer and up to 1.4 s around the admission, against 1.5x. Applying writes takes twice as long by the end of the transfer.
+- A refill or a node addition raises the p99 6x to 8x, against 2x. A backup and an index build are near that limit.
+- [Replaying a backlog](background-disturbances.md#replaying-a-backlog) near saturation delays queries by 0.6 s or more in the simulator, and can fail requests. With records on disk,
+  a short cut's replay delays requests by up to 0.27 s, against 0.25 s.
+- An idle node takes 3.4% to 3.9% of a core, against 2%.
 
 ## Healing
 
 - The heal [misses its targets](catch-up-rounds.md#on-separate-machines) on 8 cores: 117 s against 60 with writes stopped, and 522 s for the first round alone at the peak write rate.
   No loaded heal of that size has run to its end.
-- If the rounds do not converge, the stream replays the rest outside the background share. A replay of 520 s overloaded all sites.
 - One heal without load lost 10 leaderships, and delayed visibility between connected sites by 6.4 s. The cause is unknown.
-- Under a few requests a second, the last part of a round or write-back sometimes runs many times slower. We suspect the share of the shard that serves them.
 - A site that cannot reach the other side itself sees no new writes of its neighbors between their admission and its own catch-up from them.
 
 ## Node changes
@@ -85,7 +80,6 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 
 - Caches off the heap; followers that take the leader's result.
 - One two-way connection per node pair.
-- `BackgroundThreads` has not shown its gain alone.
 
 ## Cost of applying
 
@@ -93,7 +87,7 @@ backlog, and a new replica's log, is sliced but not limited by the background sh
 - Bulk load was not measured against its target of 65,000/s. Its CPU per record fell by 40%, but not its time on one shard per node.
 - The high p99 after a load into [warm nodes](heap-and-collector.md#after-a-bulk-load), and one collapse of 4f79e36 to 12,000 operations/s,
   were not reproduced.
-- A query's inner blocks, scans and idempotency keys are [read from disk](reads-from-disk.md) on the shard's thread.
+- Chunks of the backlog and of the change feed, and a few other rows, are [read from disk](reads-from-disk.md#reads-whose-keys-are-not-known-in-advance) on the shard's thread.
 
 ## Large sites
 

@@ -59,19 +59,34 @@ has its own pass, so it now rewrites 80 blocks a second. All block rewrites toge
 
 ## What is left
 
-The gap to 8,000 operations/s per core is not the disk: with cached data, similar machines needed 226 µs per operation against 276 here. Scans and a query's
-inner blocks still read on the shard's thread.
+The gap to 8,000 operations/s per core is not the disk: with cached data, similar machines needed 226 µs per operation against 276 here. 
 
 The first set-up tried to shrink the machines' memory by filling a tmpfs. The nodes' processes did not survive that, so the limit is a control group.
 Cassandra first loaded 4,200 records/s. Skipping its commit log and batching the lookup rows gave 11,477/s.
 
 ## What is loaded
 
-Each shard has eight loading threads. Idempotency keys are read on the shard's own.
+Each shard has eight loading threads. 
 
 | Loaded | What waits |
 | --- | --- |
 | The records of a get, a multi-get or a page | That request |
 | The first and last block of a query's ranges | That query |
-| The records of a write or of remote changes, during their commit | That log entry, and the later ones of its partition |
+| The record and idempotency record of a write, during its commit | That log entry, and the later ones of its partition |
+| The records of remote changes, when they are staged; those of a backlog, when they are admitted | The admission, and the later entries |
+| The blocks of an index flush, of a term scan, or of a leaf with many changes | That step |
 | The next 64 blocks that must leave an index's log | Nothing |
+
+## Reads whose keys are not known in advance
+
+A query's inner blocks, scans, the lists of conflicts and floors, and the scrub's index check find their keys as they go.
+
+| Option | Result |
+| --- | --- |
+| Run the step on a snapshot, on another thread | Kept for verification and the later steps of queries, which had snapshots already. A snapshot copies an index's list of leaves and adds a layer to every read, which is too much for each page or scrub step. |
+| One prefetch for each caller | Not built. Each would repeat its caller's logic. |
+| A mode in which the whole store refuses unloaded reads | Not built. A read may merge an admitted delta, and aborting that would lose it. |
+| **`NonBlockingReader`: abort the step, load the rows, repeat** | Kept. It remembers only which keys and ranges it has loaded, never values, so nothing can be stale. Ranges double in size. A query switches to a snapshot after 8 aborts. |
+
+The effect on latency with data beyond the memory was not measured. These still read on the shard's thread: chunks of the backlog and of the change feed, a small
+block's neighbor when they join, the first batch of a partition's scan, and single rows while under a quarter of their table's reads reach the disk.

@@ -86,6 +86,7 @@ Classes that have work divide the share by weight. They load their data from the
 | --- | --- | --- |
 | `log_apply`, `remote_apply` | Foreground | Local writes; changes that other sites stream |
 | `long_request` | 16 | The later steps of a scan, a large count or a verification |
+| `replay` | 16 | The expected time to merge a backlog, which later counts as `remote_apply` too |
 | `catch_up_receive`, `catch_up_send` | 16, 8 | A heal, first sync or restore |
 | `snapshot_install`, `snapshot_send` | 16, 16 | Moving or refilling a replica |
 | `index_build` | 8 | |
@@ -94,6 +95,6 @@ Classes that have work divide the share by weight. They load their data from the
 | `cleanup` | 2 | Floor pruning, purges, index flushes, clearing removed replicas |
 | `scrub` | 1 | |
 
-A backlog of streamed changes is admitted about twice as fast as it was written.
+[Later changes](background-disturbances.md) removed the failed requests of the heal test, and put replays under the share.
 
 On Linux, checkpoints, compactions, the audit log, G1's marking and, after the warm-up, the JIT compiler run at a nice value 10 above the shards'.
