@@ -76,7 +76,7 @@ final class TestNode implements Clock, Network {
             environment,
             createLog(disk),
             store,
-            new WorkScheduler(this, scheduler, () -> false, 4),
+            new WorkScheduler(this, scheduler, () -> false),
             factory);
     runNow(() -> host.start(endpoint));
   }

@@ -66,12 +66,7 @@ public final class Shard {
     control = new ControlPlane(environment, store);
     EpochService epochs = control.getEpochService();
     SiteDirectory directory = control.getDirectory();
-    work =
-        new WorkScheduler(
-            environment.clock(),
-            environment.scheduler(),
-            this::isStoreBehind,
-            store.getReaderParallelism());
+    work = new WorkScheduler(environment.clock(), environment.scheduler(), this::isStoreBehind);
     var services =
         new ShardServices(
             environment,

@@ -136,7 +136,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
       var router =
           new RequestRouter(
               environment,
-              new WorkScheduler(this, scheduler, () -> false, 4),
+              new WorkScheduler(this, scheduler, () -> false),
               store,
               records,
               partition -> replicas[partition],

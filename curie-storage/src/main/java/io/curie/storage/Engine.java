@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The durable half of a {@link Store}. All calls and callbacks run on the store's thread. */
 interface Engine extends StoreReader, AutoCloseable {
-  int READER_THREAD_COUNT = 4;
-
   /**
    * Starts to apply {@code buffers}, oldest first, as one atomic and durable write. Reads may see
    * the write before {@code onDurable} runs. At most one write is in progress.
@@ -34,11 +32,6 @@ interface Engine extends StoreReader, AutoCloseable {
 
   /** See {@link Store#readInBackground}. {@code read} may also read this engine. */
   <T> void readInBackground(Supplier<T> read, Consumer<T> onRead);
-
-  /** See {@link Store#getReaderParallelism}. */
-  default int getReaderParallelism() {
-    return READER_THREAD_COUNT;
-  }
 
   StoreSnapshot openSnapshot();
 

@@ -48,6 +48,8 @@ final class RocksEngine implements Engine {
   private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(US_ASCII);
   private static final Duration OUT_OF_SPACE_RETRY_INTERVAL = Duration.ofMillis(500);
 
+  private static final int READER_THREAD_COUNT = 4;
+
   /** Bounds the heap of one load. Further values only reach the block cache. */
   private static final int MAX_LOADED_BYTES = 128 << 10;
 
@@ -166,11 +168,6 @@ final class RocksEngine implements Engine {
         "read in the background",
         () -> result.complete(read.get()),
         () -> onRead.accept(result.resultNow()));
-  }
-
-  @Override
-  public int getReaderParallelism() {
-    return Math.min(READER_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
   }
 
   @Override

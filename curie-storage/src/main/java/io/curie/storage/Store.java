@@ -217,11 +217,6 @@ public final class Store implements StoreReader, AutoCloseable {
     return new KeySnapshot(table, keys, activeBuffer, openFrozenData());
   }
 
-  /** Returns how many calls of {@link #readInBackground} can have a core at once. */
-  public int getReaderParallelism() {
-    return engine.getReaderParallelism();
-  }
-
   /** Returns how many writes this store has received. */
   public long getWriteCount() {
     return writeCount;

@@ -40,7 +40,7 @@ final class ChunkProposerTest implements ChunkProposer.Host, PartitionState.List
         new Epoch(
             1, ACTOR, VersionVector.EMPTY.with(ACTOR, 1), List.of(), catchUp, List.of(), List.of());
     state.apply(new Command.Advance(epoch, false));
-    var work = new WorkScheduler(this, scheduler, () -> false, 4);
+    var work = new WorkScheduler(this, scheduler, () -> false);
     var proposer = new ChunkProposer(work, this, state.getRows(), () -> {});
 
     for (int index = 0; index < 4; index++) {

@@ -21,7 +21,7 @@ final class AdmissionWindowTest implements Clock {
 
   private final Scheduler scheduler = new Scheduler(this);
   private boolean isCreditWithheld = true;
-  private final WorkScheduler work = new WorkScheduler(this, scheduler, () -> isCreditWithheld, 4);
+  private final WorkScheduler work = new WorkScheduler(this, scheduler, () -> isCreditWithheld);
   private final ReplayCredit credit = new ReplayCredit(work, () -> {});
   private final DeltaLog deltas =
       new DeltaLog(new MemoryStorage().openStore(Runnable::run), 0, 4096, null);

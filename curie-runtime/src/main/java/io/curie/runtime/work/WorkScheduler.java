@@ -32,7 +32,7 @@ public final class WorkScheduler {
   private static final long MAX_BURST_NANOS = Duration.ofMillis(2).toNanos();
 
   private static final int MAX_SLICE_STEP_COUNT = 32;
-
+  private static final int READER_THREAD_COUNT = 4;
   private static final long POLL_NANOS = Duration.ofMillis(1).toNanos();
 
   private static final class ClassQueue {
@@ -58,7 +58,6 @@ public final class WorkScheduler {
   private final Clock clock;
   private final Scheduler scheduler;
   private final BooleanSupplier isStoreBehind;
-  private final int readerParallelism;
   private final ShareController controller = new ShareController();
   private final List<ClassQueue> queues =
       Arrays.stream(WorkClass.values()).map(ClassQueue::new).toList();
@@ -74,12 +73,8 @@ public final class WorkScheduler {
   /**
    * Creates a scheduler. While {@code isStoreBehind}, the classes that write to the store wait,
    * because a full write buffer would stop clients' writes.
-   *
-   * @param readerParallelism how many tasks of {@link #runOffThread} can have a core at once
    */
-  public WorkScheduler(
-      Clock clock, Scheduler scheduler, BooleanSupplier isStoreBehind, int readerParallelism) {
-    this.readerParallelism = readerParallelism;
+  public WorkScheduler(Clock clock, Scheduler scheduler, BooleanSupplier isStoreBehind) {
     this.clock = clock;
     this.scheduler = scheduler;
     this.isStoreBehind = isStoreBehind;
@@ -148,7 +143,7 @@ public final class WorkScheduler {
     ClassQueue queue = getQueue(workClass);
     long nowNanos = clock.getMonotonicNanos();
     // A pause after the result would let all queued steps start together, and finish together.
-    long expectedPauseNanos = getPauseNanos(nowNanos, queue.offThreadNanos, readerParallelism);
+    long expectedPauseNanos = getPauseNanos(nowNanos, queue.offThreadNanos, READER_THREAD_COUNT);
     queue.resumeNanos = nowNanos + expectedPauseNanos;
     long[] durationNanos = new long[1];
     executor.accept(
@@ -162,7 +157,7 @@ public final class WorkScheduler {
           queue.totalNanos += durationNanos[0];
           queue.offThreadNanos = durationNanos[0];
           queue.resumeNanos +=
-              getPauseNanos(clock.getMonotonicNanos(), durationNanos[0], readerParallelism)
+              getPauseNanos(clock.getMonotonicNanos(), durationNanos[0], READER_THREAD_COUNT)
                   - expectedPauseNanos;
 
           onResult.accept(result);

@@ -23,7 +23,7 @@ final class WorkSchedulerTest implements Clock {
   private final Map<WorkClass, Long> workNanos = new EnumMap<>(WorkClass.class);
   private long nowNanos;
   private boolean isStoreBehind;
-  private final WorkScheduler work = new WorkScheduler(this, scheduler, () -> isStoreBehind, 4);
+  private final WorkScheduler work = new WorkScheduler(this, scheduler, () -> isStoreBehind);
 
   @Test
   void takesAllOfAnIdleShard() {
