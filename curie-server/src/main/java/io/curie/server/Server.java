@@ -77,7 +77,7 @@ public final class Server implements AutoCloseable {
   public static void run(NodeConfig config) throws IOException, InterruptedException {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     Server server = start(config);
-    ThreadPriorities.startScanning();
+    BackgroundThreads.startScanning();
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> halt(error));
     var stopped = new CountDownLatch(1);
     Runnable stop =

@@ -1,7 +1,12 @@
 package io.curie.server;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import java.io.File;
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -13,13 +18,12 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * Lowers the Linux scheduling priority of the threads that no request waits for, and shortens the
- * time slices of those that requests do wait for. Otherwise a flush or a compilation takes half of
- * a shard's core, for milliseconds at a time; see journal/write-tail.md.
+ * Lowers the Linux scheduling priority of the threads that no request waits for. At equal priority
+ * a flush or a compilation takes half of a shard's core; see journal/tail-latency.md.
  *
- * <p>The JVM and RocksDB start threads by themselves, so they are found by name.
+ * <p>The JVM and RocksDB start such threads by themselves, so they are found by name.
  */
-final class ThreadPriorities {
+final class BackgroundThreads {
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
   private static final Duration SCAN_PERIOD = Duration.ofSeconds(5);
 
@@ -37,14 +41,10 @@ final class ThreadPriorities {
       Pattern.compile("audit|curie-(checkpoin|compactio|wal-alloc)|rocksdb:|G1 Conc");
 
   private static final Pattern COMPILER_NAME = Pattern.compile("C[12] Compiler");
-  private static final Pattern SHARD_NAME = Pattern.compile("shard[0-9]");
-  private static final String LOG_WRITER_NAME = "curie-wal-write";
+  private static final int PRIO_PROCESS = 0;
 
-  // On a shared core, a shard preempts background threads, and the log's writer preempts a shard.
-  static final Duration SHARD_SLICE = Duration.ofNanos(400_000);
-  static final Duration LOG_WRITER_SLICE = Duration.ofNanos(100_000);
-
-  private final LinuxScheduler scheduler = new LinuxScheduler();
+  private final MethodHandle getPriority = findFunction("getpriority", 2);
+  private final MethodHandle setPriority = findFunction("setpriority", 3);
   private final Set<String> classifiedThreadIds = new HashSet<>();
 
   /** Starts a daemon thread that scans periodically. It does nothing on other systems. */
@@ -53,7 +53,7 @@ final class ThreadPriorities {
       Thread.ofPlatform()
           .name("curie-priority")
           .daemon()
-          .start(() -> new ThreadPriorities().scanUntilInterrupted());
+          .start(() -> new BackgroundThreads().scanUntilInterrupted());
     }
   }
 
@@ -61,7 +61,7 @@ final class ThreadPriorities {
     CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
     try {
       while (true) {
-        assignPriorities(
+        lowerPriorities(
             compiler != null
                 && compiler.getTotalCompilationTime() > WARM_UP_COMPILATION_TIME.toMillis());
         Thread.sleep(SCAN_PERIOD);
@@ -71,8 +71,8 @@ final class ThreadPriorities {
     }
   }
 
-  /** Assigns the priorities of the threads that have started since the last call. */
-  void assignPriorities(boolean includesCompilers) {
+  /** Lowers the priority of the background threads that have started since the last call. */
+  void lowerPriorities(boolean includesCompilers) {
     String[] listing = new File(THREAD_DIRECTORY.toString()).list();
     List<String> threadIds = listing == null ? List.of() : List.of(listing);
     classifiedThreadIds.retainAll(threadIds);
@@ -80,13 +80,7 @@ final class ThreadPriorities {
       String name = classifiedThreadIds.contains(threadId) ? "" : readName(threadId);
       boolean isCompiler = COMPILER_NAME.matcher(name).lookingAt();
       if (isCompiler ? includesCompilers : BACKGROUND_NAME.matcher(name).lookingAt()) {
-        // A thread that a shard has started inherits its slice.
-        scheduler.setTimeSlice(Integer.parseInt(threadId), LinuxScheduler.DEFAULT_SLICE);
-        scheduler.lowerPriority(Integer.parseInt(threadId), NICE_INCREMENT);
-      } else if (SHARD_NAME.matcher(name).lookingAt()) {
-        scheduler.setTimeSlice(Integer.parseInt(threadId), SHARD_SLICE);
-      } else if (name.startsWith(LOG_WRITER_NAME)) {
-        scheduler.setTimeSlice(Integer.parseInt(threadId), LOG_WRITER_SLICE);
+        lowerPriority(Integer.parseInt(threadId));
       }
       if (!isCompiler || includesCompilers) {
         classifiedThreadIds.add(threadId);
@@ -101,5 +95,26 @@ final class ThreadPriorities {
     } catch (IOException _) {
       return "";
     }
+  }
+
+  /** A refusal only costs latency, so the result is ignored. */
+  private void lowerPriority(int threadId) {
+    try {
+      int ownNice = (int) getPriority.invokeExact(PRIO_PROCESS, 0);
+      int _ = (int) setPriority.invokeExact(PRIO_PROCESS, threadId, ownNice + NICE_INCREMENT);
+    } catch (Throwable e) {
+      throw new IllegalStateException("setpriority failed for threadId=" + threadId, e);
+    }
+  }
+
+  /** Returns a function of the C library whose parameters and result are all {@code int}. */
+  @SuppressWarnings("restricted")
+  private static MethodHandle findFunction(String name, int parameterCount) {
+    var descriptor = FunctionDescriptor.of(JAVA_INT);
+    for (int index = 0; index < parameterCount; index++) {
+      descriptor = descriptor.appendArgumentLayouts(JAVA_INT);
+    }
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
   }
 }
