@@ -26,7 +26,7 @@ Both the rate and the size of a write matter. One flush is harmless on this disk
 - **RocksDB's auto-tuned limiter** moves by 5% a step, and never below a twentieth of its maximum. Not tried.
 - **A rate from the work at hand** was chosen: three times the last checkpoint's bytes, plus a quarter of the compaction backlog, per
   interval between checkpoints, and at least 12 MiB/s. A faster load shortens the interval, so the rate follows it at the next checkpoint.
-  Writes are 256 KiB.
+  Writes are 256 KiB. The factor is now two, and the minimum 2 MiB/s unless a caller waits; see [write-tail.md](write-tail.md).
 
 ## Results
 

@@ -63,4 +63,4 @@ Both targets are missed, and the gains that were measured alone do not show at s
 - Worse: at saturation, the CPU by 4% and the p99 of pages by half ([one cause](query-cost.md#the-tail)). Visibility takes twice as long below saturation, as expected of longer epochs.
 
 The write p99 at 9,000/s is about three times that of reads in both builds. We suspect log syncs on the disk that all 15 nodes share. No profile was taken,
-so neither that nor the missing gain in CPU is explained.
+so neither that nor the missing gain in CPU is explained. [write-tail.md](write-tail.md) traced the writes later.

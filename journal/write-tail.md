@@ -55,7 +55,7 @@ Switches changed the variant in the running cluster, in windows of 2 s in random
 
 Fewer messages or syncs of one kind hardly move the CPU below saturation, probably because the shard spends the time on more, smaller batches. One probe
 would also need a timer that asks the other follower when the first is paused. Pages still waited for merges then; after 73a66e0f, pausing between merges changed
-nothing on 2 x 3 nodes (15.9, 12.4, 16.2 against 15.7, 12.3, 16.5).
+nothing on 2 x 3 nodes (15.1, 12.1, 15.4 against 15.1, 12.3, 15.6).
 
 On one site at 7,500/s, with 27% writes and 18 windows each, the median window had:
 
@@ -68,3 +68,30 @@ On one site at 7,500/s, with 27% writes and 18 windows each, the median window h
 A profile of 2 x 3 nodes at 1,830/s per core had 17% in the log's thread and its wake-ups, 15% in writing to sockets, and 11% in polling and reading them.
 Decoding requests took 1.4% and the audit thread 0.9%, so passing forwarded writes as bytes and a cheaper audit log were not built.
 
+## Thread priorities
+
+The same site, on another and contended host. Cells are geometric means of 18 windows.
+
+| Variant | p99 of writes, reads, pages |
+| --- | --- |
+| Equal priorities | 14.6, 10.9, 14.6 |
+| Background threads at nice 10, except for the compilers | 12.0, 8.7, 12.4 |
+| **The compilers too**, as `BackgroundThreads` does after the warm-up | 9.7, 7.2, 9.6 |
+| `SCHED_IDLE` instead | 17.3, 12.6, 16.1; three windows had 400 ms |
+
+So `BackgroundThreads` stays. The compilers reached its 40 s about 45 to 80 s after the start.
+
+Commit 44b0d2ef also gave shards a time slice of 0.4 ms and log writers one of 0.1 ms, so that they preempt other threads. The first ten windows had
+shown a fifth off the p99. Longer series on two hosts did not, so it was removed. Cells are the change of the write p99, with its standard error.
+
+| Variant | One site, 55 pairs | 2 x 3 nodes, 50 pairs |
+| --- | --- | --- |
+| Short slices | -5% ± 6 | +7% ± 6 |
+| And `SCHED_BATCH` for background threads | -14% ± 6 | +8% ± 9 |
+
+In ten pairs each, short slices changed neither uniform writes nor multi-gets, but took the write p99 over HTTP from 8.6 to 5.2 ms. They were not tried on 5 x 3 nodes.
+
+## What remains
+
+At 30,000/s reads have a p99 of 16 ms, although iterations have one of 1.4 and syncs of 4.2. So the disk does not set the limit there, and those reads were not
+traced. Eight cores do not suffice to study that on 2 x 3 nodes: the load generator on the other two often fell behind at 8,000 to 11,000 operations/s.
