@@ -45,6 +45,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [log-tail](log-tail.md) | Telling a torn write from lost log data |
 | | [write-back-store](write-back-store.md) | A write buffer and checkpoints in front of RocksDB |
 | | [delta-chains](delta-chains.md) | Deltas behind the record, against blind appends, separate large values and RocksDB's settings |
+| | [write-tail](write-tail.md) | What the slowest writes wait for; fewer probes and syncs; thread priorities |
 | | [paced-writes](paced-writes.md) | Flushes and compactions at the rate that just keeps up |
 | | [heap-and-collector](heap-and-collector.md) | Slabs, the collector, huge pages and inlining |
 | | [reads-from-disk](reads-from-disk.md) | Loading rows on other threads when the data exceeds the memory |

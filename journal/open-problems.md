@@ -38,7 +38,7 @@ No run of 100,000 seeds has passed yet. The [last one](simulation-checker.md#lar
 
 - [Against 0.1.0](speed-against-0.1.0.md), the CPU per operation at saturation is 1.04x (target 0.45x). That is unexplained.
 - The p99 of pages there was 1.5x. A [fix](query-cost.md#the-tail) lowered it by only 12%. A count costs about a ninth of Cassandra's, against a tenth.
-- Writes miss a p99 of 10 ms even at 600 operations/s per core.
+- A p99 of 10 ms holds at 600 operations/s per core, but [not at 2,000](write-tail.md#what-remains). The slow reads there are unexplained.
 
 ## Serial steps
 
