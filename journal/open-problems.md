@@ -8,8 +8,6 @@ No run of 100,000 seeds has passed yet. The [last one](simulation-checker.md#lar
 
 - A salvage is refused if an earlier rejoin merged another branch of the same incarnation. Only `restore-table` can then copy it.
   Floors that version 0.1.0 pruned after a retirement are not archived, so the later increments of those counters are still lost.
-- Deltas that arrive [beyond a catch-up's pin](rollback-admission.md#catch-ups) are compared with it only by epoch. A fourth site could relay a lost branch whose epochs all follow
-  the pin's. No run has shown this.
 
 ## Disks and misconfigured nodes
 

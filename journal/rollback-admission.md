@@ -39,14 +39,15 @@ and the operator follows it. With that, 300 of 300 seeds passed.
 ## Catch-ups
 
 A catch-up's epoch needs no confirmation, because one source supplies all its partitions. But that epoch also applied every staged delta that its vector covered,
-whichever branch it came from. Random runs never showed that. Two scripted scenarios did at the first attempt, with sums that neither branch had:
+whichever branch it came from. Random runs never showed that. Three scripted scenarios gave records that neither branch had:
 
 | Scenario | Counter | Fix |
 | --- | --- | --- |
 | The receiver had staged the lost branch, and one partition's statuses were lost during the transfer | 401, instead of 1 or 301 | A leader requests rows only after it and the source have accepted each other's status |
-| The source held the lost branch, and the rolled-back site streamed its new one beyond the pin. It needs only a cut between those two and a slow transfer. | 1,071,001, instead of 1,001 or 1,100,001 | A pin has every delta of its epochs, so the admission drops an actor's staged deltas if the first is in one of them |
+| The source held the lost branch, and the rolled-back site streamed its new one beyond the pin. It needs only a cut between those two. | 1,071,001, instead of 1,001 or 1,100,001 | A pin has every delta of its epochs, so the admission drops an actor's staged deltas if the first is in one of them |
+| The site was rolled back during the transfer, and both its branches arrived beyond the pin, one after the other | 201,005, instead of 1,005 or 201,000, in 9 of 16 seeds. A status races with the admission, and won in all 24 seeds of a later build, so the test demands the detection before the catch-up ends. | A batch beyond a gap names its branch, and the receiver logs that and lists it in its statuses as a second tip |
 
-The first fix does not cover the second scenario, since statuses compare only the deltas before a gap. The dropped deltas are still in their origin, and its rejoin
+The second tip does not cover the second scenario, where the source has too few deltas to compare it. The dropped deltas are still in their origin, and its rejoin
 merges them. In 300 random seeds the rule dropped nothing.
 
 ## Tokens

@@ -245,11 +245,7 @@ final class SiteRecoveryTest {
     sites.runSeconds(5);
 
     connectOnlyThroughFirstSite();
-    cluster
-        .getNetwork()
-        .addFault(
-            new SimulatedNetwork.LinkFault(
-                (_, _) -> true, CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
+    dropRows();
     sites.runSeconds(5);
     IntStream.range(0, 20).forEach(_ -> increment(2, "counted", 10_000));
     sites.runSeconds(2);
@@ -260,6 +256,45 @@ final class SiteRecoveryTest {
     sites.heal();
     waitUntilRolledBack(2);
     assertThat(getCount(salvageAndRejoin(2), "counted")).isEqualTo(1_101_001);
+  }
+
+  /** Only site 0 has received the lost branch, beyond the gap that its catch-up fills. */
+  @Test
+  void rollbackDuringACatchUpDoesNotJoinTwoBranchesBeyondItsPin() {
+    sites.isolate(0);
+    overflowBacklog(100, 10);
+    sites.runSeconds(10);
+    sites.heal();
+    sites.isolate(2);
+    dropRows();
+    sites.runSeconds(5);
+    connectOnlyThroughFirstSite();
+    dropRows();
+    sites.runSeconds(5);
+    var image = cluster.copySite(2);
+    IntStream.range(0, 5).forEach(_ -> increment(2, "counted", 1));
+    sites.runSeconds(2);
+    cluster.restoreSite(2, image);
+    sites.isolate(2);
+    assertThat(cluster.startNodes()).isTrue();
+    // The new branch's epochs pass those that site 0 has seals for.
+    sites.runSeconds(40);
+    setStatus(2, "counted", "cause");
+    connectOnlyThroughFirstSite();
+    dropRows();
+    sites.runSeconds(5);
+    IntStream.range(0, 20).forEach(_ -> increment(2, "counted", 10_000));
+    sites.runSeconds(2);
+
+    // After the catch-up, the first status would race with the admission of both branches.
+    assertThat(new SiteOperator(sites, 2).getStatus("state")).isEqualTo(Value.of("rolled_back"));
+    connectOnlyThroughFirstSite();
+    sites.runSeconds(20);
+
+    assertThat(getCount(sites.scan(0), "counted")).isIn(1000L, 1005L);
+    sites.heal();
+    waitUntilRolledBack(2);
+    assertThat(getCount(salvageAndRejoin(2), "counted")).isIn(201_000L, 201_005L);
   }
 
   @Test
@@ -489,6 +524,16 @@ final class SiteRecoveryTest {
   private void connectOnlyThroughFirstSite() {
     sites.heal();
     cluster.getNetwork().cut((from, to) -> from.site() + to.site() == 3);
+  }
+
+  /** Stalls the catch-up of site 0, but not in the partition of the key {@code counted}. */
+  private void dropRows() {
+    SimulatedNode leader = findLeader(0, "counted");
+    cluster
+        .getNetwork()
+        .addFault(
+            new SimulatedNetwork.LinkFault(
+                (_, to) -> !leader.hasAddress(to), CatchUpMessage.RowChunk.class, 1, 0, 0, 0));
   }
 
   private void dropRaftMessages(BiPredicate<Address, Address> filter) {

@@ -84,6 +84,11 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   }
 
   @Override
+  public long findBranchId(int actor, long sequence) {
+    return branches.findBranchId(actor, sequence);
+  }
+
+  @Override
   public VersionVector getAdmittedEpochs() {
     return state.getVersion();
   }
@@ -97,14 +102,15 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   public boolean verifyStatus(Status status) {
     boolean isValid = true;
     for (BranchTip tip : status.tips()) {
-      boolean isLocal = tip.actor() == localActor;
-      if (isLocal && tip.sequence() > state.getLocalSequence()) {
-        confirmMissing(tip.sequence(), status.actor());
+      if (!verifyTip(tip, status.actor())) {
         isValid = false;
-      } else if (isComparable(tip.actor()) && (isOtherBranch(tip) || hasDeltaAfter(tip, status))) {
+      } else if (isComparable(tip.actor()) && hasDeltaAfter(tip, status)) {
         recordMismatch(tip.actor(), status.actor());
         isValid = false;
       }
+    }
+    for (BranchTip tip : status.tipsBeyondGap()) {
+      isValid &= verifyTip(tip, status.actor());
     }
     if (isValid
         && status.hasAllSeals()
@@ -125,6 +131,18 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
   @Override
   public void onFailed() {
     missingSequence = 0;
+  }
+
+  private boolean verifyTip(BranchTip tip, int peerActor) {
+    if (tip.actor() == localActor && tip.sequence() > state.getLocalSequence()) {
+      confirmMissing(tip.sequence(), peerActor);
+      return false;
+    }
+    if (isComparable(tip.actor()) && isOtherBranch(tip)) {
+      recordMismatch(tip.actor(), peerActor);
+      return false;
+    }
+    return true;
   }
 
   private void recordMismatch(int writerActor, int peerActor) {

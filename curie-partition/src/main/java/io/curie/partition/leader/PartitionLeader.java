@@ -244,8 +244,8 @@ public final class PartitionLeader implements ChunkProposer.Host {
     propose(new Command.ApplyRows(keyCount, isUrgent).toBytes(), _ -> onApplied.run(), () -> {});
   }
 
-  private void proposeDeltas(DeltaRun run) {
-    propose(new Command.StageDeltas(run));
+  private void proposeDeltas(DeltaRun run, long branchId) {
+    propose(new Command.StageDeltas(run, branchId));
   }
 
   private void proposeWrite(

@@ -9,7 +9,9 @@ import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.ChangeIndex;
 import io.curie.partition.catchup.PlannedChunk;
 import io.curie.partition.catchup.StagedRows;
+import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.DeltaRun;
+import io.curie.partition.stream.DeltaRunCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Encoded;
@@ -50,9 +52,28 @@ public sealed interface Command {
     }
   }
 
-  /** Stages deltas of another site's stream. */
-  @Tag(2)
-  record StageDeltas(DeltaRun run) implements Command {}
+  /** Stages deltas of another site's stream. {@code branchId} is known only beyond a gap. */
+  @Tag({2, StageDeltas.BEYOND_GAP_TAG})
+  record StageDeltas(DeltaRun run, long branchId) implements Command {
+    private static final int BEYOND_GAP_TAG = 20;
+
+    int getTag() {
+      return branchId == BranchTip.UNKNOWN_BRANCH ? CommandCodec.STAGE_DELTAS_TAG : BEYOND_GAP_TAG;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      DeltaRunCodec.encode(run, writer);
+      if (getTag() == BEYOND_GAP_TAG) {
+        writer.writeLong(branchId);
+      }
+    }
+
+    static StageDeltas decodeFields(ByteReader reader, int tag) {
+      return new StageDeltas(
+          DeltaRunCodec.decode(reader),
+          tag == BEYOND_GAP_TAG ? reader.readLong() : BranchTip.UNKNOWN_BRANCH);
+    }
+  }
 
   /** Stages rows of a catch-up. */
   @Tag(8)
@@ -134,7 +155,10 @@ public sealed interface Command {
   /** Returns the class of the encoded command. */
   static WorkClass getWorkClass(byte[] bytes) {
     return switch (bytes[0]) {
-      case Advance.VERSION_1_TAG, CommandCodec.STAGE_DELTAS_TAG, CommandCodec.ADVANCE_TAG ->
+      case Advance.VERSION_1_TAG,
+          CommandCodec.STAGE_DELTAS_TAG,
+          StageDeltas.BEYOND_GAP_TAG,
+          CommandCodec.ADVANCE_TAG ->
           WorkClass.REMOTE_APPLY;
       case CommandCodec.STAGE_VERSION1_ROWS_TAG,
           CommandCodec.STAGE_ROWS_TAG,

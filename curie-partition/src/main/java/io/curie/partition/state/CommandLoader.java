@@ -45,7 +45,7 @@ final class CommandLoader {
               partition,
               List.of(write.key()),
               () -> idempotency.loadGroup(write.id().group(), onLoaded));
-      case Command.StageDeltas(DeltaRun run) -> {
+      case Command.StageDeltas(DeltaRun run, _) -> {
         loadAhead(run);
         onLoaded.run();
       }

@@ -19,6 +19,7 @@ import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.catchup.StagedRowsView;
 import io.curie.partition.state.OutcomeGroup.Outcome;
 import io.curie.partition.stream.BranchTip;
+import io.curie.partition.stream.BranchTipCodec;
 import io.curie.partition.stream.DeltaLog;
 import io.curie.partition.stream.DeltaLogView;
 import io.curie.partition.stream.DeltaRun;
@@ -130,6 +131,7 @@ public final class PartitionState implements PartitionView {
       for (int count = saved.readCount(); count > 0; count--) {
         restartEpochs.put(saved.readVarLong(), saved.readVarLong());
       }
+      saved.readList(BranchTipCodec::decode).forEach(deltas::putTipBeyondGap);
     }
   }
 
@@ -148,6 +150,7 @@ public final class PartitionState implements PartitionView {
     feed.save(writer);
     writer.writeVarInt(restartEpochs.size());
     restartEpochs.forEach((sequence, number) -> writer.writeVarLong(sequence).writeVarLong(number));
+    writer.writeList(deltas.listTipsBeyondGap(), BranchTipCodec::encode);
     store.put(StoreTable.METADATA, getMetadataKey(partition), writer.toByteArray());
   }
 
@@ -366,9 +369,9 @@ public final class PartitionState implements PartitionView {
       }
       case Command.StartFeedBranch(long id) -> feedLineage.startBranch(feed.getPosition(), id);
       case Command.StartBranch start -> startBranch(start);
-      case Command.StageDeltas(DeltaRun run) -> {
+      case Command.StageDeltas(DeltaRun run, long branchId) -> {
         if (!getClosedActors().contains(run.actor())) {
-          deltas.stage(run);
+          deltas.stage(run, branchId);
         }
       }
       case Command.StageRows stage -> rows.stage(stage.chunk());

@@ -37,6 +37,8 @@ public final class DeltaLog implements DeltaLogView {
   /** The sequences of the first pin of the catch-up in transfer. */
   private VersionVector gapEnd = VersionVector.EMPTY;
 
+  private final Map<Integer, BranchTip> tipsBeyondGap = new TreeMap<>();
+
   /** Unapplied entries per key hash. Only the entries beyond {@link #uncounted} are included. */
   private final int[] unappliedCounts = new int[KEY_BUCKET_COUNT];
 
@@ -79,6 +81,16 @@ public final class DeltaLog implements DeltaLogView {
     appliedSequences = appliedSequences.with(dot.actor(), dot.sequence());
   }
 
+  /** Like {@link #stage(DeltaRun)}, and records a known {@code branchId} of the last entry. */
+  public void stage(DeltaRun run, long branchId) {
+    long receivedSequence = getReceivedSequence(run.actor());
+    stage(run);
+    if (branchId != BranchTip.UNKNOWN_BRANCH
+        && getReceivedSequence(run.actor()) > receivedSequence) {
+      putTipBeyondGap(new BranchTip(run.actor(), run.getLastSequence(), branchId));
+    }
+  }
+
   /** Appends the entries of {@code run} that continue the received ones, and ignores the rest. */
   public void stage(DeltaRun run) {
     long skippedCount = getReceivedSequence(run.actor()) + 1 - run.firstSequence();
@@ -97,6 +109,17 @@ public final class DeltaLog implements DeltaLogView {
         entryCountBeyondGap++;
       }
     }
+  }
+
+  public void putTipBeyondGap(BranchTip tip) {
+    tipsBeyondGap.put(tip.actor(), tip);
+  }
+
+  @Override
+  public List<BranchTip> listTipsBeyondGap() {
+    return tipsBeyondGap.values().stream()
+        .filter(tip -> tip.sequence() > appliedSequences.get(tip.actor()))
+        .toList();
   }
 
   /** Returns false only if no admission of staged entries can change any key. */
@@ -213,7 +236,7 @@ public final class DeltaLog implements DeltaLogView {
    */
   public boolean dropUnapplied(List<Integer> actors) {
     long byteCount = getByteCount();
-    actors.forEach(actor -> getLog(actor).truncateSuffix(appliedSequences.get(actor)));
+    actors.forEach(actor -> truncateSuffix(actor, appliedSequences.get(actor)));
     resetCounts();
     return getByteCount() < byteCount;
   }
@@ -221,7 +244,7 @@ public final class DeltaLog implements DeltaLogView {
   /** Drops the entries beyond a gap. They were never reported as staged. */
   public void abandonGap() {
     gapEnd = VersionVector.EMPTY;
-    logs.forEach((actor, log) -> log.truncateSuffix(getStagedSequence(actor)));
+    logs.keySet().forEach(actor -> truncateSuffix(actor, getStagedSequence(actor)));
     resetCounts();
   }
 
@@ -316,6 +339,11 @@ public final class DeltaLog implements DeltaLogView {
       byteCount += entries.getLast().length;
     }
     return new DeltaRun(actor, firstSequence, entries);
+  }
+
+  private void truncateSuffix(int actor, long lastSequence) {
+    getLog(actor).truncateSuffix(lastSequence);
+    tipsBeyondGap.values().removeIf(tip -> tip.actor() == actor && tip.sequence() > lastSequence);
   }
 
   private SequenceLog getLog(int actor) {

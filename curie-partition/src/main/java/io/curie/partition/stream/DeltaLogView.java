@@ -4,6 +4,7 @@ import io.curie.crdt.Delta;
 import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,12 @@ public interface DeltaLogView {
 
   /** Returns the sequence after which the stream of {@code actor} continues. */
   long getReceivedSequence(int actor);
+
+  /**
+   * Returns each actor's last unapplied delta that arrived beyond a gap, with the branch that its
+   * sender named. The local history cannot name it: a catch-up may fill the gap with another.
+   */
+  List<BranchTip> listTipsBeyondGap();
 
   /** Returns the held delta at {@code sequence}, or null unless it changes {@code key}. */
   @Nullable Delta findDelta(int actor, long sequence, RecordKey key);

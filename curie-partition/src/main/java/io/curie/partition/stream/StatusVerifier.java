@@ -8,6 +8,9 @@ public interface StatusVerifier {
   /** Returns the tips for the next outgoing status. */
   List<BranchTip> listTips();
 
+  /** Returns the branch of an applied or staged delta, or {@link BranchTip#UNKNOWN_BRANCH}. */
+  long findBranchId(int actor, long sequence);
+
   /** Returns the epochs that the partition has applied. */
   VersionVector getAdmittedEpochs();
 

@@ -14,8 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -30,7 +30,7 @@ public final class StreamExchange {
   private final int localActor;
   private final DeltaLogView deltas;
   private final LongSupplier restartSequence;
-  private final Consumer<DeltaRun> stager;
+  private final ObjLongConsumer<DeltaRun> stager;
   private final StatusVerifier verifier;
   private final List<PeerLink> links = new ArrayList<>();
   private final List<StreamSender> senders = new ArrayList<>();
@@ -49,7 +49,7 @@ public final class StreamExchange {
       int localActor,
       DeltaLogView deltas,
       LongSupplier restartSequence,
-      Consumer<DeltaRun> stager,
+      ObjLongConsumer<DeltaRun> stager,
       StatusVerifier verifier) {
     this.restartSequence = restartSequence;
     this.environment = environment;
@@ -63,7 +63,8 @@ public final class StreamExchange {
       if (site != environment.address().site()) {
         links.add(new PeerLink(environment, directory, site));
         senders.add(
-            new StreamSender(environment, partition, deltas, links.getLast(), largeMessages));
+            new StreamSender(
+                environment, partition, deltas, verifier, links.getLast(), largeMessages));
       }
     }
     List.copyOf(deltas.getActors()).forEach(this::addReceiver);
@@ -286,7 +287,8 @@ public final class StreamExchange {
             collect(receiver -> receiver.getGeneration(link)),
             verifier.getAdmittedEpochs(),
             link.getComparedEpochs(),
-            verifier.listTips()));
+            verifier.listTips(),
+            deltas.listTipsBeyondGap()));
   }
 
   private VersionVector getSealedEpochs() {

@@ -3,6 +3,7 @@ package io.curie.partition.stream;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Signed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.runtime.Address;
 import io.curie.runtime.PartitionMessage;
@@ -40,8 +41,15 @@ public sealed interface StreamMessage extends PartitionMessage {
       VersionVector subscriptions,
       VersionVector admittedEpochs,
       VersionVector comparedEpochs,
-      List<BranchTip> tips)
+      List<BranchTip> tips,
+      List<BranchTip> tipsBeyondGap)
       implements StreamMessage {
+
+    /** Returns whether the sender awaits a catch-up for deltas before those that it receives. */
+    boolean hasGap(int origin) {
+      return tips.stream()
+          .anyMatch(tip -> tip.actor() == origin && tip.sequence() < receivedSequences.get(origin));
+    }
 
     /** Returns the copy that a node which is not the leader passes on. */
     public Status forward() {
@@ -59,16 +67,26 @@ public sealed interface StreamMessage extends PartitionMessage {
           subscriptions,
           admittedEpochs,
           comparedEpochs,
-          tips);
+          tips,
+          tipsBeyondGap);
     }
   }
 
   /**
    * The next deltas of a subscription, possibly none, and a seal: no delta of the actor after
    * {@code sealedSequence} belongs to an epoch up to {@code sealedEpoch}.
+   *
+   * @param branchId that of the run's last delta, if the receiver has a gap before the run and so
+   *     cannot derive it; otherwise {@link BranchTip#UNKNOWN_BRANCH}
    */
   @Tag(1)
-  record Batch(int partition, long generation, DeltaRun run, long sealedEpoch, long sealedSequence)
+  record Batch(
+      int partition,
+      long generation,
+      DeltaRun run,
+      long sealedEpoch,
+      long sealedSequence,
+      @Signed long branchId)
       implements StreamMessage {}
 
   /** Says that the sender has applied the delta at {@code sequence} but no longer holds it. */

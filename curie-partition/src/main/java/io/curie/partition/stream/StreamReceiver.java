@@ -8,7 +8,7 @@ import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Obtains one remote actor's deltas, from its own site or through a relay, and stages them. */
@@ -22,7 +22,7 @@ final class StreamReceiver {
   private final Environment environment;
   private final int actor;
   private final DeltaLogView deltas;
-  private final Consumer<DeltaRun> stager;
+  private final ObjLongConsumer<DeltaRun> stager;
   private final AdmissionWindow window;
   private @Nullable PeerLink source;
   private long generation;
@@ -45,7 +45,7 @@ final class StreamReceiver {
   private long waitingSinceNanos;
 
   StreamReceiver(
-      Environment environment, int actor, DeltaLogView deltas, Consumer<DeltaRun> stager) {
+      Environment environment, int actor, DeltaLogView deltas, ObjLongConsumer<DeltaRun> stager) {
     this.environment = environment;
     this.actor = actor;
     this.deltas = deltas;
@@ -165,7 +165,7 @@ final class StreamReceiver {
       }
       proposedSequence = run.getLastSequence();
       unacknowledgedBytes += run.getByteCount();
-      stager.accept(run);
+      stager.accept(run, batch.branchId());
     }
     if (batch.sealedEpoch() > getSealedEpoch()) {
       pendingEpoch = batch.sealedEpoch();

@@ -29,6 +29,7 @@ final class StreamSender {
     long sentSequence;
     long sentEpoch = -1;
     long acknowledgedSequence;
+    boolean hasGap;
 
     /** The start of a run that the limit has refused, which is not read again until it has room. */
     long refusedSequence;
@@ -42,6 +43,7 @@ final class StreamSender {
   private final Environment environment;
   private final int partition;
   private final DeltaLogView deltas;
+  private final StatusVerifier verifier;
   private final PeerLink link;
   private final LargeMessageLimit largeMessages;
   private final TreeMap<Integer, Subscription> subscriptions = new TreeMap<>();
@@ -50,11 +52,13 @@ final class StreamSender {
       Environment environment,
       int partition,
       DeltaLogView deltas,
+      StatusVerifier verifier,
       PeerLink link,
       LargeMessageLimit largeMessages) {
     this.environment = environment;
     this.partition = partition;
     this.deltas = deltas;
+    this.verifier = verifier;
     this.link = link;
     this.largeMessages = largeMessages;
   }
@@ -79,6 +83,7 @@ final class StreamSender {
       long receivedSequence = status.receivedSequences().get(actor);
       subscription.window.acknowledge(receivedSequence);
       subscription.acknowledgedSequence = receivedSequence;
+      subscription.hasGap = status.hasGap(actor);
       subscription.sentSequence = Math.max(subscription.sentSequence, receivedSequence);
       // Repeating the seal repairs its loss, and reveals the loss of the last deltas as a gap.
       subscription.sentEpoch = Math.min(subscription.sentEpoch, status.sealedEpochs().get(actor));
@@ -114,7 +119,13 @@ final class StreamSender {
         link.send(new Unavailable(partition, actor, subscription.sentSequence + 1));
         return;
       }
-      link.send(new Batch(partition, subscription.generation, run, sealedEpoch, stagedSequence));
+      long branchId =
+          subscription.hasGap && !run.entries().isEmpty()
+              ? verifier.findBranchId(actor, run.getLastSequence())
+              : BranchTip.UNKNOWN_BRANCH;
+      link.send(
+          new Batch(
+              partition, subscription.generation, run, sealedEpoch, stagedSequence, branchId));
       if (run.entries().isEmpty()) {
         return;
       }

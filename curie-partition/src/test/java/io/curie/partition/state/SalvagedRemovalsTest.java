@@ -46,7 +46,8 @@ final class SalvagedRemovalsTest implements PartitionState.Listener {
     var removals = new SalvagedRemovals();
     removals.applyWrite(state, createWrite(builder().unset("phone").set("ward", "B")));
     state.apply(
-        new Command.StageDeltas(new DeltaRun(REMOTE_ACTOR, 1, List.of(entry.toByteArray()))));
+        new Command.StageDeltas(
+            new DeltaRun(REMOTE_ACTOR, 1, List.of(entry.toByteArray())), /* branchId= */ 0));
     advanceTo(VersionVector.EMPTY.with(ACTOR, 2).with(REMOTE_ACTOR, 1));
     removals.saveRecords(state, records, 0, 1);
 
