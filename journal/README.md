@@ -35,6 +35,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [catch-up](catch-up.md) | A heal whose cost follows the keys changed, not the writes |
 | | [catch-up-rounds](catch-up-rounds.md) | Ending a heal without a replay, a needless full sync or a restart |
 | | [prepared-records](prepared-records.md) | Exact queries during a heal |
+| | [heal-throughput](heal-throughput.md) | Joining a catch-up's rows once per site, on other threads |
 | | [heal-flow-control](heal-flow-control.md) | Sharing the link and the CPU between a heal and live traffic |
 | | [work-scheduler](work-scheduler.md) | One scheduler for a shard's work, with credit from followers |
 | | [background-disturbances](background-disturbances.md) | Why heals, replays, backups and refills still disturbed requests |

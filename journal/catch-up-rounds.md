@@ -83,7 +83,7 @@ since over half of the source's CPU had gone into loading and decompressing them
 | Fixed at 0.8 | 4.2 to 7.5 | 450 to 535 |
 
 The rows have 880 MB, so no share meets 120 s on these machines, and none that was tried meets 1.5x. Under load a row takes about 90 µs of the shard: 39% to read the record, 30% for postings
-and other derived data, 24% to decode and join. Three cores per node were idle, so the next step is to read and join on those.
+and other derived data, 24% to decode and join. Three cores per node were idle, so the [next step](heal-throughput.md) was to read and join on those.
 
 **Wrong guess: deltas predict the next round.** Run 4's first round left about 3.3 million deltas, more than its 2.25 million rows, so no round followed. But most writes go to a tenth of the keys.
 The estimate is now scaled by the ratio of distinct keys among the deltas that have arrived. That has run only on one machine: 2 sites, 50,000 records, 6,000 writes/s. Rounds took 27, 19, 12, 10 and 8 s,

@@ -24,8 +24,8 @@ No run of 100,000 seeds has passed yet. The [last one](simulation-checker.md#lar
 
 ## Cost of a healed row
 
-- A row [costs](prepared-records.md#measurements) 183 to 235 µs of CPU and 2.2 to 3.3 KB of disk writes per replica on an overloaded
-  machine. The targets are 50 µs and 2 KB.
+- A row [costs](heal-throughput.md#on-separate-machines) 154 µs of CPU and 3.8 KB of disk writes per replica. The targets are 50 µs and 2 KB.
+- A replica whose tag sweep is unfinished when the next catch-up's first row arrives finishes it in one step. That stall was not measured.
 - A purge waits until its partition's catch-up is written back.
 
 ## Dashboard queries
@@ -56,9 +56,11 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## Healing
 
-- The heal [misses its targets](catch-up-rounds.md#on-separate-machines) on 8 cores: 117 s against 60 with writes stopped, and 522 s for the first round alone at the peak write rate.
-  No loaded heal of that size has run to its end.
-- One heal without load lost 10 leaderships, and delayed visibility between connected sites by 6.4 s. The cause is unknown.
+- The heal [misses its targets](heal-throughput.md#on-separate-machines) on 8 cores: 74 s against 60 with writes stopped, and 386 s against 120 at the peak write rate.
+  The loaded heal had two unexplained windows with a p99 of about 1 s, and its final comparison did not finish.
+- [Leaders still change](heal-throughput.md#leader-changes) in a heal: 4 times without load, and 69 times under load on an earlier build.
+- [Just after a heal](heal-throughput.md#other-figures-of-010), pages and counts of a term of 5 million records have a p99 of 92 to 97 ms, against 16 in 0.1.0.
+  Writes to it run at 0.84x of the cold rate, against 0.9x. The disk space of a mass delete is freed later than in 0.1.0.
 - A site that cannot reach the other side itself sees no new writes of its neighbors between their admission and its own catch-up from them.
 
 ## Node changes

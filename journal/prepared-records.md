@@ -28,7 +28,7 @@ key without a row: the source may have deleted what a third site's stream is abo
 two spare bits of its cells. Pages, counts and checks needed no change. The term directory lists hidden terms too, since it may
 name too many partitions.
 
-**The write-back reads no record.** `staging` lists each key's tagged postings, and the join stays in the row. A row is rewritten
+**The write-back reads no record.** A [sweep](heal-throughput.md#options) resolves the tagged postings, and the join stays in the row. A row is rewritten
 only if it must lose data or has become expensive to read. The limit for ordinary delta chains, a third of the record, would have
 rewritten nearly every row that both sides had edited.
 
@@ -53,6 +53,8 @@ Of the first run's 183 µs the shard took 85, the JIT compiler 36, flushes and
 compactions 24, and the source's reads 11. `ReplicaBenchmark heal` times the storage alone, at 66 to 69 µs on the shard's thread:
 45% is the one RocksDB read, 16% the posting trees, and 10% the join. The write-back is 9 µs of it.
 
+[heal-throughput.md](heal-throughput.md) has the later figures.
+
 A cached write to an unindexed field takes 3 µs. On a prepared key it took 8.8 to 9.6 µs, and 6.3 to 7.5 µs once it skipped the
 postings that neither version changes (three alternating runs, in memory).
 
@@ -66,7 +68,7 @@ postings that neither version changes (three alternating runs, in memory).
 
 ## Costs
 
-- A changed posting takes three changes to its tree instead of one: tag, remove the tag, and keep or drop.
+- A leaf with a changed posting is written twice: with the tag, and by the sweep.
 - An abort rewrites every prepared row, and the next transfer waits for that.
 - A read that misses the cache repeats the join until the record's next write.
 - A catch-up that release 0.1.0 staged is finished that release's way, and its partition refuses queries and scans while the rows are
@@ -76,7 +78,7 @@ postings that neither version changes (three alternating runs, in memory).
 
 | Step | Record's row | Postings and list entries |
 | --- | --- | --- |
-| Stage a row | Read once; the join is appended, marked with the partition's **generation** | Those that only one version has get a tag. Leaves count each tag separately. |
+| Stage a row | Read once, by the leader; the join is appended, marked with the partition's **generation** | Those that only one version has get a tag. Leaves count each tag separately. |
 | Write to the key | The delta applies to both versions | Updated for both |
 | Admit or abort | Unchanged. One row per partition tells readers which generation and which tag to skip. | Unchanged |
-| Write back | Unchanged, unless it is aborted, deleted, erased, reindexed by a write, large, twice its record's size or has three joins | The tags are removed |
+| Write back | Unchanged, unless it is aborted, deleted, erased, reindexed by a write, large, twice its record's size or has three joins | Each replica's sweep resolves the tags |
