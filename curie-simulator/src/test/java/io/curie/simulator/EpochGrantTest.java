@@ -162,8 +162,9 @@ final class EpochGrantTest {
   }
 
   /** Each key changes many times per round trip, so only a read under holds can succeed. */
-  @Test
-  void multiGetOfHotKeysIsConsistentInBothSites() {
+  @ParameterizedTest(name = "maxDelayMillis={0}")
+  @ValueSource(ints = {15, 80})
+  void multiGetOfHotKeysIsConsistentInBothSites(int maxDelayMillis) {
     startCluster(1, ClusterSettings.of(2, 3, 3, 3, Tuning.DEFAULT));
     List<String> keys = listKeys(3);
     startWriteChain(keys, getNode(0));
@@ -177,7 +178,12 @@ final class EpochGrantTest {
         .getNetwork()
         .addFault(
             new LinkFault(
-                (from, _) -> from.node() == 2, RequestMessage.Call.class, 0, 0, 0.5, 15_000_000));
+                (from, _) -> from.node() == 2,
+                RequestMessage.Call.class,
+                0,
+                0,
+                0.5,
+                maxDelayMillis * 1_000_000L));
 
     for (int round = 0; round < 40; round++) {
       verifyMultiGet(cluster.getNodes(round % 4 == 0 ? 0 : 1).get(2), keys);
