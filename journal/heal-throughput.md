@@ -92,11 +92,13 @@ The earlier run with 10 changes and a visibility of 6.4 s also had one slow node
 | --- | --- | --- | --- |
 | 100 writes per key against 1: time, bytes | 1.2x | 1.12x, 1.18x, with links of 1 Gbit/s | 1.17x, 1.14x |
 | Disk after 20 million writes to 100,000 keys in a split | Follows the keys | 4.2 GB; 1.1 before | 3.5 to 5.9 GB |
-| After deleting 90% of 1 million records | No tombstone; 1.3x the disk of a fresh load | None; **5.0x** after 75 s: 5,880 MB, and 3,850 MB 15 s later | None; 1.24x |
+| After deleting 90% of 1 million records | No tombstone; 1.3x the disk of a fresh load | None; **5.0x** after 60 s: 5,880 MB | None; 1.24x |
 | Term of 5 million records against a full scan | Equal | Equal | Equal |
 | Its first page and count just after the heal, p99 | 10 ms | **92 and 97 ms** | 16 and 15 ms |
 | The same after removing 99% | 10 ms | 2.1 and 2.1 ms | 1.6 and 1.4 ms |
 | Writes to it, against cold terms | 0.9x | **0.84x**: 43,643 and 51,802/s | 1.34x |
 
 Replication fell behind in the cold phase, by up to 14 s, so that rate omits some of its work. During the bulk removal it fell 124 s behind.
+Compactions on an idle node are [paced](paced-writes.md), and wrote about 2 MB/s each. In a second run, on a busy machine, the disk fell from 7.4 GB after 60 s to 0.95 GB after about 205 s.
+That run's count of tombstones timed out with `no_quorum`; the first run's took 15 s.
 The deletes ran with `--bulks-in-flight 8`. With the default of 48, 18 of 900 bulks timed out, at 15,000 deletes a second. `EncodingSizeTest` still bounds the causal metadata at 32 bytes plus 12 per dot.

@@ -60,7 +60,8 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
   The loaded heal had two unexplained windows with a p99 of about 1 s, and its final comparison did not finish.
 - [Leaders still change](heal-throughput.md#leader-changes) in a heal: 4 times without load, and 69 times under load on an earlier build.
 - [Just after a heal](heal-throughput.md#other-figures-of-010), pages and counts of a term of 5 million records have a p99 of 92 to 97 ms, against 16 in 0.1.0.
-  Writes to it run at 0.84x of the cold rate, against 0.9x. The disk space of a mass delete is freed later than in 0.1.0.
+  Writes to it run at 0.84x of the cold rate, against 0.9x.
+- A [mass delete](heal-throughput.md#other-figures-of-010) frees its disk space after about 205 s, against 60 s in 0.1.0. The benchmark's count of tombstones timed out meanwhile in one of two runs.
 - A site that cannot reach the other side itself sees no new writes of its neighbors between their admission and its own catch-up from them.
 
 ## Node changes
