@@ -51,6 +51,7 @@ One file per design decision: the problem, the options with their numbers, and w
 | | [heap-and-collector](heap-and-collector.md) | Slabs, the collector, huge pages and inlining |
 | | [reads-from-disk](reads-from-disk.md) | Loading rows on other threads when the data exceeds the memory |
 | | [apply-cost](apply-cost.md) | Where the time of an applied write and a rendered read goes, and what did not reduce it |
+| | [caches-and-followers](caches-and-followers.md) | Records in native memory, one index update per admission, G1's marking, and followers that take the leader's result |
 | | [memory-bounds](memory-bounds.md) | Bounding the memory of a shard, and the size of an update |
 | | [products-of-sizes](products-of-sizes.md) | Small requests that expanded, one memory budget, and overload |
 | | [purging-erased-data](purging-erased-data.md) | Removing erased bytes from every file |

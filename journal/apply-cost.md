@@ -4,6 +4,7 @@
 
 Each of 15 replicas spent 19 µs and allocated 18 KB on a write, 38% of a saturated node's CPU. The goal was 7 µs. **It was missed:** the
 changes below saved about 3%. The gains came from [huge pages and the compiler](heap-and-collector.md#g1-again-with-huge-pages).
+A [second attempt](caches-and-followers.md) built some of the designs that are set aside below.
 
 ## Method
 

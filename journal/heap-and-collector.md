@@ -126,6 +126,8 @@ A pause is mostly a fixed cost: 4.2 ms with 48 MiB of young space. Three changes
 runs at nice 10; the compilers join it after 40 s of work instead of 60, since they have half as much; and the heap is touched in advance only
 with `-Xms`, because G1 grows it during a pause.
 
+Marking starts at a [fixed occupancy](caches-and-followers.md#marking).
+
 ### After a bulk load
 
 In a profile of a cold node's load, the compilers took 27% of the CPU and ZGC 20%, with cycles back to back. The mix then runs other code,

@@ -79,13 +79,13 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## Not built
 
-- Caches off the heap; followers that take the leader's result.
+- [One structure as cache and write buffer, edits in place, and a filter of all keys](caches-and-followers.md#not-built).
 - One two-way connection per node pair.
 
 ## Cost of applying
 
-- A write [costs](apply-cost.md) each replica about 15 µs and 14 KB of allocation in the storage layer. The target is 7 µs.
-- Bulk load was not measured against its target of 65,000/s. Its CPU per record fell by 40%, but not its time on one shard per node.
+- A write [costs](caches-and-followers.md) each replica 14 to 20 µs on the shard's thread and about 7 on others, at 500,000 records. The target is 7 µs.
+- [Bulk load](caches-and-followers.md#bulk-load) reaches 22,000/s against 65,000, with half of the cores idle. Its limit is unknown.
 - The high p99 after a load into [warm nodes](heap-and-collector.md#after-a-bulk-load), and one collapse of 4f79e36 to 12,000 operations/s,
   were not reproduced.
 - Chunks of the backlog and of the change feed, and a few other rows, are [read from disk](reads-from-disk.md#reads-whose-keys-are-not-known-in-advance) on the shard's thread.

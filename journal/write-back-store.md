@@ -74,7 +74,7 @@ writes that could not commit, so they ended as `outcome_unknown` instead of `dis
 | --- | --- |
 | RocksDB blocks, filters and file indexes | One native budget for all shards of a node |
 | RocksDB batch and memtables | Native, each the size of one checkpoint |
-| Cached records; buffered index changes; cached posting blocks | One heap budget per shard, split 6:1:1 |
+| Cached records; buffered index changes; cached posting blocks | One heap budget per shard, and [a share of the native one](caches-and-followers.md#changes) |
 | Index leaves | On the heap: an estimated 150 bytes per block of a few hundred postings, with 12 partitions per shard |
 | Write buffers | A checkpoint starts at `Tuning.checkpointBytes`, and applying waits at three times that |
 | Buffers that snapshots retain | Deducted from the write buffers' budget, which keeps at least an eighth of its size |
