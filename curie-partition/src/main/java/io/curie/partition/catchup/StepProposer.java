@@ -11,10 +11,10 @@ public final class StepProposer {
   }
 
   /** A request that arrives during a step waits for all its keys. */
-  private static final int STEP_KEY_COUNT = 24;
+  private static final int JOIN_STEP_KEY_COUNT = 24;
 
-  /** The write-back of a published record usually neither reads nor writes its row. */
-  private static final int PUBLISHED_STEP_KEY_COUNT = 96;
+  /** Writing back or discarding a prepared record needs no join. */
+  private static final int WRITE_BACK_STEP_KEY_COUNT = 96;
 
   /** The steps that share a wait for the disk, and a wait for the log's fsync. */
   private static final int BATCH_STEP_COUNT = 8;
@@ -35,7 +35,8 @@ public final class StepProposer {
     }
     pendingStepCount = BATCH_STEP_COUNT;
     boolean isUrgent = rows.getPhase() != StagedRows.Phase.APPLYING;
-    int keyCount = isUrgent || rows.hasUnjoinedRows() ? STEP_KEY_COUNT : PUBLISHED_STEP_KEY_COUNT;
+    boolean joinsRows = rows.getPhase() == StagedRows.Phase.SWEEPING || rows.hasUnjoinedRows();
+    int keyCount = joinsRows ? JOIN_STEP_KEY_COUNT : WRITE_BACK_STEP_KEY_COUNT;
     rows.prefetchSteps(
         BATCH_STEP_COUNT * keyCount,
         () -> {
