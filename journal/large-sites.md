@@ -107,3 +107,59 @@ Nodes have 4 cores and 2 shards, and all are up. Each row is one phase of 180 s.
 **The coordinator's 70 changes did not recur, and their cause was not found.** There were none in 5, 8 and 9 minutes of load, although partitions changed leaders up to 5 times a second in the first row.
 The control group has the same election timeout of 400 ms, so stalls of overloaded control members, which grants and sliced application have since relieved, would explain it. Load balancing was
 a wrong guess: it does run only under skewed load, but never while a node is down. 5 x 40 was not repeated, because 5 x 9 was not clean.
+
+## With weights and two-way connections
+
+Machines are as above, in three zones, and one node of each site is down. Clients have 4 cores and pre-touched heaps of a fixed size. Both runs used
+`curie bench --workload heal --split 0 --stop-load` with a `--rate`, and no checked answer was wrong. The echo ran on the same machines, for 6 or 7 s without load.
+
+| Nodes, records, commit | Phase | Operations/s | Write p50/p99, ms | Read | Page | Echo p99 | Visibility p50/p99, s | Failed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 x 9, 1 million, `4d1725fe` | Warm-up, 40 s | 150,000 | 27/280 | 21/218 | 41/494 | 9 | 0.4/3.0 | 0 |
+| | Steady, 180 s | 150,000 | 22/75 | 17/70 | 34/111 | 9 | 0.40/0.93 | 0 |
+| 5 x 40, 3 million, `2fcc257d` | Warm-up, 30 s | 750,000 | 104/1,356 | 74/1,134 | 228/2,793 | 24 | 8.4/23.5 | 605,736, or 2.7% |
+
+**5 x 9.** An operation cost 385 µs. Shards were 74% busy, the process used 1.4 cores and the whole machine 2.7. A get spent about 11 of its 17 ms inside the node.
+Links were capped at 75 Mbit/s during the load and the first 13 s of the warm-up, and uncapped afterward. The heal of 1 million keys took 26 s, and was written back after 30 s.
+Weights moved leaderships throughout it, 386 were lost, and most slow shards were in the down node's zone. The final comparison was stopped unfinished after 41 s.
+The same data per node takes 8 s on an idle site, so the nodes' hashing probably yielded to the clients' final reads. Those now run afterward.
+
+**5 x 40 has no steady phase, split or heal.** Starting the machines took 9 of the 13 minutes for which they were available, and the steady phase's first minute was not retrieved.
+The bulk load ran at 173,000 records a second, or 119,000 until all sites had them; replication fell at most 8 s behind.
+
+The warm-up starts at the full rate on JVMs that have served only bulks, so it measures a cold start:
+
+| Seconds of load | 0 to 6 | 6 to 12 | 12 to 18 | 18 to 24 | 24 to 30 |
+| --- | --- | --- | --- | --- | --- |
+| `overloaded` replies a second, before retries | 237,000 | 109,000 | 24,000 | 3,600 | 2,100 |
+| Epochs a second at the median node | 1.0 | 1.2 | 2.7 | 3.3 | 4.0 |
+| Lag at the end, s: median node, worst | 6, 6 | 12, 12 | 18, 18 | 21, 23 | 22, 26 |
+| Busy share of the median node's shards | 92% | 88% | 85% | 86% | 87% |
+
+The lag fell to 2 s within 12 s of the load's end. Whether it would have fallen under load is unknown. Shards were busier than at 5 x 9, with 26,000 packets a second
+per node against 19,000. Of the failures, 482 had an unknown outcome and the rest were `overloaded`.
+
+### Scrapes deposed the coordinators
+
+The 5 x 40 run had 62 coordinator changes in 77 s. 57 of them came in six bursts, in all sites within a second, and mostly without load: at the starts and ends of phases.
+There each of the 40 processes reads `/metrics` of every node, for its CPU time. Each scrape asks the coordinator for the status, so it gets 1,560 requests at once, while its own node
+renders 40 scrapes in parallel. Smaller runs had at most 320. The run of 0.1.0 also had 40 clients, so this probably explains its 70 changes; overloaded control members were a wrong guess.
+
+Five bursts of 1,560 scrapes of nine nodes on one busy machine reproduced it. One run each:
+
+| Scrapes | Coordinator changes |
+| --- | --- |
+| Each requests a status, all in parallel | 11 |
+| Share a status for 1 s | 4 |
+| Share it, and run one at a time | 0 |
+
+The 5 x 9 run had three changes, all deliberate: any reduced [weight](load-balance.md) moved the role. Now only a weight below 25% does.
+
+### The clients stalled
+
+In the [comparison of connections](peer-transport.md#sharing-connections-inside-a-site), all eight clients dropped to half their rate for about 40 s while their CPU use fell, and later stalled singly for seconds.
+That phase had a p99 of 20 s and 2,919 timeouts. Their heaps could grow from 5 to 12 GiB, as in the second row of the earlier table. Runs with fixed, pre-touched heaps had no such stall, so these
+machines' slow first touch of memory remains the likely cause.
+
+The timeouts that were logged all named the leader of the hottest key. The Java client sent up to 1,024 calls per iteration but read only 64 KiB of each socket, which by arithmetic is less than
+that node's responses. It now reads up to 2 MiB. That change was not measured by itself.

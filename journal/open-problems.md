@@ -80,7 +80,6 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 ## Not built
 
 - [One structure as cache and write buffer, edits in place, and a filter of all keys](caches-and-followers.md#not-built).
-- One two-way connection per node pair.
 
 ## Cost of applying
 
@@ -92,9 +91,11 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## Large sites
 
-- 5 x 40 nodes have not run since 0.1.0. [Smaller clusters](large-sites.md#one-table-and-longer-phases) at the same load per node miss the targets for p99 and remote visibility.
+- 5 x 40 nodes have [no steady phase, highest rate or heal](large-sites.md#with-weights-and-two-way-connections) since 0.1.0. From cold, 750,000 operations/s failed 2.7% of the requests and
+  raised the lag to 26 s within 30 s. Throughput per core by site size was not measured again.
+- 5 x 9 nodes miss the p99 target, at 8 to 12 times the echo's. Their heal lost 386 leaderships, and its final comparison was not finished.
 - The lag of 31 s from nodes that were short of CPU has not been measured again with [weights](load-balance.md), except in the simulator.
 - A page of a rare term still [asks a third of the site](page-fan-out.md), so messages per request grow 1.6x from 40 to 100 nodes.
 - Shared counts and directory polls still wait for the running admission. Counts had the worst p99 on 2 x 7 saturated nodes: 206 ms, against 160 for pages.
-- The cause of 70 coordinator changes at 5 x 40 is unknown, though they did not recur in smaller clusters.
-- With several processes, `curie bench` has no split, and checks the 256 hottest cases only weakly.
+- A burst of `/metrics` requests [deposes the coordinator](large-sites.md#scrapes-deposed-the-coordinators). Sharing the status and serializing scrapes prevented that in one trial, but is not in the code yet.
+- With several processes, `curie bench` checks the 256 hottest cases only weakly.
