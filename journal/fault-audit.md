@@ -59,3 +59,48 @@ A second review, by a model that had written none of these changes, covered the 
 | The simulator's safe tables | New rules | Stricter, but any write without a context may be refused |
 | `QueryChecker`, `IndexChecker`, `ExactnessProbe`, `ServerTest`; contexts across a rollback | More assertions, fewer exemptions | Stricter |
 | `ShardLoopTest` | No case for sibling shards | As strict: their messages no longer pass the pacer |
+
+## Third review
+
+A model that had written none of the changes after `19aaace8` repeated both checks. It wrote the fixes named below, which nobody else has reviewed.
+
+### Changed tests
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `restartsWithIntactDisksNeedOnlyMajority` | Its crash no longer garbles a block | Looser, but the old demand [contradicts durability](log-tail.md#what-remains). Nothing then bounded a restart after garbled blocks, so a new case demands a leader within the same 1.5 s once all three nodes return. |
+| `verifyDamagedReplicaAbstains`, `WriteAheadLogTest` | Sync the end mark before the damage | As strict: `MemoryDisk.damage` did that itself. New cases lose the mark. |
+| The simulator's `FieldChecker` | A concurrent discard may keep a value | Looser by exactly the new rule, since it knows what each write observed. It also demands that a kept value stays. |
+| `EditChecker` | The same | Too wide: any discard in another site counted as concurrent, however late. One whose read shows a later write of the first site no longer does. Without such a write, clients cannot tell. |
+| `OutcomeChecker` | Allows 412 for a discard, and 428 without a context | As strict for the old workloads. It would accept needless refusals of the new one; the simulator's `RefusalChecker` rejects those with 428. |
+| `staleDiscardRestoresNothingAndSparesNewerValues` | The delta may hold a resolution | As strict: it still holds no value, and a property test now checks that no write restores one |
+| `CatalogScenarioTest` | A revocation ends a concurrent rotation's token too | Stricter |
+| `SimulatedCluster.restoreSite` | Lets local messages arrive at the stopped nodes | As strict: no connection outlives its process |
+| `CatchUpRoundsTest` | 700 records instead of 600 | As strict: more work under the same limits |
+| The checker's `HttpTransport` | Its timeout counted only the time between two bytes | Looser. It is a deadline again. |
+| `UnevenLoadTest`, three cases of `PlacementTest`; `FlushPacerTest`, `ShardLoopTest` | Deleted with their mechanisms | Accepted. `SlowNodeTest` covers the weights, but nothing separates two busy partitions of a leader that is not slow. |
+| `SendWindowTest`'s case of a large transmission | Moved to `LargeMessageLimitTest` | As strict for the bound, and per site. An abandoned message now holds the limit for 5 s instead of not at all. Its use by the senders has no unit test. |
+| `IndexModelTest` | Its model used the join under test | Looser. It compares with the source's record again. |
+| `ConvergenceChecker` | Follows a scan's cursor | As strict. `ScriptedCluster.scan` read only the first page, so a short one could pass for an empty site; it follows the cursor too. |
+| `HealQueryTest`, `OverloadTest` | Keep cached records, while other scenarios read the disk | As before. `OverloadTest` allows no failed request again. |
+| `keepsFreeSegmentsForOneCheckpointInterval` | The log may shrink over 50 checkpoints instead of one | Looser, by design: it now frees one segment per checkpoint, so a burst's disk space returns slowly |
+| `WritePacerTest` | Checkpoints 1.5 times as large for the same rates | As strict: exact rates, for a factor of 2 instead of 3 |
+| `TestSupport` | Ports outside the ephemeral range | As strict: no assertion or timeout changed |
+| `RaftTest`, `FailoverTest`, `FileDiskTest` | Abstentions, a second version, checksummed blank sectors | New behavior, asserted exactly |
+| `History`, `Workload`, `SiteClient`, `SiteOperations`, `ProtectedWritePropertyTest`, `TermDirectoryTest`, `RollbackTest` | Fewer exemptions | Stricter |
+| `SiteClient` in `a215241` | A healthy site may answer `outcome_unknown` | Too wide then. We confirm the [earlier verdict](simulation-checker.md#review-of-three-allowances): it now needs a foreign context and a node that has just exited, when an attempt's outcome really is unknown. |
+
+### Variants
+
+| Kind | Tried | Result |
+| --- | --- | --- |
+| Concurrent discards | 19 records on three sites, through HTTP, the CLI and Java: registers, objects, sets and counters, beside increments, adds, replacements and removals. Then a restart, two indexes with `include_conflicts`, the conflict list, exports, the feed, `restore-table` and a restore of all sites. | All exact. Java's `resolve` did not accept the paths that `getConflicts` returns. Fixed. |
+| Traces of a discarded value | Erasure, delete, replacement and a table's drop; the bytes were searched in a new backup, and after the erasure in all nodes' files | A delete that saw only the kept value [left the other out of a drop's reach](safe-writes.md#discarding-values). Fixed. |
+| Rollback | ETags after an increment, an add and an unset; versions from writes, reads, bulks, multi-gets and a third site; lists of versions; ETags after the rejoin | Each branch refused all of the other's |
+| Rollback and a catch-up | Three scenarios in the simulator | [All three mixed the branches](rollback-admission.md#catch-ups). Fixed. |
+| Rejoin of a deposed leader | A replaced `unset`, and a value that a second dead site removed too | Both were [wrong](ending-incarnations.md#reading-a-site-without-a-quorum). Fixed, with unit tests; no cluster scenario reaches them. |
+| Token rotation | Five names across a three-way split: two rotations against a revocation, chains without grace, a recreated name; again after a rollback and rejoin | All 18 tokens were right in all sites |
+| Damaged log tail | With the other copy down: zeros, one bit, a truncation and a misplaced block under an older end mark; blank blocks with the mark and without one | Six of six answered 503 and kept the write |
+| Stale forms | A nested edit, a removed field, a set and a counter at once, after a restart, through HTTP, bulk, the CLI, Java and import; a stale delete; forms around discards | No fault |
+| Dashboards, import and lifecycle, from the manual | `in` with ranges and filters, buckets, arrays of objects; missing values, generated and composite keys; a drop across a split; expiry; a new certificate, authority and secret; status without a majority | An import loses `deleted_concurrently` of a record without fields, which remains [open](open-problems.md#import-backups-and-tokens) |
+| Upgrade from 0.1.0 under writes, then two shards | The steps of `bin/test-upgrade` | 3,622 writes acknowledged and 3,622 stored, both times |
