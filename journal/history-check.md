@@ -123,6 +123,18 @@ snapshot and its first append. Whether that refill was only unfinished or had st
 The check now also waits for `ok-to-stop` after a wipe. An independent review found that stricter, because a stalled refill now fails `RECOVERY`. It no longer
 starts a fault during a refill. With it, seeds 905 (504,054 operations) and 1 (70,994) had no violation, and every refill ended.
 
+## Runs with safe writes
+
+All used TLS, and included stale forms and discards.
+
+| Build | Cluster | Faults, seed, seconds | Operations | Violations |
+| --- | --- | --- | --- | --- |
+| `4a790ea9` | 3 x 3 processes | `--membership`, 921, 200 | 856,100 | 0 |
+| Shortly before `2fcc257d` | 5 x 3 processes | Default, 922, 120 | 498,386 | 0 |
+| `aa48540b` | 3 x 3 processes | `--membership`, 923, 200 | 384,137 | 0 |
+| `aa48540b` | 3 x 3 processes | `site_rebuild`, `site_rollback`, `split`, `kill`; 924, 120 | 222,911 | 0 |
+| Shortly before `2fcc257d` | 5 x 3 machines | None, 931, 240 | 709,890 | 0 |
+
 ## Overload with the registry mix
 
 One site of 3 machines with 2 cores, 1 shard and 2 GiB of heap held 50,000 records. Build `42f225b8`, one run, 30 s a phase:
