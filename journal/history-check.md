@@ -134,6 +134,12 @@ All used TLS, and included stale forms and discards.
 | `aa48540b` | 3 x 3 processes | `--membership`, 923, 200 | 384,137 | 0 |
 | `aa48540b` | 3 x 3 processes | `site_rebuild`, `site_rollback`, `split`, `kill`; 924, 120 | 222,911 | 0 |
 | Shortly before `2fcc257d` | 5 x 3 machines | None, 931, 240 | 709,890 | 0 |
+| The same | 5 x 3 machines | External, 932, 200 | 398,350 | `RECOVERY`, `CONVERGENCE` |
+
+The last run had a site's power loss, four pauses, two emptied disks, a disk at 30 operations a second, and clocks at +1 h and -10 min, but no split. Our script
+did not restart that site, because its test of the old process ids still succeeded. The site stayed down for 13 minutes, so the check timed out, and could not define its late
+index. No recorded answer was wrong, and `curie verify` found all sites identical within a minute of the restart. But without its final reads the run
+is **not a pass**, and it was not repeated.
 
 ## Overload with the registry mix
 

@@ -75,7 +75,6 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## Import, backups and tokens
 
-- An import creates a record without fields as an ordinary empty one, even if its row says `deleted_concurrently`.
 - `restore-table` rejects one conflicting object of over 16 MiB. Beyond 4 MiB of members that conflicting objects share, it copies them only to the displayed one.
 
 ## Not built
