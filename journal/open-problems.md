@@ -75,6 +75,7 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 ## Import, backups and tokens
 
+- An import creates a record without fields as an ordinary empty one, even if its row says `deleted_concurrently`.
 - `restore-table` rejects one conflicting object of over 16 MiB. Beyond 4 MiB of members that conflicting objects share, it copies them only to the displayed one.
 
 ## Not built
@@ -99,3 +100,7 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 - Shared counts and directory polls still wait for the running admission. Counts had the worst p99 on 2 x 7 saturated nodes: 206 ms, against 160 for pages.
 - A burst of `/metrics` requests [deposes the coordinator](large-sites.md#scrapes-deposed-the-coordinators). Sharing the status and serializing scrapes prevented that in one trial, but is not in the code yet.
 - With several processes, `curie bench` checks the 256 hottest cases only weakly.
+
+## Checks on separate machines
+
+- `curie check` has no complete [run](history-check.md#runs-with-safe-writes) under faults on separate machines since `bf941249`.
