@@ -12,6 +12,7 @@ No run of 100,000 seeds has passed yet. The [last one](simulation-checker.md#lar
 ## Disks and misconfigured nodes
 
 - With one replica full and lagging, reads stop if the other two [fail within a second](damaged-replicas.md#a-full-follower-blocked-reads) and only one returns.
+- Two refills were found [between their snapshot and first append](history-check.md#a-second-wipe-during-a-refill). Whether they had stalled is unknown.
 - Without a coordinator, a node's status knows only the full disks of the nodes that it shares groups with.
 
 ## Large requests and overload
@@ -34,14 +35,14 @@ No run of 100,000 seeds has passed yet. The [last one](simulation-checker.md#lar
 
 ## Speed
 
-- [Against 0.1.0](speed-against-0.1.0.md), the CPU per operation at saturation is 1.04x (target 0.45x). That is unexplained.
+- [Against 0.1.0](speed-against-0.1.0.md), the CPU per operation at saturation was 1.04x (target 0.45x), which is unexplained. [Later changes](caches-and-followers.md) save far less than the difference.
 - The p99 of pages there was 1.5x. A [fix](query-cost.md#the-tail) lowered it by only 12%. A count costs about a ninth of Cassandra's, against a tenth.
 - A p99 of 10 ms holds at 600 operations/s per core, but [not at 2,000](write-tail.md#what-remains). The slow reads there are unexplained.
 
 ## Serial steps
 
 - Grants lower the median and the CPU time, but no gain in p99 from them alone is [established](epoch-grants.md#measurements) at 5 x 3 nodes.
-- Conflict lists, and queries if it outlasts an epoch, still [wait for a whole admission](epoch-grants.md#what-remains).
+- Conflict lists and queries with `Curie-After` [wait for a whole admission](epoch-grants.md#what-remains). So do other queries if it outlasts an epoch.
 
 ## Background work
 
@@ -78,13 +79,10 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 - An import creates a record without fields as an ordinary empty one, even if its row says `deleted_concurrently`.
 - `restore-table` rejects one conflicting object of over 16 MiB. Beyond 4 MiB of members that conflicting objects share, it copies them only to the displayed one.
 
-## Not built
-
-- [One structure as cache and write buffer, edits in place, and a filter of all keys](caches-and-followers.md#not-built).
-
 ## Cost of applying
 
 - A write [costs](caches-and-followers.md) each replica 14 to 20 µs on the shard's thread and about 7 on others, at 500,000 records. The target is 7 µs.
+  One structure as cache and write buffer, edits in place, and a filter of all keys are [not built](caches-and-followers.md#not-built).
 - [Bulk load](caches-and-followers.md#bulk-load) reaches 22,000/s against 65,000, with half of the cores idle. Its limit is unknown.
 - The high p99 after a load into [warm nodes](heap-and-collector.md#after-a-bulk-load), and one collapse of 4f79e36 to 12,000 operations/s,
   were not reproduced.
