@@ -63,6 +63,8 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 - [Just after a heal](heal-throughput.md#other-figures-of-010), pages and counts of a term of 5 million records have a p99 of 92 to 97 ms, against 16 in 0.1.0.
   Writes to it run at 0.84x of the cold rate, against 0.9x.
 - A [mass delete](heal-throughput.md#other-figures-of-010) frees its disk space after about 205 s, against 60 s in 0.1.0. The benchmark's count of tombstones timed out meanwhile in one of two runs.
+- In [mass deletes](heal-throughput.md#other-figures-of-010), 18 of 900 bulks timed out with 48 in flight, and one count of the tombstones got `no_quorum`.
+  Removing 99% of the large term left replication 124 s behind.
 - A site that cannot reach the other side itself sees no new writes of its neighbors between their admission and its own catch-up from them.
 
 ## Node changes
@@ -94,6 +96,7 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
   raised the lag to 26 s within 30 s. Throughput per core by site size was not measured again.
 - 5 x 9 nodes miss the p99 target, at 8 to 12 times the echo's. Their heal lost 386 leaderships, and its final comparison was not finished.
 - The lag of 31 s from nodes that were short of CPU has not been measured again with [weights](load-balance.md), except in the simulator.
+- Nothing separates two busy partitions of one leader unless its shard is [slow](load-balance.md).
 - A page of a rare term still [asks a third of the site](page-fan-out.md), so messages per request grow 1.6x from 40 to 100 nodes.
 - Shared counts and directory polls still wait for the running admission. Counts had the worst p99 on 2 x 7 saturated nodes: 206 ms, against 160 for pages.
 - A burst of `/metrics` requests [deposes the coordinator](large-sites.md#scrapes-deposed-the-coordinators). Sharing the status and serializing scrapes prevented that in one trial, but is not in the code yet.
