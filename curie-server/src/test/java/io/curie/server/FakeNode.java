@@ -11,6 +11,7 @@ import io.curie.server.api.ConnectionLimits;
 import io.curie.server.api.Gateway;
 import io.curie.server.api.RequestMetrics;
 import io.curie.server.http.PublicPages;
+import io.curie.server.monitoring.MetricsScraper;
 import io.curie.server.net.Endpoint;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.Sockets;
@@ -18,6 +19,7 @@ import io.curie.shard.catalog.Credential;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +42,8 @@ final class FakeNode implements AutoCloseable {
 
   /** Returns the immediate response to a request, or null to leave it to {@link Call#responder}. */
   volatile Function<Request, Response> script = request -> new Response.Done();
+
+  final MetricsScraper scraper;
 
   volatile boolean isReady = true;
 
@@ -66,10 +70,13 @@ final class FakeNode implements AutoCloseable {
               .syncUninterruptibly()
               .getNow());
     }
+    scraper =
+        new MetricsScraper(
+            registry, Path.of("."), null, loops.getFirst().getGuardedExecutor(), new FakeShard(0));
     var listener =
         new ClientListener(
             gateways,
-            new PublicPages(() -> isReady, () -> new byte[0]),
+            new PublicPages(() -> isReady, scraper::scrape),
             null,
             registry,
             new MemoryBudget(64 << 20));

@@ -2,6 +2,7 @@ package io.curie.server.monitoring;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.base.Suppliers;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -22,6 +23,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,9 @@ public final class MetricsScraper {
   private static final long STATUS_TIMEOUT_MILLIS = 500;
   private static final Request STATUS_REQUEST =
       new Request.Admin(AdminOperation.STATUS, Value.from(Map.of()));
+
+  /** The coordinator builds each status, so a burst of scrapes must not reach it. */
+  private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(1);
 
   private final PrometheusRegistry registry;
   private final Executor shardExecutor;
@@ -69,7 +74,8 @@ public final class MetricsScraper {
         .help("Bytes that the process has written to disks")
         .callback(MetricsScraper::reportWrittenBytes)
         .register(registry);
-    registry.register(new StatusCollector(this::fetchStatus));
+    registry.register(
+        new StatusCollector(Suppliers.memoizeWithExpiration(this::fetchStatus, MAX_STATUS_AGE)));
   }
 
   private static void reportWrittenBytes(CounterWithCallback.Callback counter) {
