@@ -96,8 +96,8 @@ public final class MetricsScraper {
         .register(registry);
   }
 
-  /** Blocks briefly, so it must not run on a shard's loop. */
-  public byte[] scrape() {
+  /** Blocks, so it must not run on a shard's loop. Scrapes run in turn, to use at most one core. */
+  public synchronized byte[] scrape() {
     var text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, registry.scrape());
