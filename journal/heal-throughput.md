@@ -102,3 +102,8 @@ Replication fell behind in the cold phase, by up to 14 s, so that rate omits som
 Compactions on an idle node are [paced](paced-writes.md), and wrote about 2 MB/s each. In a second run, on a busy machine, the disk fell from 7.4 GB after 60 s to 0.95 GB after about 205 s.
 That run's count of tombstones timed out with `no_quorum`; the first run's took 15 s.
 The deletes ran with `--bulks-in-flight 8`. With the default of 48, 18 of 900 bulks timed out, at 15,000 deletes a second. `EncodingSizeTest` still bounds the causal metadata at 32 bytes plus 12 per dot.
+
+## Discarding on slow disks
+
+From the tag sweep on, `AbandonedRestoreTest` failed: with 100 ms per sync, discarding 25,000 staged rows took over a minute. A discard now takes the write-back's 96 keys
+per step instead of 24, and the unchanged test passes. Why the sweep slowed it was not traced; the first step waits for the sweep's end.

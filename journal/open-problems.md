@@ -99,7 +99,7 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 - Nothing separates two busy partitions of one leader unless its shard is [slow](load-balance.md).
 - A page of a rare term still [asks a third of the site](page-fan-out.md), so messages per request grow 1.6x from 40 to 100 nodes.
 - Shared counts and directory polls still wait for the running admission. Counts had the worst p99 on 2 x 7 saturated nodes: 206 ms, against 160 for pages.
-- A burst of `/metrics` requests [deposes the coordinator](large-sites.md#scrapes-deposed-the-coordinators). Sharing the status and serializing scrapes prevented that in one trial, but is not in the code yet.
+- The fix for [scrapes that deposed coordinators](large-sites.md#scrapes-deposed-the-coordinators) was tried on one machine only. 5 of the 62 changes at 5 x 40 had another cause.
 - With several processes, `curie bench` checks the 256 hottest cases only weakly.
 
 ## Checks on separate machines
