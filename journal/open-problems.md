@@ -2,7 +2,13 @@
 
 ## Failing seeds
 
-No run of 100,000 seeds has passed yet. The [last one](simulation-checker.md#large-runs) had five failures, which are fixed.
+No run of 100,000 seeds has passed yet. These fail at `69b58546`, [2 of 100,200](simulation-checker.md#large-runs), and were not traced:
+
+- 70913818: after a rollback, `site.fence` kept naming one site as pending, so the rejoin never completed.
+- 70955850: a read of the change feed got no answer for 7 s, starting about 10 s after its site's last fault.
+
+The mutation `snapshot-has-staged-rows` survives `IndexModelTest`. Probably that test noticed it only through discarded versions, whose rows now get their own
+write-back entries, and checks no snapshot of a published catch-up closely enough.
 
 ## Resolutions and rollbacks
 

@@ -64,8 +64,10 @@ A seed replays only at its own commit.
 | `451ccfd7` | About 3,500; stopped early | 29 of `liveness`. They were not traced one by one, and did not recur once the loop of coordinators was fixed. |
 | `e0f9288c` | 8,000, including those | 1: a lost handshake |
 | `2baf8f7e` | 100,000 from 65248000 | 5, all fixed: a value restored after a read that showed none (65334311), replay credit that outlived its leader (65259916), and a multi-get that spent 7 s on optimistic attempts at lagging followers (65296986). In 65249697, a rolled-back site wrote in a sealed epoch and restarted again, and only its last restart was checked; a partition now keeps 256. In 65279633, an interrupted snapshot left a discarded version without its write-back entry, which the row now gets at once. |
+| `52f7ec01`, and `40d7f25b` | 12,000 and 8,000 | None |
+| `69b58546` | 100,200 from 70863390 | No wrong answer or exception, and every seed ended. One of liveness and one of availability, both [open](open-problems.md#failing-seeds). |
 
-Another 12,000 seeds shortly before that commit, and 1,500 at `698e740`, had no failure.
+Another 12,000 seeds shortly before `5c6451c4`, and 1,500 at `698e740`, had no failure.
 
 ## Seeds that did not end
 
@@ -118,6 +120,8 @@ Two mutations survived after a redesign. `term-ids` was hidden by the partitions
 `snapshot-has-staged-rows` now matters only during a write-back, which 400 seeds did not hit, and `IndexModelTest` catches it.
 At `41776feb` all 57 were caught, the salvage that skips uncommitted entries by seed 111.
 At `e0f9288c`, 71 of 72 were caught. `streams-wait-for-all-partitions` survived, because the receiver now checks the same match. It breaks both checks now, and is caught.
+At `40d7f25b`, 75 of 77 were. The test of `held-reads-share-epoch` depended on its schedule, and catches it again with an added case of longer delays.
+`snapshot-has-staged-rows` still [survives](open-problems.md#failing-seeds).
 
 One mutation was withdrawn because it is equivalent: joining a catch-up before the stream admissions that precede it. Dots
 are gap-free sequences, so the rows supply any unapplied delta that the source has, and the others apply after the join.
