@@ -41,9 +41,10 @@ write-back entries, and checks no snapshot of a published catch-up closely enoug
 
 ## Speed
 
-- [Against 0.1.0](speed-against-0.1.0.md), the CPU per operation at saturation was 1.04x (target 0.45x), which is unexplained. [Later changes](caches-and-followers.md) save far less than the difference.
-- The p99 of pages there was 1.5x. A [fix](query-cost.md#the-tail) lowered it by only 12%. A count costs about a ninth of Cassandra's, against a tenth.
-- A p99 of 10 ms holds at 600 operations/s per core, but [not at 2,000](write-tail.md#what-remains). The slow reads there are unexplained.
+- [Against 0.1.0](speed-against-0.1.0.md), the rate within a p99 of 10 ms is 1.8x (target 4x), and the CPU per operation at saturation 0.88x (target 0.45x). [Cheaper applying](caches-and-followers.md) saves far less than the difference.
+- Data beyond the memory, the other access patterns, hot records, HTTP and the comparison with Cassandra have [no current figures](speed-against-0.1.0.md#not-measured).
+- A [count](query-cost.md) costs about a ninth of Cassandra's, against a tenth.
+- A p99 of 10 ms holds at 600 operations/s per core, but writes miss it at 660. The slow reads [at 2,000](write-tail.md#what-remains) are unexplained.
 
 ## Serial steps
 
@@ -91,7 +92,7 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 
 - A write [costs](caches-and-followers.md) each replica 14 to 20 µs on the shard's thread and about 7 on others, at 500,000 records. The target is 7 µs.
   One structure as cache and write buffer, edits in place, and a filter of all keys are [not built](caches-and-followers.md#not-built).
-- [Bulk load](caches-and-followers.md#bulk-load) reaches 22,000/s against 65,000, with half of the cores idle. Its limit is unknown.
+- [Bulk load](caches-and-followers.md#bulk-load) reaches 22,000/s against 65,000, with half of the cores idle. It is [no faster than in 0.1.0](speed-against-0.1.0.md#bulk-load), and its limit is unknown.
 - The high p99 after a load into [warm nodes](heap-and-collector.md#after-a-bulk-load), and one collapse of 4f79e36 to 12,000 operations/s,
   were not reproduced.
 - Chunks of the backlog and of the change feed, and a few other rows, are [read from disk](reads-from-disk.md#reads-whose-keys-are-not-known-in-advance) on the shard's thread.
