@@ -10,6 +10,16 @@ No run of 100,000 seeds has passed yet. These fail at `69b58546`, [2 of 100,200]
 The mutation `snapshot-has-staged-rows` survives `IndexModelTest`. Probably that test noticed it only through discarded versions, whose rows now get their own
 write-back entries, and checks no snapshot of a published catch-up closely enough.
 
+## Unexplained failures
+
+Each counts as a bug until its cause is known.
+
+- On intermediate builds, 18 cases of `HealQueryTest` missed their precondition, and a case of `CatchUpRoundsTest` found an index that differed from the scan.
+  The checker then scanned only one page, which may explain the latter.
+- A variant of `SlowStoreTest` with probe reads once had a failed write.
+- The tag sweep [slowed the discarding](heal-throughput.md#discarding-on-slow-disks) in `AbandonedRestoreTest`. Larger steps compensate for that, but the cause remains.
+- A load of 5 x 3 nodes on 6 cores had 60 `outcome_unknown` writes, a site of 40 nodes had 2,919 client timeouts, and one scheduler trial stalled for 5 s.
+
 ## Resolutions and rollbacks
 
 - A salvage is refused if an earlier rejoin merged another branch of the same incarnation. Only `restore-table` can then copy it.
@@ -69,7 +79,7 @@ The [measurements](background-disturbances.md#real-processes) miss these targets
 - [Leaders still change](heal-throughput.md#leader-changes) in a heal: 4 times without load, and 69 times under load on an earlier build.
 - [Just after a heal](heal-throughput.md#other-figures-of-010), pages and counts of a term of 5 million records have a p99 of 92 to 97 ms, against 16 in 0.1.0.
   Writes to it run at 0.84x of the cold rate, against 0.9x.
-- A [mass delete](heal-throughput.md#other-figures-of-010) frees its disk space after about 205 s, against 60 s in 0.1.0. The benchmark's count of tombstones timed out meanwhile in one of two runs.
+- A [mass delete](heal-throughput.md#other-figures-of-010) frees its disk space after about 205 s, against 60 s in 0.1.0.
 - In [mass deletes](heal-throughput.md#other-figures-of-010), 18 of 900 bulks timed out with 48 in flight, and one count of the tombstones got `no_quorum`.
   Removing 99% of the large term left replication 124 s behind.
 - A site that cannot reach the other side itself sees no new writes of its neighbors between their admission and its own catch-up from them.
