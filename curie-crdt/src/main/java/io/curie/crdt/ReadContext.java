@@ -1,6 +1,5 @@
 package io.curie.crdt;
 
-import com.google.common.collect.Lists;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
@@ -156,17 +155,10 @@ public final class ReadContext {
 
   /** Returns the observed totals and floors of the counter whose keys start with {@code prefix}. */
   List<Entry> listCounterEntries(byte[] prefix) {
-    return counterEntries.subList(
-        findLowerBound(prefix), findLowerBound(EntryKey.getSuccessor(prefix)));
+    return Entries.selectPrefix(counterEntries, prefix);
   }
 
   @Nullable ObservedValues getValues() {
     return values;
-  }
-
-  /** Returns the index of the first counter entry above {@code prefix}, which is no whole key. */
-  private int findLowerBound(byte[] prefix) {
-    return ~Collections.binarySearch(
-        Lists.transform(counterEntries, entry -> entry.compareKey(prefix)), 0);
   }
 }
