@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class DataDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
   private final Path root;
@@ -90,18 +90,22 @@ final class DataDirectory implements AutoCloseable {
 
   private void checkIdentity() throws IOException {
     IdentityFile identity = IdentityFile.read(root.resolve("identity"));
-    boolean isVersion1 = identity.lines().contains("format_version=1");
-    identity.checkOwner(listIdentityLines(isVersion1 ? 1 : FORMAT_VERSION));
+    int storedVersion =
+        IntStream.range(1, FORMAT_VERSION)
+            .filter(version -> identity.lines().contains("format_version=" + version))
+            .findAny()
+            .orElse(FORMAT_VERSION);
+    identity.checkOwner(listIdentityLines(storedVersion));
     for (ShardDirectory shard : shards) {
       shard.checkOwner();
-      if (isVersion1) {
+      if (storedVersion == 1) {
         shard.upgradeFromVersion1();
       }
     }
     if (!identity.isIntact() && !shards.stream().allMatch(ShardDirectory::isEmpty)) {
       LOG.warn("{} is missing or damaged, and is written again", identity.path());
     }
-    if (isVersion1 || !identity.isIntact()) {
+    if (storedVersion < FORMAT_VERSION || !identity.isIntact()) {
       new IdentityFile(identity.path(), listIdentityLines(FORMAT_VERSION)).write();
       FileSync.syncPath(PrivateFiles.getDirectory(root));
     }

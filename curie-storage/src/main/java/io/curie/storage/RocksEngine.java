@@ -40,10 +40,10 @@ import org.rocksdb.WriteOptions;
  */
 final class RocksEngine implements Engine {
   /** Covers the layout of all keys and values that this package writes. */
-  private static final String FORMAT_VERSION = "2";
+  private static final String FORMAT_VERSION = "3";
 
-  /** Its rows need no conversion, so opening such a store only raises its version. */
-  private static final String PREVIOUS_FORMAT_VERSION = "1";
+  /** Their rows need no conversion, so opening such a store only raises its version. */
+  private static final Set<String> PREVIOUS_FORMAT_VERSIONS = Set.of("1", "2");
 
   private static final byte[] FORMAT_VERSION_KEY = "format_version".getBytes(US_ASCII);
   private static final Duration OUT_OF_SPACE_RETRY_INTERVAL = Duration.ofMillis(500);
@@ -261,7 +261,7 @@ final class RocksEngine implements Engine {
   private void checkFormatVersion(Path directory) throws RocksDBException {
     byte[] expectedVersion = FORMAT_VERSION.getBytes(US_ASCII);
     byte[] version = database.get(FORMAT_VERSION_KEY);
-    if (version == null || Arrays.equals(version, PREVIOUS_FORMAT_VERSION.getBytes(US_ASCII))) {
+    if (version == null || PREVIOUS_FORMAT_VERSIONS.contains(new String(version, US_ASCII))) {
       try (var batch = new WriteBatch()) {
         batch.put(FORMAT_VERSION_KEY, expectedVersion);
         writeDurably(batch);
