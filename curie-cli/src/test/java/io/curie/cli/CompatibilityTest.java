@@ -51,6 +51,10 @@ final class CompatibilityTest {
     }
   }
 
+  static Stream<Path> listFixturesWithDiscards() throws IOException {
+    return listFixtures().stream().filter(fixture -> !fixture.endsWith("curie-0.1.0.zip"));
+  }
+
   @AfterEach
   void stopServers() {
     servers.parallelStream().forEach(Server::close);
@@ -67,6 +71,26 @@ final class CompatibilityTest {
     execute("update cases typed --increment contact_count=3 --idempotency-key third-visit")
         .assertSuccess();
     assertContent("conflicted", "logged", "typed");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixturesWithDiscards")
+  void preservesConflictsDiscardsAndLoggedWrites(Path fixture) throws IOException {
+    extractArchive(fixture);
+    startSite("data");
+
+    List<String> expectedRecords = Files.readAllLines(directory.resolve("merged.jsonl"));
+    assertThat(execute("scan merged").getLines()).isNotEmpty().hasSameSizeAs(expectedRecords);
+    for (JsonNode expected : expectedRecords.stream().map(Json::parse).toList()) {
+      String key = expected.get("key").asText();
+      JsonNode actual = execute("get merged " + key).parseJson();
+      for (String member : List.of("fields", "deleted_concurrently")) {
+        assertThat(actual.get(member)).as(key).isEqualTo(expected.get(member));
+      }
+      assertThat(actual.get("conflicts").findValues("value"))
+          .as(key)
+          .containsAll(expected.get("conflicts").findValues("value"));
+    }
   }
 
   @ParameterizedTest
