@@ -155,6 +155,13 @@ final class BackupCommand {
       Limits.checkName("TABLE", sourceTable);
       Limits.checkName("NEW_TABLE", targetTable);
       Manifest manifest = selection.readManifest();
+      if (selection.id == null
+          && manifest.salvage() == null
+          && !selection.getDirectory().listSalvages().isEmpty()) {
+        throw new IllegalArgumentException(
+            "the directory holds a salvage and a later backup; choose one with --id from `curie backup list`");
+      }
+      printRemark("Copying from %s, the %s.".formatted(manifest.id(), describeBackup(manifest)));
       try (CurieClient client = target.openClient(site)) {
         TableRestore.Counts counts =
             new TableRestore(connect(), client, selection.getDirectory(), this::printRemark)

@@ -155,15 +155,18 @@ final class SiteAdminCommand {
     @Override
     void run() throws IOException {
       checkConfirmed(isConfirmed, "a salvage stops the site until its nodes restart");
-      Manifest manifest =
-          new BackupWriter(connect(), new BackupDirectory(root), this::printRemark).createSalvage();
-      printResult(manifest.id());
-      printRemark(
-          "Created the %s, from %d of %d partitions. Wipe and restart the site, then run `curie site rejoin`."
-              .formatted(
-                  BackupCommand.describeBackup(manifest),
-                  manifest.files().size(),
-                  manifest.partitionCount()));
+      for (Manifest manifest :
+          BackupWriter.createSalvages(
+              target.connectToNodes(site), new BackupDirectory(root), this::printRemark)) {
+        printResult(manifest.id());
+        printRemark(
+            "Created the %s, from %d of %d partitions."
+                .formatted(
+                    BackupCommand.describeBackup(manifest),
+                    manifest.files().size(),
+                    manifest.partitionCount()));
+      }
+      printRemark("Wipe and restart the site, then run `curie site rejoin`.");
     }
   }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +106,16 @@ final class Target {
   ApiClient connectToSite(@Nullable String site) throws IOException {
     ClusterFile cluster = describeCluster();
     return cluster.connect(listSiteUrls(cluster, site), getTimeout());
+  }
+
+  /** Returns one client for each node of {@code site}. */
+  List<ApiClient> connectToNodes(@Nullable String site) throws IOException {
+    ClusterFile cluster = describeCluster();
+    List<ApiClient> clients = new ArrayList<>();
+    for (String url : listSiteUrls(cluster, site)) {
+      clients.add(cluster.connect(List.of(url), getTimeout()));
+    }
+    return clients;
   }
 
   /** Opens a client of the binary protocol, which the caller must close. */

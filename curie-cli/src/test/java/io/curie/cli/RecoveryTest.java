@@ -13,13 +13,16 @@ import io.curie.cli.dev.DevCluster;
 import io.curie.cli.dev.NodeId;
 import io.curie.cli.dev.RunOptions;
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.Limits;
 import io.curie.support.Polling;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
@@ -160,6 +163,22 @@ final class RecoveryTest {
   }
 
   @Test
+  void backupThatOverlapsAnEarlierOneIsFull() throws IOException {
+    String full = execute("backup create " + backups).getLines().getFirst();
+    Path running = Files.createDirectory(backups.resolve(full.replace("site0", "site1")));
+    try (var marker =
+            FileChannel.open(
+                running.resolve("unfinished.lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        var _ = marker.lock()) {
+      execute("backup create " + backups).assertSuccess();
+    }
+
+    assertThat(new BackupDirectory(backups).readManifest(null).parent()).isNull();
+  }
+
+  @Test
   void restoredTableKeepsTypesAndConflictsAndSkipsErasedKeys() throws IOException {
     writeFiller(600);
     update(
@@ -204,8 +223,13 @@ final class RecoveryTest {
     assertConvergence();
     cluster.kill(cluster.listNodes(0));
     cluster.wipe(cluster.listNodes(0));
+    cluster.cutGroups(List.of(List.of(0)));
     copyDataDirectories(directory.resolve("image"), site);
     cluster.start(RunOptions.SMALL);
+    update(0, "after-rollback", "{'set':{'status':'new'}}");
+    Path scheduled = directory.resolve("scheduled");
+    String otherBranch = execute("backup create " + scheduled).getLines().getFirst();
+    cluster.heal();
     Polling.waitUntil(
         "the rollback is detected",
         TIMEOUT,
@@ -232,6 +256,38 @@ final class RecoveryTest {
     assertThat(execute("get cases counted -s 2").parseJson().at("/fields/count").asInt())
         .isEqualTo(321);
     assertThat(scanFields(1)).hasSize(101);
+
+    // The salvage is the default of restore-table, whatever else the rejoin has written.
+    execute("backup restore-table " + backups + " cases salvaged").assertSuccess();
+    assertThat(execute("get salvaged counted").parseJson().at("/fields/count").asInt())
+        .isEqualTo(301);
+
+    // A backup of the abandoned branch is neither restored nor used as a parent.
+    execute("backup restore " + scheduled).assertFailure(1, "another branch");
+    execute("backup create " + scheduled).assertSuccess();
+    assertThat(new BackupDirectory(scheduled).readManifest(null).parent())
+        .isNotEqualTo(otherBranch);
+    CommandResult.execute("backup verify " + scheduled).assertSuccess();
+  }
+
+  @Test
+  void mergedRecordLargerThanARequestIsRestored() throws IOException {
+    assertConvergence();
+    cluster.cutGroups(List.of(List.of(0), List.of(1), List.of(2)));
+    for (int site = 0; site < 3; site++) {
+      String scan = Integer.toString(site).repeat(Limits.MAX_RECORD_BYTES - 100);
+      update(site, "large", "{'set':{'scan':'" + scan + "'}}");
+    }
+    writeFiller(100);
+    cluster.heal();
+    execute("verify --wait 120").assertSuccess();
+    execute("backup create " + backups).assertSuccess();
+    cluster.cutGroups(List.of(List.of(0)));
+    wipeSite(0);
+
+    execute("backup restore " + backups).assertSuccess();
+
+    assertThat(execute("get cases large").parseJson().at("/conflicts/scan")).hasSize(3);
   }
 
   @Test

@@ -11,6 +11,7 @@ public final class Actor {
   public static final int MAX_SITE_COUNT = 16;
 
   private static final int INCARNATION_BITS = 27;
+  private static final int SALVAGE_STRIDE = 41_475_559;
 
   private Actor() {}
 
@@ -22,6 +23,26 @@ public final class Actor {
   /** Returns the actor that takes over the salvaged writes of {@code actor}. Only these are odd. */
   public static int getSalvageActor(int actor) {
     return actor | 1;
+  }
+
+  /**
+   * Returns the salvage actor that takes the writes which {@code salvageActor} cannot, because it
+   * has ended or holds another branch. The odd stride visits every incarnation of the site.
+   */
+  public static int getNextSalvageActor(int salvageActor) {
+    int mask = (1 << INCARNATION_BITS) - 1;
+    return (salvageActor & ~mask) | ((salvageActor + 2 * SALVAGE_STRIDE) & mask);
+  }
+
+  /** Returns the counters of the salvage actors in {@code vector}. */
+  public static VersionVector selectSalvageActors(VersionVector vector) {
+    VersionVector selected = VersionVector.EMPTY;
+    for (int index = 0; index < vector.size(); index++) {
+      if (isSalvageActor(vector.getActor(index))) {
+        selected = selected.with(vector.getActor(index), vector.getCounter(index));
+      }
+    }
+    return selected;
   }
 
   public static boolean isSalvageActor(int actor) {

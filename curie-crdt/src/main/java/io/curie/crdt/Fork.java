@@ -42,6 +42,28 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
     return RecordDiff.create(entries, frontier, VersionVector.EMPTY);
   }
 
+  /**
+   * Returns the sums at the forks that the join of the renamed {@code record} removes from {@code
+   * other} without leaving a floor. Another copy with the same runs needs them as pruned floors.
+   */
+  public static List<PrunedFloor> listRemovedBases(
+      List<Fork> forks, CrdtRecord record, CrdtRecord other, Map<Long, PrunedFloor> prunedFloors) {
+    List<PrunedFloor> bases = new ArrayList<>();
+    List<Entry> floors = Entries.filter(record.listStoredEntries(), Entry::isFloor);
+    List<Entry> otherEntries = floors.isEmpty() ? List.of() : other.listStoredEntries();
+    for (Fork fork : forks) {
+      for (Entry floor : Entries.filter(floors, fork::spansFork)) {
+        selectRun(otherEntries, floor).stream()
+            .limit(1)
+            .filter(base -> !fork.spansFork(base))
+            .map(PrunedFloor::fromEntry)
+            .forEach(bases::add);
+      }
+      floors = fork.rename(floors, otherEntries, prunedFloors);
+    }
+    return bases;
+  }
+
   private List<Entry> rename(
       List<Entry> entries, List<Entry> otherEntries, Map<Long, PrunedFloor> prunedFloors) {
     List<Entry> renamed = new ArrayList<>();
@@ -94,6 +116,10 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
    * runs.
    */
   private List<Entry> splitRun(Entry entry, List<Entry> run, List<Entry> otherRun) {
+    if (otherRun.isEmpty() && Actor.isSalvageActor(actor)) {
+      // An earlier fork split this run off, and the earlier salvage had no increment in it.
+      return List.of(moveToNewRun(entry, BigInteger.ZERO));
+    }
     if (otherRun.isEmpty() || otherRun.stream().anyMatch(this::spansFork)) {
       return List.of();
     }

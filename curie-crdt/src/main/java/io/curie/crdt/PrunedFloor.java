@@ -22,13 +22,16 @@ public record PrunedFloor(long runId, long lastSequence, BigInteger amount) {
       if (entry.isFloor()
           && Counters.getRunOwner(entry) == owner
           && (previous == null || !Counters.isSameRun(previous, entry))) {
-        floors.add(
-            new PrunedFloor(
-                getRunId(entry), Counters.getLastSequence(entry), Counters.getAmount(entry)));
+        floors.add(fromEntry(entry));
       }
       previous = entry;
     }
     return floors;
+  }
+
+  static PrunedFloor fromEntry(Entry entry) {
+    return new PrunedFloor(
+        getRunId(entry), Counters.getLastSequence(entry), Counters.getAmount(entry));
   }
 
   static long getRunId(Entry entry) {

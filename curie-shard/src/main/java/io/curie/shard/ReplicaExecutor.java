@@ -43,6 +43,8 @@ record ReplicaExecutor(
       case ReplicaRequest.VerifyShard verify -> verifier.verifyShard(verify, callback);
       case ReplicaRequest.ReadBackupPage read -> maintenance.readBackupPage(read, callback);
       case ReplicaRequest.StageRestoredChunk stage -> maintenance.stageChunk(stage, callback);
+      case ReplicaRequest.UploadChunkPart part -> maintenance.uploads().addPart(part, callback);
+      case ReplicaRequest.ReadTips read -> maintenance.readTips(read, callback);
       case ReplicaRequest.FindErasedKeys find -> maintenance.findErasedKeys(find, callback);
       case ReplicaRequest.StopReplicas _ -> callback.accept(maintenance.stopReplicas());
       case ReplicaRequest.ReadSalvagePage read ->

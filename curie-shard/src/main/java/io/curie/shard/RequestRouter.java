@@ -21,6 +21,7 @@ import io.curie.runtime.Environment;
 import io.curie.runtime.Scheduler;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.runtime.work.WorkScheduler;
+import io.curie.shard.admin.ChunkUploads;
 import io.curie.shard.admin.MaintenanceExecutor;
 import io.curie.shard.admin.ShardVerifier;
 import io.curie.shard.admission.AdmissionControl;
@@ -145,7 +146,8 @@ public final class RequestRouter {
             new ChangeExecutor(readBatcher, records, renderer, limits, environment.random()),
             new CatalogExecutor(readBatcher, siteNames, catalogs, indexBuilder),
             new ShardVerifier(work, readBatcher, store, records.getIndexes()),
-            new MaintenanceExecutor(maintenance, readBatcher));
+            new MaintenanceExecutor(
+                maintenance, readBatcher, new ChunkUploads(environment, partitions, maintenance)));
     refusalClassifier = new RefusalClassifier(environment, partitions, epochs);
     callServer = new CallServer(environment, this::execute);
     dispatcher = new RequestDispatcher(siteClient, epochs, directory, renderer, catalogs, executor);
@@ -229,6 +231,7 @@ public final class RequestRouter {
   private static boolean isRestoreStep(Request operation) {
     return operation instanceof Request.Admin admin
         && (admin.findOperation() == AdminOperation.BACKUP_READ
+            || admin.findOperation() == AdminOperation.BACKUP_COMPARE
             || admin.findOperation() == AdminOperation.BACKUP_WRITE
             || admin.findOperation() == AdminOperation.CREDENTIAL_SUSPEND);
   }

@@ -3,7 +3,6 @@ package io.curie.simulator;
 import static io.curie.simulator.AdminCalls.getMember;
 
 import io.curie.control.api.AdminArguments;
-import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -12,6 +11,8 @@ import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
+import io.curie.partition.state.PartitionMetadata;
+import io.curie.partition.state.RejoinPlan;
 import io.curie.partition.state.SalvageMerge;
 import io.curie.protocol.Value;
 import java.time.Duration;
@@ -21,9 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +40,8 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   record Image(String vector, List<PartitionImage> partitions) {}
 
   record PartitionImage(VersionVector sequences, NavigableMap<RecordKey, CrdtRecord> records) {
-    SalvageMerge.Copy toCopy() {
-      var copy = new SalvageMerge.Copy(sequences);
+    PartitionMetadata toMetadata(int partition, int partitionCount) {
+      var copy = new PartitionMetadata(partition, partitionCount, sequences);
       records.forEach(copy::addRecord);
       return copy;
     }
@@ -122,6 +126,64 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
   /** Merges {@code salvage} through the rebuilt {@code site}, and retires its incarnation. */
   void rejoin(int site, Salvage salvage) {
     int actor = salvage.actor();
+    List<Integer> finalActors = waitForAgreement(site, salvage);
+    Image current = createBackup(site);
+    int partitionCount = current.partitions().size();
+    List<SalvageMerge> merges =
+        IntStream.range(0, partitionCount)
+            .mapToObj(
+                partition ->
+                    SalvageMerge.create(
+                        finalActors,
+                        actor,
+                        salvage.committedSequences().get(partition).asLong(),
+                        salvage
+                            .image()
+                            .partitions()
+                            .get(partition)
+                            .toMetadata(partition, partitionCount),
+                        current.partitions().get(partition).toMetadata(partition, partitionCount)))
+            .toList();
+    cluster.log(() -> "merges=" + merges.stream().map(SalvageMerge::forks).toList());
+    var plan =
+        RejoinPlan.create(
+            actor,
+            finalActors,
+            VersionVector.decode(AdminArguments.openEncoded(current.vector())),
+            merges);
+    if (plan.hasChanges()) {
+      restore(
+          site,
+          Map.of("vector", AdminArguments.encode(plan.vector()::encode), "base", current.vector()),
+          (restoreId, partition) -> {
+            SalvageMerge merge = merges.get(partition);
+            return createChunks(
+                new RestoreChunks(partition, restoreId, merge.salvagedSequences(), false),
+                listRows(
+                    merge,
+                    salvage.image().partitions().get(partition),
+                    current.partitions().get(partition))
+                    .stream());
+          });
+    }
+    waitForAgreement(site, salvage);
+    admin.call(site, "site.retire", Map.of("actors", plan.retiredActors()));
+    waitForAgreement(site, salvage);
+  }
+
+  private static List<Row> listRows(
+      SalvageMerge merge, PartitionImage salvaged, PartitionImage existing) {
+    Set<RecordKey> keys = new TreeSet<>(salvaged.records().keySet());
+    keys.addAll(existing.records().keySet());
+    List<Row> rows = new ArrayList<>();
+    merge.<RuntimeException>writeRows(
+        visitor -> keys.forEach(key -> visitor.visit(key, salvaged.get(key), existing.get(key))),
+        rows::add);
+    return rows;
+  }
+
+  /** Fences the salvaged incarnation, and returns all fenced actors. */
+  private List<Integer> waitForAgreement(int site, Salvage salvage) {
     Map<String, Value> fence =
         admin.callUntil(
             site,
@@ -130,41 +192,13 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
                 "cluster",
                 cluster.getConfig().getFingerprint(),
                 "actor",
-                actor,
+                salvage.actor(),
                 "vector",
                 salvage.image().vector()),
             result -> getMember(result, "pending_sites").asList().isEmpty());
-    List<Integer> finalActors =
-        getMember(fence, "fenced_actors").asList().stream()
-            .map(fenced -> (int) fenced.asLong())
-            .toList();
-    Image current = createBackup(site);
-    int salvageActor = Actor.getSalvageActor(actor);
-    restore(
-        site,
-        Map.of(
-            "vector",
-            AdminArguments.encode(VersionVector.EMPTY.with(salvageActor, 1)::encode),
-            "base",
-            current.vector()),
-        (restoreId, partition) -> {
-          PartitionImage salvaged = salvage.image().partitions().get(partition);
-          PartitionImage existing = current.partitions().get(partition);
-          long committedSequence = salvage.committedSequences().get(partition).asLong();
-          var merge =
-              SalvageMerge.create(
-                  finalActors, actor, committedSequence, salvaged.toCopy(), existing.toCopy());
-          cluster.log(() -> "partition=" + partition + " " + merge);
-          return createChunks(
-              new RestoreChunks(partition, restoreId, merge.salvagedSequences(), false),
-              Stream.concat(
-                      salvaged.records().keySet().stream(), existing.records().keySet().stream())
-                  .distinct()
-                  .sorted()
-                  .map(key -> merge.createRow(key, salvaged.get(key), existing.get(key)))
-                  .filter(Objects::nonNull));
-        });
-    admin.call(site, "site.retire", Map.of("actors", List.of(actor, salvageActor)));
+    return getMember(fence, "fenced_actors").asList().stream()
+        .map(fenced -> (int) fenced.asLong())
+        .toList();
   }
 
   private void restore(

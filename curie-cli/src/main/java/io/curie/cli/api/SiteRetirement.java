@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 /**
  * The retirement of a site's dead incarnations, as the reachable sites see it.
  *
+ * @param survivingActors the incarnations of {@code survivors}
  * @param actors the incarnations that no reachable site hears from
  * @param isRebuilt whether another incarnation is running, so that the site itself stays
  * @param lagMillis the least age of the site's writes in another site, or {@link Long#MAX_VALUE}
@@ -22,6 +24,7 @@ import java.util.function.Consumer;
 public record SiteRetirement(
     String name,
     List<ApiClient> survivors,
+    Set<Integer> survivingActors,
     Set<Integer> actors,
     boolean isRebuilt,
     long lagMillis) {
@@ -31,6 +34,7 @@ public record SiteRetirement(
     List<ApiClient> survivors = new ArrayList<>();
     Set<Integer> actors = new TreeSet<>();
     Set<Integer> runningActors = new TreeSet<>();
+    Set<Integer> survivingActors = new TreeSet<>();
     String reportingSite = "";
     long lagMillis = Long.MAX_VALUE;
     for (Map.Entry<String, ApiClient> site : sites.entrySet()) {
@@ -48,6 +52,7 @@ public record SiteRetirement(
         }
         lagMillis = Math.min(lagMillis, readLagMillis(site.getValue(), name));
         survivors.add(site.getValue());
+        survivingActors.add(description.path("local_actor").asInt());
       } catch (ApiException e) {
         if (e.getStatus() != ApiException.UNREACHABLE) {
           throw e;
@@ -64,7 +69,8 @@ public record SiteRetirement(
       throw new IOException(
           "%s still hears from %s; stop that site first".formatted(reportingSite, name));
     }
-    return new SiteRetirement(name, survivors, actors, !runningActors.isEmpty(), lagMillis);
+    return new SiteRetirement(
+        name, survivors, survivingActors, actors, !runningActors.isEmpty(), lagMillis);
   }
 
   /** Returns which acknowledged writes no survivor has. */
@@ -80,11 +86,13 @@ public record SiteRetirement(
   }
 
   public void commit() throws IOException {
+    Map<String, Object> arguments =
+        new HashMap<>(Map.of("actors", actors, "surviving_actors", survivingActors));
+    if (!isRebuilt) {
+      arguments.put("name", name);
+    }
     for (ApiClient survivor : survivors) {
-      survivor.send(
-          ApiRequest.administer(
-              AdminOperation.SITE_RETIRE,
-              isRebuilt ? Map.of("actors", actors) : Map.of("actors", actors, "name", name)));
+      survivor.send(ApiRequest.administer(AdminOperation.SITE_RETIRE, arguments));
     }
   }
 

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.curie.cli.api.Json;
+import io.curie.partition.state.PartitionMetadata;
+import io.curie.records.KeyedRecord;
 import io.curie.server.PrivateFiles;
 import io.curie.support.Parallel;
 import java.io.IOException;
@@ -12,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -76,7 +80,7 @@ public record BackupDirectory(Path root) {
     Path file = root.resolve(id).resolve(MANIFEST);
     checkFile(file, Files.readString(file.resolveSibling(MANIFEST_CHECKSUM)).strip());
     Manifest manifest = Json.readFile(file, Manifest.class);
-    if (manifest.formatVersion() != Manifest.FORMAT_VERSION) {
+    if (manifest.formatVersion() < 1 || manifest.formatVersion() > Manifest.FORMAT_VERSION) {
       throw new IOException(file + " has unsupported format_version " + manifest.formatVersion());
     }
     return manifest;
@@ -103,17 +107,34 @@ public record BackupDirectory(Path root) {
     }
   }
 
-  /** Throws if a file of {@code chain} is missing or damaged. */
-  void checkFiles(List<Manifest> chain) throws IOException {
-    for (Manifest manifest : chain) {
-      Parallel.runForRange(
-          manifest.files().size(),
-          THREAD_COUNT,
-          index -> {
-            Manifest.PartitionFile file = manifest.files().get(index);
-            checkFile(getPartitionFile(manifest.id(), file.partition()), file.sha256());
-          });
+  /** Returns each partition's metadata, and throws if a file of the chain is missing or damaged. */
+  Map<Integer, PartitionMetadata> readMetadata(Manifest manifest) throws IOException {
+    Map<Integer, PartitionMetadata> partitions = new ConcurrentHashMap<>();
+    forEachPartition(
+        manifest,
+        reader -> {
+          var metadata =
+              new PartitionMetadata(
+                  reader.getPartition(), manifest.partitionCount(), reader.getSequences());
+          KeyedRecord next = reader.readRecord();
+          while (next != null && metadata.addRecord(next.key(), next.record())) {
+            next = reader.readRecord();
+          }
+          partitions.put(reader.getPartition(), metadata);
+        });
+    return partitions;
+  }
+
+  /** Returns the salvages, newest first. */
+  public List<Manifest> listSalvages() throws IOException {
+    List<Manifest> salvages = new ArrayList<>();
+    for (String id : listIds().reversed()) {
+      Manifest manifest = readManifest(id);
+      if (manifest.salvage() != null) {
+        salvages.add(manifest);
+      }
     }
+    return salvages;
   }
 
   /** Rebuilds every record of a backup from its chain, and throws if anything is damaged. */

@@ -3,6 +3,7 @@ package io.curie.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdOutputStream;
 import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.cli.backup.Manifest.PartitionFile;
 import io.curie.control.api.AdminArguments;
@@ -24,8 +25,11 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -64,8 +68,42 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
 
   /**
    * Stops the site, and saves each partition that some node still holds; see {@link
-   * Manifest#salvage}.
+   * Manifest#salvage}. Emptied nodes may have founded another incarnation beside the surviving
+   * ones, so each of {@code nodes} is asked, and each incarnation gets a salvage.
    */
+  public static List<Manifest> createSalvages(
+      List<ApiClient> nodes, BackupDirectory directory, Consumer<String> warnings)
+      throws IOException {
+    Map<Integer, ApiClient> gatewaysByActor = new ConcurrentSkipListMap<>();
+    Queue<ApiException> failures = new ConcurrentLinkedQueue<>();
+    Parallel.runForEachIndex(
+        nodes,
+        index -> {
+          try {
+            JsonNode node =
+                nodes
+                    .get(index)
+                    .send(ApiRequest.administer(AdminOperation.SALVAGE_IDENTIFY, Map.of()));
+            gatewaysByActor.putIfAbsent(node.path("actor").asInt(), nodes.get(index));
+          } catch (ApiException e) {
+            if (e.getStatus() != ApiException.UNREACHABLE && !e.isTransient()) {
+              throw e;
+            }
+            failures.add(e);
+          }
+        });
+    if (gatewaysByActor.isEmpty()) {
+      throw failures.element();
+    }
+    failures.forEach(failure -> warnings.accept("Skipping a node: " + failure.getMessage()));
+    List<Manifest> salvages = new ArrayList<>();
+    for (ApiClient gateway : gatewaysByActor.values()) {
+      salvages.add(new BackupWriter(gateway, directory, warnings).createSalvage());
+    }
+    return salvages;
+  }
+
+  /** Stops and saves the incarnation that answers {@link #site}. */
   public Manifest createSalvage() throws IOException {
     PrivateFiles.createDirectories(directory.root());
     JsonNode stop = site.send(ApiRequest.administer(AdminOperation.SALVAGE_STOP, Map.of()));
@@ -83,8 +121,8 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
   }
 
   private Manifest writeDirectory(JsonNode source, ContentWriter writer) throws IOException {
-    String id = ID_FORMAT.format(Instant.now()) + "-" + source.path("site").asText();
     UnfinishedBackup.deleteAbandoned(directory);
+    String id = ID_FORMAT.format(Instant.now()) + "-" + source.path("site").asText();
     try (var backup = new UnfinishedBackup(directory, id)) {
       Manifest manifest = writer.write(id);
       backup.complete(manifest);
@@ -93,7 +131,7 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
   }
 
   private Manifest writeBackup(String id, JsonNode pin, Mode mode) throws IOException {
-    Manifest parent = mode == Mode.INCREMENTAL ? findParent(pin) : null;
+    Manifest parent = mode == Mode.INCREMENTAL ? findParent(id, pin) : null;
     int partitionCount = pin.path("partition_count").asInt();
     List<PartitionFile> files =
         writePartitions(
@@ -135,7 +173,10 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
         new Manifest.Salvage(
             stop.path("actor").asInt(),
             stop.path("committed_sequences").valueStream().map(JsonNode::asLong).toList());
-    return createManifest(id, null, stop, salvage, sourceNodes.size(), files);
+    Manifest manifest = createManifest(id, null, stop, salvage, sourceNodes.size(), files);
+    // The operator wipes the site next.
+    directory.verifyBackup(manifest);
+    return manifest;
   }
 
   private static Manifest createManifest(
@@ -177,8 +218,9 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
   }
 
   /** Returns the latest backup, or null if it cannot be a parent. */
-  private @Nullable Manifest findParent(JsonNode pin) throws IOException {
-    if (directory.listIds().isEmpty()) {
+  private @Nullable Manifest findParent(String id, JsonNode pin) throws IOException {
+    // The unfinished backup may be full, and an expiry deletes all that precedes a full one.
+    if (UnfinishedBackup.hasEarlierWriter(directory, id) || directory.listIds().isEmpty()) {
       return null;
     }
     try {
@@ -187,8 +229,10 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
       if (!canBeParent(latest, pin) || chain.size() >= MAX_CHAIN_LENGTH) {
         return null;
       }
-      directory.checkFiles(chain);
-      return latest;
+      return BackupComparison.read(site, directory, latest).compareBranches()
+              == BackupComparison.Relation.CONTAINED
+          ? latest
+          : null;
     } catch (InterruptedIOException e) {
       throw e;
     } catch (IOException e) {

@@ -26,7 +26,8 @@ public record Manifest(
     int partitionCount,
     List<PartitionFile> files) {
 
-  static final int FORMAT_VERSION = 1;
+  /** Version 1 has the same fields, but its readers would misread the records. */
+  static final int FORMAT_VERSION = 3;
 
   /**
    * The damaged incarnation.

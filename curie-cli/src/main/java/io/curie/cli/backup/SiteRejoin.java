@@ -4,99 +4,163 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import io.curie.control.api.AdminArguments;
-import io.curie.crdt.Actor;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.RestoreChunks;
-import io.curie.partition.catchup.Row;
+import io.curie.partition.state.PartitionMetadata;
+import io.curie.partition.state.RejoinPlan;
 import io.curie.partition.state.SalvageMerge;
 import io.curie.protocol.AdminOperation;
 import io.curie.protocol.CurieException;
 import io.curie.records.KeyedRecord;
+import io.curie.support.FileTrees;
 import io.curie.support.Parallel;
 import io.curie.support.Polling;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Merges the salvage of a dead incarnation into the cluster, through its rebuilt site. */
+/** Merges the salvages of dead incarnations into the cluster, through a rebuilt site. */
 public final class SiteRejoin {
   private static final Duration SYNC_TIMEOUT = Duration.ofDays(1);
 
+  /** Holds the backups of the rebuilt site, apart from the salvages that other commands select. */
+  private static final String WORK_DIRECTORY = "rejoin";
+
   private final ApiClient site;
   private final BackupDirectory directory;
+  private final BackupDirectory workDirectory;
   private final SiteRestore restore;
-  private final Manifest salvage;
-  private final int actor;
   private final AtomicLong changedCount = new AtomicLong();
-  private final List<Integer> finalActors = new ArrayList<>();
+  private List<Integer> finalActors = List.of();
   private String lastPendingStep = "";
+  private String siteIncarnation = "";
 
-  /** Prepares the merge of the latest salvage in {@code directory}. */
-  public SiteRejoin(ApiClient site, BackupDirectory directory) throws IOException {
+  public SiteRejoin(ApiClient site, BackupDirectory directory) {
     this.site = site;
     this.directory = directory;
+    workDirectory = new BackupDirectory(directory.root().resolve(WORK_DIRECTORY));
     restore = new SiteRestore(site, directory);
-    salvage = findSalvage(directory);
-    actor = Objects.requireNonNull(salvage.salvage()).actor();
   }
 
   /**
-   * Merges the salvage unless that was done before, and retires its incarnation.
+   * Merges what the cluster lacks of each salvage in the directory, and retires their incarnations.
+   * Returns once every site that is not retired has the result.
    *
    * @return the number of keys that changed
    */
   public long run(Consumer<String> progress) throws IOException {
-    Polling.waitUntil(
-        "the sites agree on the last epoch of the salvaged incarnation",
-        SYNC_TIMEOUT,
-        () -> tryFence(progress));
-    Manifest current =
-        new BackupWriter(site, directory, progress).createBackup(BackupWriter.Mode.INCREMENTAL);
-    int salvageActor = Actor.getSalvageActor(actor);
-    restore.restore(
-        Map.of(
-            "cluster",
-            salvage.cluster(),
-            "vector",
-            AdminArguments.encode(VersionVector.EMPTY.with(salvageActor, 1)::encode),
-            "base",
-            current.vector()),
-        restoreId ->
-            Parallel.runForRange(
-                salvage.partitionCount(),
-                BackupDirectory.THREAD_COUNT,
-                partition -> pushPartition(restoreId, partition, current)));
-    site.send(
-        ApiRequest.administer(
-            AdminOperation.SITE_RETIRE, Map.of("actors", List.of(actor, salvageActor))));
+    List<Manifest> salvages = directory.listSalvages();
+    if (salvages.isEmpty()) {
+      throw new IllegalArgumentException(
+          directory.root() + " holds no salvage; see `curie site salvage`");
+    }
+    for (Manifest salvage : salvages) {
+      waitForAgreement(salvage, progress);
+    }
+    for (Manifest salvage : salvages) {
+      RejoinPlan plan = mergeSalvage(salvage, progress);
+      waitForAgreement(salvage, progress);
+      site.send(
+          ApiRequest.administer(
+              AdminOperation.SITE_RETIRE, Map.of("actors", plan.retiredActors())));
+      // The next rejoin, in any site, must find the salvage actors fenced.
+      waitForAgreement(salvage, progress);
+    }
+    FileTrees.deleteTree(workDirectory.root());
     return changedCount.get();
   }
 
-  private static Manifest findSalvage(BackupDirectory directory) throws IOException {
-    for (String id : directory.listIds().reversed()) {
-      Manifest manifest = directory.readManifest(id);
-      if (manifest.salvage() != null) {
-        return manifest;
+  private RejoinPlan mergeSalvage(Manifest salvage, Consumer<String> progress) throws IOException {
+    Manifest current =
+        new BackupWriter(site, workDirectory, progress).createBackup(BackupWriter.Mode.INCREMENTAL);
+    Map<Integer, SalvageMerge> merges = planMerges(salvage, current);
+    var plan =
+        RejoinPlan.create(getActor(salvage), finalActors, current.decodeVector(), merges.values());
+    if (plan.hasChanges()) {
+      boolean isMerged =
+          restore.restore(
+              Map.of(
+                  "cluster",
+                  salvage.cluster(),
+                  "vector",
+                  AdminArguments.encode(plan.vector()::encode),
+                  "base",
+                  current.vector()),
+              restoreId ->
+                  Parallel.runForRange(
+                      salvage.partitionCount(),
+                      BackupDirectory.THREAD_COUNT,
+                      partition ->
+                          pushPartition(
+                              restoreId,
+                              partition,
+                              merges.get(partition),
+                              visitor -> forEachKey(salvage, current, partition, visitor))));
+      if (!isMerged) {
+        throw new IOException("another rejoin of this incarnation has just ended; repeat this one");
       }
     }
-    throw new IllegalArgumentException(
-        directory.root() + " holds no salvage; see `curie site salvage`");
+    return plan;
   }
 
-  private boolean tryFence(Consumer<String> progress) throws IOException {
+  private Map<Integer, SalvageMerge> planMerges(Manifest salvage, Manifest current)
+      throws IOException {
+    Map<Integer, PartitionMetadata> existing = workDirectory.readMetadata(current);
+    Map<Integer, SalvageMerge> merges = new HashMap<>();
+    try {
+      directory
+          .readMetadata(salvage)
+          .forEach(
+              (partition, salvaged) ->
+                  merges.put(
+                      partition,
+                      SalvageMerge.create(
+                          finalActors,
+                          getActor(salvage),
+                          Objects.requireNonNull(salvage.salvage()).getCommittedSequence(partition),
+                          salvaged,
+                          Objects.requireNonNull(existing.get(partition)))));
+    } catch (CurieException e) {
+      throw new IOException(
+          "%s; `curie backup restore-table --id %s` can still copy the salvage"
+              .formatted(e.getMessage(), salvage.id()),
+          e);
+    }
+    return merges;
+  }
+
+  private static int getActor(Manifest salvage) {
+    return Objects.requireNonNull(salvage.salvage()).actor();
+  }
+
+  private void waitForAgreement(Manifest salvage, Consumer<String> progress) throws IOException {
+    Polling.waitUntil(
+        "the sites agree on the writes of the salvaged incarnation",
+        SYNC_TIMEOUT,
+        () -> tryFence(salvage, progress));
+  }
+
+  private boolean tryFence(Manifest salvage, Consumer<String> progress) throws IOException {
+    int actor = getActor(salvage);
     JsonNode status = site.send(ApiRequest.getStatus());
     if (status.path("incarnation").asText().equals(Integer.toHexString(actor))) {
       throw new IOException("the site is still the damaged incarnation; wipe it first");
     }
+    if (!siteIncarnation.isEmpty()
+        && !siteIncarnation.equals(status.path("incarnation").asText(siteIncarnation))) {
+      throw new IOException("the site was rebuilt during the rejoin; repeat it");
+    }
+    siteIncarnation = status.path("incarnation").asText(siteIncarnation);
     String pendingStep = "its first sync";
     if (!status.path("awaiting_first_sync").asBoolean(true)) {
       JsonNode fence =
@@ -106,7 +170,7 @@ public final class SiteRejoin {
                   Map.of(
                       "cluster", salvage.cluster(), "actor", actor, "vector", salvage.vector())));
       if (fence.path("pending_sites").isEmpty()) {
-        fence.path("fenced_actors").forEach(fenced -> finalActors.add(fenced.asInt()));
+        finalActors = fence.path("fenced_actors").valueStream().map(JsonNode::asInt).toList();
         return true;
       }
       pendingStep =
@@ -121,30 +185,39 @@ public final class SiteRejoin {
     return false;
   }
 
-  private void pushPartition(long restoreId, int partition, Manifest current) throws IOException {
-    if (salvage.files().stream().noneMatch(file -> file.partition() == partition)) {
-      restore.sendChunk(
-          new RestoreChunks(partition, restoreId, VersionVector.EMPTY, /* isFullSync= */ false)
-              .finish());
-      return;
-    }
-    SalvageMerge merge;
-    try {
-      merge =
-          SalvageMerge.create(
-              finalActors,
-              actor,
-              Objects.requireNonNull(salvage.salvage()).getCommittedSequence(partition),
-              readCopy(salvage, partition),
-              readCopy(current, partition));
-    } catch (CurieException e) {
-      throw new IOException(
-          e.getMessage() + "; `curie backup restore-table` can still copy the salvage", e);
-    }
+  /** {@code merge} is null if the salvage lacks {@code partition}. */
+  private void pushPartition(
+      long restoreId,
+      int partition,
+      @Nullable SalvageMerge merge,
+      SalvageMerge.RecordSource<IOException> records)
+      throws IOException {
     var chunks =
-        new RestoreChunks(partition, restoreId, merge.salvagedSequences(), /* isFullSync= */ false);
-    try (PartitionReader salvaged = openPartition(salvage, partition);
-        PartitionReader existing = openPartition(current, partition)) {
+        new RestoreChunks(
+            partition,
+            restoreId,
+            merge == null ? VersionVector.EMPTY : merge.salvagedSequences(),
+            /* isFullSync= */ false);
+    if (merge != null) {
+      merge.writeRows(
+          records,
+          row -> {
+            changedCount.addAndGet(row.key().getTable().startsWith("_") ? 0 : 1);
+            restore.sendChunk(chunks.add(row));
+          });
+    }
+    restore.sendChunk(chunks.finish());
+  }
+
+  private void forEachKey(
+      Manifest salvage,
+      Manifest current,
+      int partition,
+      SalvageMerge.RecordVisitor<IOException> visitor)
+      throws IOException {
+    try (var salvaged = PartitionReader.open(directory, List.of(salvage), partition);
+        var existing =
+            PartitionReader.open(workDirectory, workDirectory.readChain(current), partition)) {
       KeyedRecord nextSalvaged = salvaged.readRecord();
       KeyedRecord nextExisting = existing.readRecord();
       while (nextSalvaged != null || nextExisting != null) {
@@ -164,28 +237,8 @@ public final class SiteRejoin {
           existingRecord = nextExisting.record();
           nextExisting = existing.readRecord();
         }
-        Row row = merge.createRow(key, salvagedRecord, existingRecord);
-        if (row != null) {
-          changedCount.addAndGet(key.getTable().startsWith("_") ? 0 : 1);
-          restore.sendChunk(chunks.add(row));
-        }
+        visitor.visit(key, salvagedRecord, existingRecord);
       }
     }
-    restore.sendChunk(chunks.finish());
-  }
-
-  private SalvageMerge.Copy readCopy(Manifest manifest, int partition) throws IOException {
-    try (PartitionReader reader = openPartition(manifest, partition)) {
-      var copy = new SalvageMerge.Copy(reader.getSequences());
-      KeyedRecord next = reader.readRecord();
-      while (next != null && copy.addRecord(next.key(), next.record())) {
-        next = reader.readRecord();
-      }
-      return copy;
-    }
-  }
-
-  private PartitionReader openPartition(Manifest manifest, int partition) throws IOException {
-    return PartitionReader.open(directory, directory.readChain(manifest), partition);
   }
 }

@@ -10,6 +10,7 @@ import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.catchup.RestoreChunks;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Value;
@@ -23,6 +24,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record SiteRestore(ApiClient site, BackupDirectory directory) {
   private static final int SUSPENSION_BATCH_SIZE = 100;
+  private static final int PART_BYTES = 2 << 20;
+  private static final int MAX_UPLOAD_RESTART_COUNT = 10;
 
   /** Sends the rows of all partitions to the restore {@code restoreId}. */
   @FunctionalInterface
@@ -43,12 +48,23 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
     if (manifest.salvage() != null) {
       throw new IllegalArgumentException(manifest.id() + " is a salvage; see `curie site rejoin`");
     }
-    return restore(
-        Map.of("cluster", manifest.cluster(), "vector", manifest.vector()),
-        restoreId -> {
-          suspendTokens(manifest);
-          directory.forEachPartition(manifest, reader -> pushPartition(restoreId, reader));
-        });
+    var comparison = BackupComparison.read(site, directory, manifest);
+    comparison.checkMergeable();
+    boolean hasChanged =
+        restore(
+            Map.of("cluster", manifest.cluster(), "vector", manifest.vector()),
+            restoreId -> {
+              suspendTokens(manifest);
+              var lastChunk = new AtomicReference<RowChunk>();
+              directory.forEachPartition(
+                  manifest,
+                  reader -> sendChunk(lastChunk.getAndSet(pushPartition(restoreId, reader))));
+              // Another site may have brought another branch during the transfer.
+              comparison.checkMergeable();
+              sendChunk(lastChunk.get());
+            });
+    comparison.checkContained();
+    return hasChanged;
   }
 
   /** A token in the backup may have been revoked since, so it must not be valid on admission. */
@@ -96,21 +112,67 @@ public record SiteRestore(ApiClient site, BackupDirectory directory) {
   }
 
   void sendChunk(@Nullable RowChunk chunk) throws IOException {
-    if (chunk != null) {
+    if (chunk == null) {
+      return;
+    }
+    var encoded = new ByteWriter();
+    chunk.encode(encoded);
+    if (encoded.size() <= PART_BYTES) {
       site.send(
           ApiRequest.administer(
-              AdminOperation.BACKUP_WRITE, Map.of("chunk", AdminArguments.encode(chunk::encode))));
+              AdminOperation.BACKUP_WRITE, Map.of("chunk", encodePart(encoded, 0))));
+    } else {
+      uploadParts(chunk.partition(), encoded);
     }
   }
 
-  /** The last chunk follows the reader's digest check, so a damaged backup is never admitted. */
-  private void pushPartition(long restoreId, PartitionReader reader) throws IOException {
+  /** A new leader of {@code partition} has none of the parts, and asks for the first again. */
+  private void uploadParts(int partition, ByteWriter chunk) throws IOException {
+    long uploadId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+    int restartCount = 0;
+    int offset = 0;
+    while (offset < chunk.size()) {
+      Map<String, ?> arguments =
+          Map.of(
+              "partition",
+              partition,
+              "upload_id",
+              uploadId,
+              "total_bytes",
+              chunk.size(),
+              "offset",
+              offset,
+              "part",
+              encodePart(chunk, offset));
+      int nextOffset =
+          site.send(ApiRequest.administer(AdminOperation.BACKUP_WRITE, arguments))
+              .path("next_offset")
+              .asInt();
+      if (nextOffset <= offset && ++restartCount > MAX_UPLOAD_RESTART_COUNT) {
+        throw new IOException(
+            "partition " + partition + " keeps changing its leader; the command is safe to repeat");
+      }
+      offset = nextOffset;
+    }
+  }
+
+  private static String encodePart(ByteWriter chunk, int offset) {
+    return AdminArguments.encode(
+        writer ->
+            writer.writeRaw(chunk.array(), offset, Math.min(PART_BYTES, chunk.size() - offset)));
+  }
+
+  /**
+   * Returns the last chunk unsent. It follows the digest check, so a damaged backup is never
+   * admitted.
+   */
+  private RowChunk pushPartition(long restoreId, PartitionReader reader) throws IOException {
     var chunks =
         new RestoreChunks(
             reader.getPartition(), restoreId, reader.getSequences(), /* isFullSync= */ true);
     for (KeyedRecord next = reader.readRecord(); next != null; next = reader.readRecord()) {
       sendChunk(chunks.add(new Row(next.key(), next.record().diff(VersionVector.EMPTY))));
     }
-    sendChunk(chunks.finish());
+    return chunks.finish();
   }
 }

@@ -48,6 +48,15 @@ final class UnfinishedBackup implements Closeable {
     }
   }
 
+  /** Returns whether a backup that precedes {@code id} is still being written. */
+  static boolean hasEarlierWriter(BackupDirectory backups, String id) throws IOException {
+    return backups.listIncompleteIds().stream()
+        .anyMatch(
+            other ->
+                other.compareTo(id) < 0
+                    && Files.exists(backups.root().resolve(other).resolve(MARKER)));
+  }
+
   /** Completes the backup, whose partition files are synced. */
   void complete(Manifest manifest) throws IOException {
     backups.writeManifest(manifest);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,12 +63,49 @@ record NodeReports(Map<Site, JsonNode> resultsBySite) {
               .allMatch(tables -> tables.isObject() && tables.path(table).equals(firstDigest))) {
             recordCount.add(firstDigest.path("record_count").asLong());
           } else {
-            var records = new RecordComparison(table, sites, differenceListener, (_, _) -> {});
+            var hasNamedKey = new AtomicBoolean();
+            var records =
+                new RecordComparison(
+                    table,
+                    sites,
+                    differenceListener.andThen(_ -> hasNamedKey.set(true)),
+                    (_, _) -> {});
             records.compareSegments(List.of(new ScanSegment(partition, partitionCount)));
             recordCount.add(records.getRecordCount());
+            if (!hasNamedKey.get()) {
+              compareDigests(table, partition, sites, differenceListener);
+            }
           }
         });
     return recordCount.sum();
+  }
+
+  /** Reports each partition in which the hashes of {@code table} differ between {@code sites}. */
+  void compareDigests(String table, List<Site> sites, Consumer<Difference> differenceListener) {
+    int partitionCount = getResult(sites.getFirst()).path("partition_digests").size();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      compareDigests(table, partition, sites, differenceListener);
+    }
+  }
+
+  /** A scan shows neither types, nor erased keys, nor discarded values. */
+  private void compareDigests(
+      String table, int partition, List<Site> sites, Consumer<Difference> differenceListener) {
+    long digestCount =
+        sites.stream()
+            .map(site -> getResult(site).path("partition_digests").path(partition))
+            .filter(JsonNode::isObject)
+            .map(tables -> tables.path(table))
+            .distinct()
+            .count();
+    if (digestCount > 1) {
+      differenceListener.accept(
+          new Difference(
+              table,
+              null,
+              "the sites' hashes of partition %d differ, as for another type or an erasure"
+                  .formatted(partition)));
+    }
   }
 
   /** Adds the faults that {@code site} found in itself, and what it could not check. */

@@ -120,9 +120,13 @@ public final class Verifier {
       if (method == Method.NODE_DIGESTS && nodeReports != null) {
         recordCount += nodeReports.compareTable(table, agreeingSites, differences::add);
       } else {
+        int differenceCount = differences.size();
         recordCount +=
             new TableVerifier(table, definition.fieldsByIndex(), agreeingSites, differences::add)
                 .verifyTable();
+        if (nodeReports != null && differences.size() == differenceCount) {
+          nodeReports.compareDigests(table, agreeingSites, differences::add);
+        }
       }
       indexCount += definition.fieldsByIndex().size();
     }

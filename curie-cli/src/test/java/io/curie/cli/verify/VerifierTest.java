@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Plants faults in a mock site, because a real one does not have them. */
 final class VerifierTest {
@@ -95,13 +96,27 @@ final class VerifierTest {
     assertThat(report.differences()).hasSize(expectedDifferenceCount);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void reportsDigestsThatDifferAlthoughTheScansAgree(Verifier.Method method) throws IOException {
+    replicaReport = "{\"partition_digests\": [{\"cases\": {\"digest\": \"1\"}}]}";
+    Verifier.Site first = startSite("a=x", "a=x", 0);
+    replicaReport = replicaReport.replace('1', '2');
+    List<Verifier.Site> sites = List.of(first, startSite("a=x", "a=x", 0));
+
+    Report report = new Verifier(sites, List.of(), method).verifyOnce();
+
+    assertThat(report.differences()).singleElement().asString().contains("partition 0 differ");
+  }
+
   private Verifier.Site startSite(String records, String postings, int countError)
       throws IOException {
+    String report = replicaReport;
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
-          Object response = createResponse(exchange, records, postings, countError);
+          Object response = createResponse(exchange, report, records, postings, countError);
           byte[] body = Json.toTree(response).toString().getBytes(UTF_8);
           exchange.sendResponseHeaders(200, body.length);
           exchange.getResponseBody().write(body);
@@ -114,10 +129,11 @@ final class VerifierTest {
     return new Verifier.Site("site" + servers.size(), client);
   }
 
-  private Object createResponse(
-      HttpExchange exchange, String records, String postings, int countError) throws IOException {
+  private static Object createResponse(
+      HttpExchange exchange, String report, String records, String postings, int countError)
+      throws IOException {
     return switch (exchange.getRequestURI().getPath().replaceAll(".*/", "")) {
-      case "verify" -> Json.parse(replicaReport);
+      case "verify" -> Json.parse(report);
       case "tables" -> Map.of("tables", List.of(Map.of("name", "cases")));
       case "indexes" ->
           Map.of("indexes", List.of(Map.of("name", "i", "fields", List.of("status"))));

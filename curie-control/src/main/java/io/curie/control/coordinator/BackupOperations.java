@@ -102,7 +102,7 @@ final class BackupOperations {
     pinUseNanos = getNowNanos();
     Pin pin = findGrantedPin();
     if (pin == null) {
-      return Map.of("state", "waiting");
+      return describeWait();
     }
     ClusterConfig cluster = environment.cluster();
     return Map.of(
@@ -136,14 +136,14 @@ final class BackupOperations {
       throw createConflict("the backup is of a cluster with another secret or partition count");
     }
     if (state.isRolledBack() || vector.get(epoch.actor()) > epoch.number()) {
-      throw createConflict("this site was rolled back; wipe it before restoring");
+      throw createConflict(
+          "this site was rolled back, so the backup may hold another branch; copy its tables with restore-table");
     }
     if (arguments.contains("base")
         && !epoch.vector().covers(arguments.decode("base", VersionVector::decode))) {
       throw createConflict("the site lacks epochs that the rows are relative to");
     }
-    if (epoch.closedActors().stream()
-        .anyMatch(actor -> vector.get(actor) > epoch.vector().get(actor))) {
+    if (state.getLayout().endedActors().isFencedAhead(vector, epoch.vector())) {
       throw createConflict(
           "the backup has writes of a retired incarnation that no site had; copy them with restore-table");
     }
@@ -164,6 +164,19 @@ final class BackupOperations {
       requestedRestore = new CatchUp(id, Pin.BACKUP_SITE, 0, VersionVector.EMPTY, vector);
     }
     restoreUseNanos = getNowNanos();
+    return describeWait();
+  }
+
+  /**
+   * A partition without a leader stops the epochs, so the client must not wait without a timeout.
+   */
+  private Map<String, ?> describeWait() {
+    int unavailableCount = environment.cluster().partitionCount() - progress.listCurrent().size();
+    if (unavailableCount > 0) {
+      throw new CurieException(
+          ErrorCode.NO_QUORUM,
+          unavailableCount + " partitions have no reachable majority in this site");
+    }
     return Map.of("state", "waiting");
   }
 

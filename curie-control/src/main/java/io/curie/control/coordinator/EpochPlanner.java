@@ -130,7 +130,7 @@ final class EpochPlanner {
     segments.add(
         new HistorySegment(
             actor, number, List.of(new EpochSummary(vector, wallMillis, termId).toBytes())));
-    TermHistory terms = state.getTerms();
+    TermHistory terms = state.getTerms().trimAcknowledged(exchange.getAdmittedEverywhere(vector));
     for (HistorySegment segment : segments) {
       terms = terms.append(segment);
     }

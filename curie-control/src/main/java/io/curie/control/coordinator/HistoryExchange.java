@@ -100,12 +100,14 @@ final class HistoryExchange {
   }
 
   /**
-   * Returns whether the sender of {@code update} admitted a local epoch that this log lacks, or has
-   * fenced this incarnation.
+   * Returns whether the sender of {@code update} admitted a local epoch that this log lacks, has
+   * fenced this incarnation, or has closed an actor of which a restore has brought more here.
    */
   boolean provesRollback(PeerUpdate update) {
     int actor = state.getEpoch().actor();
     return update.endedActors().isFenced(actor)
+        || !listActorsAhead(update.closedActors(), state.getEpoch().vector(), update.vector())
+            .isEmpty()
         || update.vector().get(actor) > state.getEpoch().number()
         || listDivergedActors(update).contains(actor);
   }
@@ -114,12 +116,22 @@ final class HistoryExchange {
    * Returns the actors of which the sender of {@code update} holds another branch than this site.
    */
   List<Integer> listDivergedActors(PeerUpdate update) {
-    return state
-        .getTerms()
-        .listMismatches(
-            state.getEpoch().vector(),
-            update.vector(),
-            update.history().terms().getTermIds(update.vector()));
+    Epoch epoch = state.getEpoch();
+    List<Integer> actors =
+        new ArrayList<>(listActorsAhead(epoch.closedActors(), update.vector(), epoch.vector()));
+    actors.addAll(
+        state
+            .getTerms()
+            .listMismatches(
+                epoch.vector(),
+                update.vector(),
+                update.history().terms().getTermIds(update.vector())));
+    return actors;
+  }
+
+  private static List<Integer> listActorsAhead(
+      List<Integer> actors, VersionVector vector, VersionVector other) {
+    return actors.stream().filter(actor -> vector.get(actor) > other.get(actor)).toList();
   }
 
   /** Returns, per site index, the first epoch of each actor to request from that site. */
@@ -182,8 +194,8 @@ final class HistoryExchange {
         segments);
   }
 
-  /** Returns, per actor, the last summary to drop once {@code vector} is admitted. */
-  VersionVector planFloors(VersionVector vector) {
+  /** Returns the epochs of {@code vector} that every site which is not retired has admitted. */
+  VersionVector getAdmittedEverywhere(VersionVector vector) {
     VersionVector admittedEverywhere = vector;
     for (SiteLink link : links) {
       PeerUpdate update = link.findLastUpdate();
@@ -192,6 +204,12 @@ final class HistoryExchange {
             admittedEverywhere.min(update == null ? VersionVector.EMPTY : update.vector());
       }
     }
+    return admittedEverywhere;
+  }
+
+  /** Returns, per actor, the last summary to drop once {@code vector} is admitted. */
+  VersionVector planFloors(VersionVector vector) {
+    VersionVector admittedEverywhere = getAdmittedEverywhere(vector);
     VersionVector floors = VersionVector.EMPTY;
     for (int index = 0; index < vector.size(); index++) {
       int actor = vector.getActor(index);

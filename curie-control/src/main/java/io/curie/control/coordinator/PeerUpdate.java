@@ -7,6 +7,7 @@ import io.curie.control.api.Pin;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.protocol.Encoded.Fixed;
+import io.curie.protocol.Encoded.Signed;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.runtime.ClusterConfig.Node;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param seesDivergence whether the recipient's last update had another term id for some epoch
  * @param isOpen whether the sender serves clients
  * @param vector the vector of the sender's last committed epoch
+ * @param closedActors the actors whose epoch in {@code vector} is final
  * @param knownNodesHash the hash of the recipient's node list as the sender knows it
  * @param nodes the sender's nodes, or empty if the recipient knows them
  * @param downNodeIds the sender's nodes that are down and not drained; only the status uses them
@@ -39,6 +41,7 @@ public record PeerUpdate(
     History history,
     CatchUpState catchUp,
     EndedActors endedActors,
+    List<@Signed Integer> closedActors,
     @Fixed int knownNodesHash,
     List<Node> nodes,
     List<Integer> downNodeIds)

@@ -5,7 +5,6 @@ import io.curie.control.api.Pin;
 import io.curie.control.api.SiteDirectory;
 import io.curie.control.api.SiteLayout;
 import io.curie.crdt.VersionVector;
-import io.curie.runtime.ClusterConfig.Node;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
@@ -60,8 +59,7 @@ final class PeerUpdateSender {
     SiteLayout layout = state.getLayout();
     Map<Integer, VersionVector> requests = exchange.planRequests();
     RoundStatus rounds = catchUpPlanner.getRoundStatus();
-    List<Node> configuredNodes =
-        environment.cluster().sites().get(environment.address().site()).nodes();
+
     List<Integer> downNodeIds =
         nodes.listDownNodes(layout).stream()
             .filter(nodeId -> !layout.drainedNodeIds().contains(nodeId))
@@ -70,7 +68,8 @@ final class PeerUpdateSender {
     for (SiteLink link : links) {
       int site = link.getSite();
       PeerUpdate last = link.isInboundLinkUp() ? link.findLastUpdate() : null;
-      int knownNodesHash = last == null ? configuredNodes.hashCode() : last.knownNodesHash();
+      // The configuration of a silent site may have outdated endpoints of this one.
+      boolean knowsNodes = last != null && last.knownNodesHash() == layout.nodes().hashCode();
       Pin pin = PinPlanner.findPin(epoch, site);
       var update =
           new PeerUpdate(
@@ -91,8 +90,9 @@ final class PeerUpdateSender {
                   pin,
                   pin == null ? TermHistory.EMPTY : state.getTerms()),
               retirements.getAnnounced(),
+              epoch.closedActors(),
               layout.siteNodes().get(site).hashCode(),
-              knownNodesHash == layout.nodes().hashCode() ? List.of() : layout.nodes(),
+              knowsNodes ? List.of() : layout.nodes(),
               downNodeIds);
       link.send(update, directory.getNodeIds(site));
     }

@@ -3,6 +3,7 @@ package io.curie.control.coordinator;
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.CatchUp;
 import io.curie.control.api.EndedActors;
+import io.curie.control.api.SiteLayout;
 import io.curie.control.layout.LayoutEditor;
 import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -74,7 +76,7 @@ final class Retirements {
     List<Integer> retired = state.getLayout().endedActors().retired();
     return closed.equals(retired)
             || state.isRolledBack()
-            || !listPendingSites(retired, VersionVector.EMPTY).isEmpty()
+            || !listPendingSites(retired, _ -> true).isEmpty()
         ? closed
         : retired;
   }
@@ -84,6 +86,7 @@ final class Retirements {
    */
   Value describeSite(AdminArguments arguments) {
     int site = getSiteIndex(arguments);
+    checkLinkKnown(site);
     Set<Integer> actors = new TreeSet<>(state.getLayout().endedActors().fenced());
     for (VersionVector vector :
         List.of(state.getEpoch().vector(), progress.getPartlyStagedVector())) {
@@ -97,12 +100,17 @@ final class Retirements {
     actors.removeAll(state.getLayout().endedActors().retired());
     return Value.from(
         Map.of(
-            "actors", actors, "running_actors", actors.stream().filter(this::isRunning).toList()));
+            "local_actor",
+            state.getEpoch().actor(),
+            "actors",
+            actors,
+            "running_actors",
+            actors.stream().filter(this::isRunning).toList()));
   }
 
   /**
    * Serves {@code site.fence}: the sites that must report before each fenced actor's last epoch is
-   * final.
+   * final, and before all sites hold the same rejoins.
    */
   Value fence(AdminArguments arguments) {
     if (!arguments.getString("cluster").equals(cluster.getFingerprint())) {
@@ -120,7 +128,7 @@ final class Retirements {
             "fenced_actors",
             fenced,
             "pending_sites",
-            listPendingSites(fenced, causes).stream()
+            listPendingSites(fenced, remote -> isReadyForRejoin(remote, causes)).stream()
                 .map(site -> cluster.sites().get(site).name())
                 .toList()));
   }
@@ -129,6 +137,7 @@ final class Retirements {
   Consumer<LayoutEditor> retire(AdminArguments arguments) {
     List<Integer> actors = arguments.getIds("actors");
     int site = arguments.contains("name") ? getSiteIndex(arguments) : -1;
+    checkLinkKnown(site);
     if (site >= 0
         && links.stream().noneMatch(link -> link.getSite() == site && !link.isInboundLinkUp())) {
       throw new CurieException(
@@ -136,15 +145,29 @@ final class Retirements {
           "site " + arguments.getString("name") + " is running; stop it first");
     }
     checkStopped(actors);
+    if (arguments.contains("surviving_actors")) {
+      arguments.getIds("surviving_actors").forEach(this::clearRetiredFlag);
+    }
     adopt(new EndedActors(actors, actors));
     return site < 0 ? _ -> {} : editor -> editor.setRetired(site, true);
   }
 
   /**
-   * Returns the sites, this one included, that may yet admit more of {@code actors} than this one
-   * has, or that have more of {@code causes}.
+   * Returns whether {@code remote} has the same rejoins as this site, and no more of {@code
+   * causes}.
    */
-  private List<Integer> listPendingSites(List<Integer> actors, VersionVector causes) {
+  private boolean isReadyForRejoin(VersionVector remote, VersionVector causes) {
+    VersionVector local = state.getEpoch().vector();
+    return local.covers(causes.min(remote))
+        && Actor.selectSalvageActors(local).equals(Actor.selectSalvageActors(remote));
+  }
+
+  /**
+   * Returns the sites, this one included, that may yet admit more of {@code actors} than this one
+   * has, or whose vector fails {@code vectorCondition}.
+   */
+  private List<Integer> listPendingSites(
+      List<Integer> actors, Predicate<VersionVector> vectorCondition) {
     VersionVector vector = state.getEpoch().vector();
     List<Integer> sites = new ArrayList<>();
     if (!getAnnounced().fenced().containsAll(actors)) {
@@ -156,7 +179,7 @@ final class Retirements {
           update != null
               && update.endedActors().fenced().containsAll(actors)
               && !update.endedActors().isFencedAhead(update.vector(), vector)
-              && vector.covers(causes.min(update.vector()));
+              && vectorCondition.test(update.vector());
       if (!agrees && !state.getLayout().isRetired(link.getSite())) {
         sites.add(link.getSite());
       }
@@ -164,13 +187,32 @@ final class Retirements {
     return sites;
   }
 
+  /** A site that was rebuilt behind a cut may hold more of the actors that are being retired. */
+  private void clearRetiredFlag(int runningActor) {
+    SiteLayout layout = layoutManager.getProposedLayout();
+    int site = Actor.getSite(runningActor);
+    if (layout.isRetired(site) && !layout.endedActors().isFenced(runningActor)) {
+      layoutManager.editLayout(editor -> editor.setRetired(site, false));
+    }
+  }
+
   private void checkStopped(List<Integer> actors) {
     for (int actor : actors) {
+      checkLinkKnown(Actor.getSite(actor));
       if (isRunning(actor)) {
         throw new CurieException(
             ErrorCode.PRECONDITION_FAILED,
             "incarnation %x is running; stop it first".formatted(actor));
       }
+    }
+  }
+
+  private void checkLinkKnown(int site) {
+    if (links.stream().anyMatch(link -> link.getSite() == site && link.isAwaitingFirstUpdate())) {
+      throw new CurieException(
+          ErrorCode.NO_QUORUM,
+          "a new coordinator cannot tell yet whether site %s is running"
+              .formatted(cluster.sites().get(site).name()));
     }
   }
 

@@ -4,11 +4,15 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator's view of one other site: its last update, and how to reach its coordinator. */
 final class SiteLink {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Includes the search for a running node of the site. */
+  private static final long FIRST_UPDATE_TIMEOUT_NANOS = 2 * TIMEOUT_NANOS;
 
   /** After this silence, updates also go to other nodes, in case the coordinator has moved. */
   private static final long PROBE_DELAY_NANOS = Duration.ofMillis(600).toNanos();
@@ -25,6 +29,7 @@ final class SiteLink {
   private long reconnectionNanos;
   private boolean followsCut;
   private int probeIndex;
+  private @Nullable Long firstSendNanos;
 
   SiteLink(Environment environment, int site) {
     this.environment = environment;
@@ -103,6 +108,15 @@ final class SiteLink {
     return lastUpdate != null && getNowNanos() - lastUpdateNanos < TIMEOUT_NANOS;
   }
 
+  /**
+   * Returns whether this term is too young to tell a silent site from one that has not answered
+   * yet.
+   */
+  boolean isAwaitingFirstUpdate() {
+    return lastUpdate == null
+        && (firstSendNanos == null || getNowNanos() - firstSendNanos < FIRST_UPDATE_TIMEOUT_NANOS);
+  }
+
   /** Returns whether a cut ended, in one direction or in both, within {@code duration}. */
   boolean hasReturnedWithin(Duration duration) {
     return followsCut
@@ -123,6 +137,7 @@ final class SiteLink {
    * nodeIds}.
    */
   void send(PeerUpdate update, List<Integer> nodeIds) {
+    firstSendNanos = Objects.requireNonNullElse(firstSendNanos, getNowNanos());
     int coordinatorNode =
         lastUpdate != null && isInboundLinkUp() ? lastUpdate.coordinatorNode() : -1;
     if (coordinatorNode >= 0) {

@@ -19,7 +19,9 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
   static final TermHistory EMPTY = new TermHistory(new TreeMap<>());
 
   private static final int UNKNOWN = 0;
-  private static final int MAX_TERM_COUNT = 64;
+
+  /** Lets a site that was restored from a recent backup be compared too. */
+  private static final int MIN_RETAINED_TERM_COUNT = 64;
 
   /** The epochs from {@code firstEpoch} to the next term's. */
   public record Term(long firstEpoch, @Fixed int id) {}
@@ -41,14 +43,23 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
 
   /** Returns this history without the terms that ended before the epochs of {@code vector}. */
   TermHistory dropBefore(VersionVector vector) {
+    return dropTerms(vector, 1);
+  }
+
+  /** Returns this history without old terms, up to the epochs that all sites have admitted. */
+  TermHistory trimAcknowledged(VersionVector admittedEverywhere) {
+    return dropTerms(admittedEverywhere, MIN_RETAINED_TERM_COUNT);
+  }
+
+  private TermHistory dropTerms(VersionVector vector, int minRetainedCount) {
     SortedMap<Integer, List<Term>> kept = new TreeMap<>(termsByActor);
     kept.replaceAll(
         (actor, terms) -> {
-          int start = terms.size() - 1;
+          int start = Math.max(0, terms.size() - minRetainedCount);
           while (start > 0 && terms.get(start).firstEpoch() > vector.get(actor)) {
             start--;
           }
-          return terms.subList(start, terms.size());
+          return start == 0 ? terms : List.copyOf(terms.subList(start, terms.size()));
         });
     return new TermHistory(kept);
   }
@@ -103,9 +114,7 @@ public record TermHistory(SortedMap<@Fixed Integer, List<Term>> termsByActor) {
     }
     List<Term> terms = new ArrayList<>(getTerms(actor));
     terms.add(term);
-    if (terms.size() > MAX_TERM_COUNT) {
-      terms.removeFirst();
-    }
+
     SortedMap<Integer, List<Term>> updated = new TreeMap<>(termsByActor);
     updated.put(actor, List.copyOf(terms));
     return new TermHistory(updated);

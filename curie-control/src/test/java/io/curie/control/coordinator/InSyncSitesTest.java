@@ -137,6 +137,7 @@ final class InSyncSitesTest implements Clock {
         null,
         catchUp,
         EndedActors.EMPTY,
+        List.of(),
         0,
         List.of(),
         List.of());

@@ -89,6 +89,7 @@ final class ReplacedPeerTest implements Clock {
             history,
             null,
             EndedActors.EMPTY,
+            List.of(),
             0,
             List.of(),
             List.of()),

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Packs the rows that a client restores into one partition. Their keys must ascend. */
 public final class RestoreChunks {
+  /** Leaves room for the envelope in a frame between nodes. */
+  public static final int MAX_CHUNK_BYTES = 127 << 20;
+
   private final int partition;
   private final long restoreId;
   private final VersionVector sequences;

@@ -4,6 +4,7 @@ import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.state.BranchHistory;
+import io.curie.partition.state.BranchPages;
 import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.DeltaLogView;
 import java.util.HashMap;
@@ -16,17 +17,13 @@ public final class BranchIndex {
   private static final int MAX_SCAN_DELTA_COUNT = 1024;
 
   private static final class CachedHistory {
-    final RecordKey key;
-    BranchHistory history = BranchHistory.EMPTY;
-
-    /** The delta that wrote {@link #history}. */
-    long historySequence;
+    final BranchPages pages;
 
     /** No delta up to this one holds a newer history. */
     long scannedSequence;
 
-    CachedHistory(RecordKey key) {
-      this.key = key;
+    CachedHistory(BranchPages pages) {
+      this.pages = pages;
     }
   }
 
@@ -51,43 +48,37 @@ public final class BranchIndex {
   long findBranchId(int actor, long sequence) {
     CachedHistory cached =
         historiesByActor.computeIfAbsent(
-            actor, _ -> new CachedHistory(BranchHistory.getKey(actor, partition, partitionCount)));
+            actor, _ -> new CachedHistory(new BranchPages(actor, partition, partitionCount)));
     if (cached.scannedSequence < sequence) {
       readApplied(actor, cached);
       scanStaged(actor, cached);
     }
     return cached.scannedSequence < sequence
         ? BranchTip.UNKNOWN_BRANCH
-        : cached.history.findBranchId(sequence);
+        : cached.pages.findBranchId(sequence);
   }
 
   private void readApplied(int actor, CachedHistory cached) {
     long appliedSequence = deltas.getAppliedSequences().get(actor);
     if (cached.scannedSequence < appliedSequence) {
       cached.scannedSequence = appliedSequence;
-      updateHistory(actor, cached, recordReader.apply(cached.key));
+      cached.pages.readPages(recordReader);
     }
   }
 
   private void scanStaged(int actor, CachedHistory cached) {
     long endSequence = deltas.getStagedSequence(actor);
-    if (deltas.mayHaveStaged(cached.key)) {
+    if (cached.pages.listMutableKeys().stream().anyMatch(deltas::mayHaveStaged)) {
       endSequence = Math.min(endSequence, cached.scannedSequence + MAX_SCAN_DELTA_COUNT);
       for (long sequence = cached.scannedSequence + 1; sequence <= endSequence; sequence++) {
-        Delta delta = deltas.findDelta(actor, sequence, cached.key);
-        if (delta != null) {
-          updateHistory(actor, cached, CrdtRecord.EMPTY.apply(delta));
+        for (RecordKey key : cached.pages.listMutableKeys()) {
+          Delta delta = deltas.findDelta(actor, sequence, key);
+          if (delta != null) {
+            cached.pages.updatePage(key, CrdtRecord.EMPTY.apply(delta));
+          }
         }
       }
     }
     cached.scannedSequence = endSequence;
-  }
-
-  private static void updateHistory(int actor, CachedHistory cached, CrdtRecord record) {
-    long sequence = record.getFrontier().get(actor);
-    if (sequence > cached.historySequence) {
-      cached.historySequence = sequence;
-      cached.history = BranchHistory.fromRecord(record);
-    }
   }
 }

@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 
 /**
  * Raft's log matching between the copies of a partition in two sites. It finds the rollbacks that
@@ -104,7 +103,9 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
     for (BranchTip tip : status.tips()) {
       if (!verifyTip(tip, status.actor())) {
         isValid = false;
-      } else if (isComparable(tip.actor()) && hasDeltaAfter(tip, status)) {
+      } else if (isComparable(tip.actor())
+          ? hasDeltaAfter(tip, status)
+          : contradictsClosedActor(tip, status)) {
         recordMismatch(tip.actor(), status.actor());
         isValid = false;
       }
@@ -166,6 +167,21 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
     return !Actor.isSalvageActor(actor) && !state.getClosedActors().contains(actor);
   }
 
+  /**
+   * Returns whether the sender has applied deltas of a closed actor that this site lacks, as after
+   * the restore of a backup into a site that was cut off. A rejoin may have merged them under other
+   * dots.
+   */
+  private boolean contradictsClosedActor(BranchTip tip, Status status) {
+    long appliedSequence = status.appliedSequences().get(tip.actor());
+    if (Actor.isSalvageActor(tip.actor())) {
+      return false;
+    }
+    return appliedSequence > state.getDeltas().getAppliedSequences().get(tip.actor())
+        ? state.getVersion().covers(Actor.selectSalvageActors(status.admittedEpochs()))
+        : tip.sequence() == appliedSequence && isOtherBranch(tip);
+  }
+
   private boolean isOtherBranch(BranchTip tip) {
     return BranchTip.areDifferent(
         branches.findBranchId(tip.actor(), tip.sequence()), tip.branchId());
@@ -190,10 +206,6 @@ final class BranchMatcher implements StatusVerifier, BarrierListener {
 
   /** A salvage may bring deltas of any actor without the epochs that they belong to. */
   private boolean hasEverySalvage(Status status) {
-    VersionVector version = state.getVersion();
-    return IntStream.range(0, version.size())
-        .map(version::getActor)
-        .filter(Actor::isSalvageActor)
-        .allMatch(actor -> status.admittedEpochs().get(actor) > 0);
+    return status.admittedEpochs().covers(Actor.selectSalvageActors(state.getVersion()));
   }
 }

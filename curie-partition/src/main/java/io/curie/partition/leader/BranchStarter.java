@@ -34,7 +34,10 @@ final class BranchStarter implements ProposalListener<Optional<ApplyResult>> {
     if (!isProposed) {
       isProposed = true;
       isAwaitingCommit = !restartDetector.hasSeenWrite();
-      group.propose(new Command.StartBranch(random.nextLong(), isAwaitingCommit).toBytes(), this);
+      group.propose(
+          new Command.StartBranch(random.nextLong(), isAwaitingCommit, /* isSinglePage= */ false)
+              .toBytes(),
+          this);
     }
     return !isAwaitingCommit;
   }

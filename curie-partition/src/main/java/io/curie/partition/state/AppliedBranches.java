@@ -12,17 +12,13 @@ import java.util.function.Function;
 /** Names the branch of an applied dot. */
 final class AppliedBranches {
   private static final class CachedHistory {
-    final RecordKey key;
-    BranchHistory history = BranchHistory.EMPTY;
+    final BranchPages pages;
 
-    /** The delta that wrote {@link #history}. */
-    long historySequence;
-
-    /** {@link #history} lacks no branch that starts up to this sequence. */
+    /** {@link #pages} lack no branch that starts up to this sequence. */
     long validSequence;
 
-    CachedHistory(RecordKey key) {
-      this.key = key;
+    CachedHistory(BranchPages pages) {
+      this.pages = pages;
     }
   }
 
@@ -40,10 +36,8 @@ final class AppliedBranches {
   /** Reads the history only for a newer dot than in any earlier call. */
   long findBranchId(Dot dot) {
     CachedHistory cached = historiesByActor.get(dot.actor());
-    BranchHistory history =
-        cached != null && dot.sequence() <= cached.validSequence
-            ? cached.history
-            : readHistory(dot);
+    BranchPages history =
+        cached != null && dot.sequence() <= cached.validSequence ? cached.pages : readHistory(dot);
     return history.findBranchId(dot.sequence());
   }
 
@@ -62,18 +56,22 @@ final class AppliedBranches {
         .anyMatch(observed -> isOtherBranch(observed.dot(), observed.id()));
   }
 
-  private BranchHistory readHistory(Dot dot) {
+  /** Returns the key of the page that records the next branch of {@code actor}. */
+  RecordKey findNextPageKey(int actor) {
+    return refreshHistory(actor).pages.getNextPageKey();
+  }
+
+  private BranchPages readHistory(Dot dot) {
+    CachedHistory cached = refreshHistory(dot.actor());
+    cached.validSequence = Math.max(cached.validSequence, dot.sequence());
+    return cached.pages;
+  }
+
+  private CachedHistory refreshHistory(int actor) {
     CachedHistory cached =
         historiesByActor.computeIfAbsent(
-            dot.actor(),
-            actor -> new CachedHistory(BranchHistory.getKey(actor, partition, partitionCount)));
-    CrdtRecord record = recordReader.apply(cached.key);
-    long sequence = record.getFrontier().get(dot.actor());
-    if (cached.historySequence != sequence) {
-      cached.historySequence = sequence;
-      cached.history = BranchHistory.fromRecord(record);
-    }
-    cached.validSequence = Math.max(cached.validSequence, dot.sequence());
-    return cached.history;
+            actor, _ -> new CachedHistory(new BranchPages(actor, partition, partitionCount)));
+    cached.pages.readPages(recordReader);
+    return cached;
   }
 }

@@ -8,14 +8,21 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The last leaders that wrote one actor's deltas in a partition. Each leader starts a branch with a
+ * All leaders that wrote one actor's deltas in a partition. Each leader starts a branch with a
  * random id, so, as with Raft's terms, two copies of the partition that hold the same branch agree
- * on all deltas before it, and on those in it that both have. The history is an ordinary record, so
- * it reaches other sites and backups together with the deltas that it describes.
+ * on all deltas before it, and on those in it that both have. The history is in ordinary records,
+ * so it reaches other sites and backups together with the deltas that it describes.
+ *
+ * <p>It is never trimmed, because a context, a backup or a disk image of any age may be compared
+ * with it. Each record is a page, and a new leader rewrites only the last. Before format version 3
+ * there was only the first page, which dropped its oldest branch when it was full.
  */
 public record BranchHistory(List<Branch> branches) {
   public static final BranchHistory EMPTY = new BranchHistory(List.of());
@@ -27,19 +34,19 @@ public record BranchHistory(List<Branch> branches) {
           (branch, writer) -> writer.writeVarLong(branch.firstSequence()).writeLong(branch.id()),
           reader -> new Branch(reader.readVarLong(), reader.readLong()));
 
-  /** In the same records, the history of the deltas that a rejoin gave to the salvage actor. */
-  static final InternalRecords<Branch> SALVAGED_RECORDS =
-      new InternalRecords<>(
-          RECORDS.table(), FieldPath.parse("salvaged"), RECORDS.encoder(), RECORDS.decoder());
-
-  private static final int MAX_BRANCH_COUNT = 128;
+  public static final int PAGE_SIZE = 128;
 
   /** The deltas of one leader, of which the first records the branch itself. */
   public record Branch(long firstSequence, long id) {}
 
-  /** Returns the key of the history of {@code actor}: the first candidate in {@code partition}. */
-  public static RecordKey getKey(int actor, int partition, int partitionCount) {
-    return RECORDS.findKey(Integer.toString(actor), partition, partitionCount);
+  /** Returns the key of one page of the history of {@code actor}. */
+  static RecordKey getKey(int actor, int pageIndex, int partition, int partitionCount) {
+    String prefix = pageIndex == 0 ? Integer.toString(actor) : actor + "/" + pageIndex;
+    return RECORDS.findKey(prefix, partition, partitionCount);
+  }
+
+  static RecordKey getKey(int actor, int partition, int partitionCount) {
+    return getKey(actor, 0, partition, partitionCount);
   }
 
   static int getActor(RecordKey key) {
@@ -50,11 +57,11 @@ public record BranchHistory(List<Branch> branches) {
     return new BranchHistory(RECORDS.readList(record));
   }
 
-  /** Returns the mutation that stores this history with {@code branch} appended. */
+  /** Returns the mutation that appends {@code branch} to this page. A full one drops its first. */
   Mutation append(Branch branch) {
     List<Branch> kept = new ArrayList<>(branches);
     kept.add(branch);
-    if (kept.size() > MAX_BRANCH_COUNT) {
+    if (kept.size() > PAGE_SIZE) {
       kept.removeFirst();
     }
     return RECORDS.createMutation(kept);
@@ -68,7 +75,7 @@ public record BranchHistory(List<Branch> branches) {
   long findLastCommonSequence(BranchHistory other) {
     long commonStart =
         branches.stream()
-            .filter(other.branches::contains)
+            .filter(Set.copyOf(other.branches)::contains)
             .mapToLong(Branch::firstSequence)
             .max()
             .orElse(0);
@@ -78,7 +85,7 @@ public record BranchHistory(List<Branch> branches) {
         && (isTruncated() || other.isTruncated())) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
-          "a partition has had more than " + MAX_BRANCH_COUNT + " leaders since the fork");
+          "release 0.1.0 dropped the history of a partition's leaders at the fork");
     }
     return Stream.concat(branches.stream(), other.branches.stream())
         .filter(branch -> branch.firstSequence() > commonStart)
@@ -88,12 +95,11 @@ public record BranchHistory(List<Branch> branches) {
   }
 
   public long findBranchId(long sequence) {
-    for (Branch branch : branches.reversed()) {
-      if (branch.firstSequence() <= sequence) {
-        return branch.id();
-      }
-    }
-    return BranchTip.UNKNOWN_BRANCH;
+    int index =
+        Collections.binarySearch(
+            branches, new Branch(sequence, 0), Comparator.comparingLong(Branch::firstSequence));
+    int floorIndex = index < 0 ? -index - 2 : index;
+    return floorIndex < 0 ? BranchTip.UNKNOWN_BRANCH : branches.get(floorIndex).id();
   }
 
   private boolean isTruncated() {

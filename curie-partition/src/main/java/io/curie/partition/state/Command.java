@@ -137,9 +137,24 @@ public sealed interface Command {
    * Precedes a leader's first write; see {@link BranchHistory}.
    *
    * @param mayFollowRollback whether all replicas may have restarted since the last write
+   * @param isSinglePage whether a full first page drops a branch, as before format version 3
    */
-  @Tag(18)
-  record StartBranch(@Fixed long id, boolean mayFollowRollback) implements Command {}
+  @Tag({30, StartBranch.SINGLE_PAGE_TAG})
+  record StartBranch(long id, boolean mayFollowRollback, boolean isSinglePage) implements Command {
+    private static final int SINGLE_PAGE_TAG = 18;
+
+    int getTag() {
+      return isSinglePage ? SINGLE_PAGE_TAG : CommandCodec.START_BRANCH_TAG;
+    }
+
+    void encodeFields(ByteWriter writer) {
+      writer.writeLong(id).writeBoolean(mayFollowRollback);
+    }
+
+    static StartBranch decodeFields(ByteReader reader, int tag) {
+      return new StartBranch(reader.readLong(), reader.readBoolean(), tag == SINGLE_PAGE_TAG);
+    }
+  }
 
   /** Is a leader's first command; see {@link FeedLineage}. */
   @Tag(19)

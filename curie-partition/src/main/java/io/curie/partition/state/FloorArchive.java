@@ -20,7 +20,7 @@ public final class FloorArchive {
       new InternalRecords<>(
           "_floors", FieldPath.parse("floors"), PrunedFloor::encode, PrunedFloor::decode);
 
-  private static final int FLOORS_PER_RECORD = 1024;
+  static final int FLOORS_PER_RECORD = 1024;
 
   private final Environment environment;
   private final int partition;

@@ -54,9 +54,17 @@ record InternalRecords<T>(
         : new ByteReader(Base64.getDecoder().decode(text.asString())).readList(decoder);
   }
 
+  /** Returns the list in the field {@code name} of the same records. */
+  InternalRecords<T> withField(String name) {
+    return new InternalRecords<>(table, FieldPath.parse(name), encoder, decoder);
+  }
+
   Mutation createMutation(List<T> elements) {
+    return Mutation.of(setList(Update.builder(), elements).build());
+  }
+
+  Update.Builder setList(Update.Builder update, List<T> elements) {
     byte[] bytes = new ByteWriter().writeList(elements, encoder).toByteArray();
-    Value text = Value.of(Base64.getEncoder().encodeToString(bytes));
-    return Mutation.of(Update.builder().set(field, text).build());
+    return update.set(field, Value.of(Base64.getEncoder().encodeToString(bytes)));
   }
 }

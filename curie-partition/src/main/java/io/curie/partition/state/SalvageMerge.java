@@ -1,6 +1,6 @@
 package io.curie.partition.state;
 
-import io.curie.crdt.Actor;
+import com.google.common.collect.Lists;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
 import io.curie.crdt.Fork;
@@ -8,71 +8,52 @@ import io.curie.crdt.Mutation;
 import io.curie.crdt.PrunedFloor;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
-import io.curie.crdt.RemovedEntries.Removal;
 import io.curie.crdt.ReplacedSuffix;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.Row;
 import io.curie.protocol.CurieException;
-import io.curie.protocol.ErrorCode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BinaryOperator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a salvaged partition into the rows of a catch-up. The writes of dead incarnations that the
  * cluster lacks get the dots of their salvage actors, so they join as concurrent edits.
  *
+ * <p>A salvage actor holds one branch, and takes no more writes once it is fenced. A later salvage
+ * forks from it as from the incarnation, and the rest goes to the next salvage actor.
+ *
+ * @param salvageActors by incarnation, the salvage actor that gets its last writes
  * @param salvagedSequences the causal context of the salvaged records, already renamed
  * @param replacedSuffix the salvaged replica's writes that a later leader replaced, if any
  */
 public record SalvageMerge(
     List<Fork> forks,
+    Map<Integer, SalvageActor> salvageActors,
     VersionVector salvagedSequences,
     @Nullable ReplacedSuffix replacedSuffix,
-    Copy current) {
+    PartitionMetadata current) {
+  /** The deltas of {@code actor} after {@code committedSequence} may have been replaced. */
+  public record SalvageActor(int actor, long committedSequence) {}
 
-  /** The metadata of one state of the partition. */
-  public static final class Copy {
-    private final VersionVector sequences;
-    private final Map<Integer, BranchHistory> histories = new TreeMap<>();
-    private final Map<Integer, BranchHistory> salvagedHistories = new TreeMap<>();
-    private final Map<Long, PrunedFloor> prunedFloors = new HashMap<>();
-    private final List<Removal> removals = new ArrayList<>();
+  /** Receives the records of one key in the salvage and in the cluster. One may be empty. */
+  public interface RecordVisitor<E extends Exception> {
+    void visit(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) throws E;
+  }
 
-    public Copy(VersionVector sequences) {
-      this.sequences = sequences;
-    }
+  /** Visits the keys of the salvage and of the cluster in ascending order, any number of times. */
+  public interface RecordSource<E extends Exception> {
+    void forEachKey(RecordVisitor<E> visitor) throws E;
+  }
 
-    /** Takes the state's records in key order, and returns false once it needs no more. */
-    public boolean addRecord(RecordKey key, CrdtRecord record) {
-      if (BranchHistory.RECORDS.contains(key)) {
-        histories.put(BranchHistory.getActor(key), BranchHistory.fromRecord(record));
-        salvagedHistories.put(
-            BranchHistory.getActor(key),
-            new BranchHistory(BranchHistory.SALVAGED_RECORDS.readList(record)));
-      } else if (FloorArchive.RECORDS.contains(key)) {
-        for (PrunedFloor floor : FloorArchive.RECORDS.readList(record)) {
-          prunedFloors.merge(
-              floor.runId(),
-              floor,
-              BinaryOperator.maxBy(Comparator.comparingLong(PrunedFloor::lastSequence)));
-        }
-      } else if (SalvagedRemovals.RECORDS.contains(key)) {
-        removals.addAll(SalvagedRemovals.RECORDS.readList(record));
-      }
-      return !BranchHistory.RECORDS.precedes(key)
-          || !FloorArchive.RECORDS.precedes(key)
-          || !SalvagedRemovals.RECORDS.precedes(key);
-    }
-
-    private BranchHistory getHistory(int actor) {
-      return histories.getOrDefault(actor, BranchHistory.EMPTY);
-    }
+  /** Receives rows in ascending key order. */
+  public interface RowSink<E extends Exception> {
+    void addRow(Row row) throws E;
   }
 
   /**
@@ -89,83 +70,113 @@ public record SalvageMerge(
       List<Integer> finalActors,
       int siteActor,
       long committedSequence,
-      Copy salvaged,
-      Copy current) {
-    ReplacedSuffix replacedSuffix = null;
-    List<Fork> forks = new ArrayList<>();
-    VersionVector renamed = salvaged.sequences;
-    for (int actor : salvaged.histories.keySet()) {
-      long sharedSequence = Math.min(salvaged.sequences.get(actor), current.sequences.get(actor));
-      long commonSequence =
-          Math.min(
-              sharedSequence,
-              salvaged.getHistory(actor).findLastCommonSequence(current.getHistory(actor)));
-      if (actor == siteActor
-          && commonSequence >= committedSequence
-          && commonSequence < sharedSequence) {
-        replacedSuffix = new ReplacedSuffix(actor, commonSequence, salvaged.removals);
-        renamed = replacedSuffix.removeFrom(renamed);
-      } else if (finalActors.contains(actor)) {
-        if (salvaged.sequences.get(actor) > commonSequence) {
-          checkEarlierSalvage(actor, salvaged, current);
-        }
-        forks.add(new Fork(actor, commonSequence, Actor.getSalvageActor(actor)));
-        renamed = forks.getLast().rename(renamed);
-      } else if (commonSequence < sharedSequence) {
-        throw new CurieException(
-            ErrorCode.PRECONDITION_FAILED,
-            "the salvage holds another branch of incarnation %x; rejoin or retire that first"
-                .formatted(actor));
-      }
+      PartitionMetadata salvaged,
+      PartitionMetadata current) {
+    return new ForkPlanner(finalActors, salvaged, current).planMerge(siteActor, committedSequence);
+  }
+
+  /** Returns whether the salvage has deltas that the cluster lacks. */
+  public boolean hasChanges() {
+    return !current.getSequences().covers(salvagedSequences);
+  }
+
+  /** Writes the row of each key that the salvage changes. */
+  public <E extends Exception> void writeRows(RecordSource<E> records, RowSink<E> sink) throws E {
+    if (!hasChanges()) {
+      return;
     }
-    return new SalvageMerge(forks, renamed, replacedSuffix, current);
+    List<PrunedFloor> bases = new ArrayList<>();
+    records.forEachKey(
+        (_, salvaged, existing) ->
+            bases.addAll(
+                Fork.listRemovedBases(forks, salvaged, existing, current.getPrunedFloors())));
+    Deque<Row> archiveRows = new ArrayDeque<>(createArchiveRows(bases));
+    records.forEachKey(
+        (key, salvaged, existing) -> {
+          while (!archiveRows.isEmpty() && archiveRows.getFirst().key().compareTo(key) < 0) {
+            sink.addRow(archiveRows.removeFirst());
+          }
+          Row row = createRow(key, salvaged, existing);
+          if (row != null) {
+            sink.addRow(row);
+          }
+        });
+    for (Row row : archiveRows) {
+      sink.addRow(row);
+    }
+  }
+
+  /**
+   * Returns the sorted rows that add {@code floors} to the {@link FloorArchive}, under a new dot.
+   */
+  private List<Row> createArchiveRows(List<PrunedFloor> floors) {
+    Dot dot =
+        forks.stream()
+            .map(fork -> findNewDot(fork.newActor()))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    if (dot == null) {
+      return List.of();
+    }
+    List<Row> rows = new ArrayList<>();
+    for (List<PrunedFloor> batch : Lists.partition(floors, FloorArchive.FLOORS_PER_RECORD)) {
+      RecordKey key =
+          current.findKey(
+              FloorArchive.RECORDS, dot.actor() + "-" + dot.sequence() + "-" + rows.size());
+      rows.add(
+          createInternalRow(
+              key, CrdtRecord.EMPTY, FloorArchive.RECORDS.createMutation(batch), dot));
+    }
+    rows.sort(Comparator.comparing(Row::key));
+    return rows;
   }
 
   /** Returns the row of {@code key}, or null if the salvage changes nothing in {@code existing}. */
-  public @Nullable Row createRow(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
-    if (BranchHistory.RECORDS.contains(key)
-        && forks.stream().anyMatch(fork -> fork.actor() == BranchHistory.getActor(key))) {
-      return createHistoryRow(key, salvaged, existing);
+  private @Nullable Row createRow(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
+    SalvageActor target =
+        BranchHistory.RECORDS.contains(key) ? salvageActors.get(BranchHistory.getActor(key)) : null;
+    if (target != null) {
+      return createHistoryRow(target, key, salvaged, existing);
     }
     if (SalvagedRemovals.RECORDS.contains(key) || isObsolete(salvaged)) {
       return null;
     }
-    RecordDiff diff = Fork.rename(forks, salvaged, existing, current.prunedFloors);
+    RecordDiff diff = Fork.rename(forks, salvaged, existing, current.getPrunedFloors());
     if (replacedSuffix != null) {
       diff = replacedSuffix.revert(diff, existing);
     }
-    return existing.join(current.sequences, diff, salvagedSequences).equals(existing)
+    return existing.join(current.getSequences(), diff, salvagedSequences).equals(existing)
         ? null
         : new Row(key, diff);
   }
 
-  /** Two branches under one salvage actor would each remove the other's writes. */
-  private static void checkEarlierSalvage(int actor, Copy salvaged, Copy current) {
-    BranchHistory earlier = current.salvagedHistories.getOrDefault(actor, BranchHistory.EMPTY);
-    long sharedSequence =
-        Math.min(
-            salvaged.sequences.get(actor), current.sequences.get(Actor.getSalvageActor(actor)));
-    if (!earlier.branches().isEmpty()
-        && salvaged.getHistory(actor).findLastCommonSequence(earlier) < sharedSequence) {
-      throw new CurieException(
-          ErrorCode.PRECONDITION_FAILED,
-          "an earlier rejoin merged another branch of incarnation %x".formatted(actor));
-    }
+  /** Stores the salvaged history beside the one of the dots that its actor keeps. */
+  private @Nullable Row createHistoryRow(
+      SalvageActor target, RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
+    Dot dot = findNewDot(target.actor());
+    return dot == null
+        ? null
+        : createInternalRow(
+            key,
+            existing,
+            PartitionMetadata.createSalvagedPage(
+                BranchHistory.getActor(key), target, BranchHistory.fromRecord(salvaged)),
+            dot);
   }
 
-  /** Stores the salvaged history beside the one of the dots that its actor keeps. */
-  private @Nullable Row createHistoryRow(RecordKey key, CrdtRecord salvaged, CrdtRecord existing) {
-    int salvageActor = Actor.getSalvageActor(BranchHistory.getActor(key));
+  /** Returns the last dot of {@code salvageActor}, or null if the cluster has it. */
+  private @Nullable Dot findNewDot(int salvageActor) {
     long lastSequence = salvagedSequences.get(salvageActor);
-    if (lastSequence <= current.sequences.get(salvageActor)) {
-      return null;
-    }
-    Mutation mutation =
-        BranchHistory.SALVAGED_RECORDS.createMutation(
-            BranchHistory.fromRecord(salvaged).branches());
-    var dot = new Dot(salvageActor, lastSequence);
-    CrdtRecord updated = existing.apply(existing.evaluate(mutation, null, dot, 0));
-    return new Row(key, updated.diff(VersionVector.EMPTY));
+    return lastSequence > current.getSequences().get(salvageActor)
+        ? new Dot(salvageActor, lastSequence)
+        : null;
+  }
+
+  private static Row createInternalRow(
+      RecordKey key, CrdtRecord existing, Mutation mutation, Dot dot) {
+    return new Row(
+        key, existing.apply(existing.evaluate(mutation, null, dot, 0)).diff(VersionVector.EMPTY));
   }
 
   private boolean isObsolete(CrdtRecord salvaged) {
@@ -177,6 +188,6 @@ public record SalvageMerge(
     for (Fork fork : forks) {
       changes = fork.rename(changes);
     }
-    return current.sequences.covers(replacedSuffix.removeFrom(changes));
+    return current.getSequences().covers(replacedSuffix.removeFrom(changes));
   }
 }

@@ -16,10 +16,15 @@ import io.curie.crdt.VersionVector;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -108,7 +113,7 @@ final class SalvageMergeTest {
 
   @ParameterizedTest(name = "isSameBranch={0}")
   @ValueSource(booleans = {true, false})
-  void secondSalvageMustContinueTheBranchOfTheFirst(boolean isSameBranch) {
+  void secondSalvageAddsWhatTheFirstLacks(boolean isSameBranch) {
     var cluster = new PartitionCopy();
     var first = new PartitionCopy();
     var second = new PartitionCopy();
@@ -117,27 +122,96 @@ final class SalvageMergeTest {
     first.startBranch(SALVAGED_ACTOR, 2);
     first.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 20));
     second.join(isSameBranch ? first : cluster);
+    if (!isSameBranch) {
+      second.startBranch(SALVAGED_ACTOR, 3);
+    }
     second.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 300));
     cluster.rejoin(first, Long.MAX_VALUE);
 
-    if (isSameBranch) {
-      cluster.rejoin(second, Long.MAX_VALUE);
-    } else {
-      assertThatThrownBy(() -> cluster.rejoin(second, Long.MAX_VALUE))
-          .hasMessageContaining("another branch");
-    }
+    cluster.rejoin(second, Long.MAX_VALUE);
+    cluster.rejoin(second, Long.MAX_VALUE);
     cluster.rejoin(first, Long.MAX_VALUE);
 
-    assertThat(cluster.read(SHARED_KEY).fields().get("count"))
-        .isEqualTo(Value.of(isSameBranch ? 320 : 20));
+    assertThat(cluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(320));
+  }
+
+  @Test
+  void salvageThatReplacedTheUncommittedWritesOfAnEarlierOneIsRefused() {
+    var cluster = new PartitionCopy();
+    var deposed = new PartitionCopy();
+    var successor = new PartitionCopy();
+    deposed.startBranch(SALVAGED_ACTOR, 1);
+    successor.join(deposed);
+    deposed.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 20));
+    successor.startBranch(SALVAGED_ACTOR, 2);
+    successor.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 20));
+
+    cluster.rejoin(deposed, /* committedSequence= */ 1);
+    assertThatThrownBy(() -> cluster.rejoin(successor, 3)).hasMessageContaining("uncommitted");
+
+    var otherCluster = new PartitionCopy();
+    otherCluster.rejoin(successor, /* committedSequence= */ 3);
+    otherCluster.rejoin(deposed, /* committedSequence= */ 1);
+    assertThat(otherCluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(20));
+  }
+
+  /** Two sites write on one side of a split, and copies of them are rejoined in any order. */
+  @Test
+  void rejoinsGiveTheSameFieldsAsAHeal() {
+    for (int seed = 0; seed < 2000; seed++) {
+      var random = new Random(seed);
+      List<Integer> actors = List.of(SALVAGED_ACTOR, SECOND_DEAD_ACTOR);
+      List<PartitionCopy> sites = List.of(new PartitionCopy(), new PartitionCopy());
+      sites.getFirst().startBranch(SALVAGED_ACTOR, 1);
+      sites.getLast().startBranch(SECOND_DEAD_ACTOR, 2);
+      sites
+          .getFirst()
+          .update(SALVAGED_ACTOR, SHARED_KEY, builder().set("name", "A").increment("count", 100));
+      sites.getLast().join(sites.getFirst());
+      var cluster = new PartitionCopy();
+      cluster.join(sites.getLast());
+      List<PartitionCopy> salvages = new ArrayList<>(sites);
+      for (int step = 0; step < 10; step++) {
+        int index = random.nextInt(2);
+        PartitionCopy site = sites.get(index);
+        switch (random.nextInt(6)) {
+          case 0 -> site.join(sites.get(1 - index));
+          case 1 ->
+              site.update(
+                  actors.get(index), SHARED_KEY, builder().unset("count").set("step", step));
+          case 2 -> site.update(actors.get(index), SHARED_KEY, builder().add("steps", step));
+          case 3 -> {
+            salvages.add(new PartitionCopy());
+            salvages.getLast().join(site);
+          }
+          default ->
+              site.update(
+                  actors.get(index), SHARED_KEY, builder().increment("count", 1000 << step));
+        }
+      }
+      Collections.shuffle(salvages, random);
+      var healed = new PartitionCopy();
+
+      for (PartitionCopy salvage : salvages) {
+        cluster.rejoin(salvage, Long.MAX_VALUE);
+        healed.join(salvage);
+        assertThat(cluster.read(SHARED_KEY).fields())
+            .as("seed=%d", seed)
+            .isEqualTo(healed.read(SHARED_KEY).fields());
+      }
+    }
   }
 
   private static final class PartitionCopy {
     private final Map<RecordKey, CrdtRecord> records = new TreeMap<>();
+    private final List<Integer> finalActors =
+        new ArrayList<>(List.of(SALVAGED_ACTOR, SECOND_DEAD_ACTOR));
     private VersionVector sequences = VersionVector.EMPTY;
 
     void startBranch(int actor, long id) {
-      RecordKey key = BranchHistory.getKey(actor, 0, 1);
+      var pages = new BranchPages(actor, 0, 1);
+      pages.readPages(this::getRecord);
+      RecordKey key = pages.getNextPageKey();
       var branch = new BranchHistory.Branch(sequences.get(actor) + 1, id);
       write(actor, key, BranchHistory.fromRecord(getRecord(key)).append(branch));
     }
@@ -155,18 +229,16 @@ final class SalvageMergeTest {
     void rejoin(PartitionCopy salvage, long committedSequence) {
       var merge =
           SalvageMerge.create(
-              List.of(SALVAGED_ACTOR, SECOND_DEAD_ACTOR),
-              SALVAGED_ACTOR,
-              committedSequence,
-              salvage.toCopy(),
-              toCopy());
-      salvage.records.forEach(
-          (key, record) -> {
-            var row = merge.createRow(key, record, getRecord(key));
-            if (row != null) {
-              joinRecord(key, row.diff(), merge.salvagedSequences());
-            }
-          });
+              finalActors, SALVAGED_ACTOR, committedSequence, salvage.toCopy(), toCopy());
+      Set<RecordKey> keys = new TreeSet<>(records.keySet());
+      keys.addAll(salvage.records.keySet());
+      merge.<RuntimeException>writeRows(
+          visitor ->
+              keys.forEach(key -> visitor.visit(key, salvage.getRecord(key), getRecord(key))),
+          row -> joinRecord(row.key(), row.diff(), merge.salvagedSequences()));
+      finalActors.addAll(
+          RejoinPlan.create(SALVAGED_ACTOR, finalActors, VersionVector.EMPTY, List.of(merge))
+              .retiredActors());
       sequences = sequences.max(merge.salvagedSequences());
     }
 
@@ -192,8 +264,8 @@ final class SalvageMergeTest {
       return records.getOrDefault(key, CrdtRecord.EMPTY);
     }
 
-    private SalvageMerge.Copy toCopy() {
-      var copy = new SalvageMerge.Copy(sequences);
+    private PartitionMetadata toCopy() {
+      var copy = new PartitionMetadata(0, 1, sequences);
       records.forEach(copy::addRecord);
       return copy;
     }

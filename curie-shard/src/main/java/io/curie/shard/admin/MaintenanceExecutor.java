@@ -1,17 +1,24 @@
 package io.curie.shard.admin;
 
+import io.curie.crdt.Dot;
+import io.curie.crdt.VersionVector;
 import io.curie.partition.Maintenance;
+import io.curie.partition.Partition;
 import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.stream.BranchTip;
 import io.curie.shard.replica.ReadBatcher;
 import io.curie.shard.replica.RecordExecutor;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplicaRequest.PartitionKey;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Executes this shard's part of the operations of {@link MaintenanceService}. */
-public record MaintenanceExecutor(Maintenance replicas, ReadBatcher readBatcher) {
+public record MaintenanceExecutor(
+    Maintenance replicas, ReadBatcher readBatcher, ChunkUploads uploads) {
   public void readBackupPage(
       ReplicaRequest.ReadBackupPage request, Consumer<ReplicaReply> callback) {
     replicas.readBackupPage(
@@ -31,6 +38,24 @@ public record MaintenanceExecutor(Maintenance replicas, ReadBatcher readBatcher)
     replicas.stageRestoredChunk(
         request.chunk(),
         isStaged -> callback.accept(confirmIf(isStaged, request.chunk().partition())));
+  }
+
+  public void readTips(ReplicaRequest.ReadTips request, Consumer<ReplicaReply> callback) {
+    var partitions = new BitSet();
+    partitions.set(request.partition());
+    readBatcher.read(
+        partitions,
+        callback,
+        readable -> {
+          Partition replica = readable.get(request.partition());
+          VersionVector shared = replica.getSequences().min(request.sequences());
+          List<BranchTip> tips = new ArrayList<>();
+          for (int index = 0; index < shared.size(); index++) {
+            var dot = new Dot(shared.getActor(index), shared.getCounter(index));
+            tips.add(new BranchTip(dot.actor(), dot.sequence(), replica.findBranchId(dot)));
+          }
+          return new ReplicaReply.Tips(tips);
+        });
   }
 
   public void findErasedKeys(
@@ -64,7 +89,7 @@ public record MaintenanceExecutor(Maintenance replicas, ReadBatcher readBatcher)
     return isDone ? new ReplicaReply.Confirmed() : createRefusal(partition);
   }
 
-  private static ReplicaReply createRefusal(int partition) {
+  static ReplicaReply createRefusal(int partition) {
     var partitions = new BitSet();
     partitions.set(partition);
     return new ReplicaReply.Unreadable(partitions);

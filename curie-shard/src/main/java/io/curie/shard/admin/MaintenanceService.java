@@ -2,16 +2,14 @@ package io.curie.shard.admin;
 
 import io.curie.control.api.AdminArguments;
 import io.curie.control.api.SiteDirectory;
-import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
-import io.curie.partition.catchup.Row;
+import io.curie.partition.catchup.RestoreChunks;
+import io.curie.partition.stream.BranchTipCodec;
 import io.curie.protocol.AdminOperation;
-import io.curie.protocol.ByteReader;
 import io.curie.protocol.Limits;
-import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.shard.replica.RecordExecutor;
@@ -23,7 +21,6 @@ import io.curie.shard.rpc.SiteClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -36,7 +33,15 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
       AdminOperation operation, AdminArguments arguments, Consumer<Response> callback) {
     switch (operation) {
       case BACKUP_READ -> readBackupPage(arguments, callback);
-      case BACKUP_WRITE -> stageRestoredChunk(arguments, callback);
+      case BACKUP_COMPARE -> readTips(arguments, callback);
+      case BACKUP_WRITE -> {
+        if (arguments.contains("part")) {
+          uploadChunkPart(arguments, callback);
+        } else {
+          stageRestoredChunk(arguments, callback);
+        }
+      }
+      case SALVAGE_IDENTIFY -> respond(Map.of("actor", directory.getLayout().actor()), callback);
       case SALVAGE_STOP -> new SalvageService(siteClient, directory).stopSite(callback);
       case SALVAGE_READ -> new SalvageService(siteClient, directory).readPage(arguments, callback);
       case ERASURE_FILTER ->
@@ -50,7 +55,7 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
   }
 
   private void readBackupPage(AdminArguments arguments, Consumer<Response> callback) {
-    int partition = (int) arguments.getLong("partition", 0, getPartitionCount() - 1);
+    int partition = getPartition(arguments);
     var request =
         new ReplicaRequest.ReadBackupPage(
             partition,
@@ -72,7 +77,8 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
   }
 
   private void stageRestoredChunk(AdminArguments arguments, Consumer<Response> callback) {
-    RowChunk chunk = arguments.decode("chunk", this::decodeChunk);
+    RowChunk chunk =
+        arguments.decode("chunk", reader -> ChunkUploads.decodeChunk(reader, getPartitionCount()));
     Scatter.start(
         siteClient,
         chunk.partition(),
@@ -82,29 +88,46 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
         callback);
   }
 
-  /** A row that cannot be joined would stop every replica, so each one is joined here first. */
-  private RowChunk decodeChunk(ByteReader reader) {
-    var chunk = RowChunk.decode(reader);
-    RecordKey lastKey = chunk.afterKey();
-    boolean isValid =
-        chunk.partition() >= 0
-            && chunk.partition() < getPartitionCount()
-            && (lastKey == null) == (chunk.pinSequences() != null);
-    for (Row row : Row.decodeAll(chunk.rows())) {
-      isValid &=
-          (lastKey == null || lastKey.compareTo(row.key()) < 0)
-              && siteClient.getPartition(row.key().getTable(), row.key().getKey())
-                  == chunk.partition()
-              && !(CrdtRecord.EMPTY
-                      .join(VersionVector.EMPTY, row.diff(), VersionVector.EMPTY)
-                      .isEmpty()
-                  && chunk.end().isFullSync());
-      lastKey = row.key();
-    }
-    if (!isValid || !Objects.equals(lastKey, chunk.end().lastKey())) {
-      throw new MalformedDataException("chunk is not part of a catch-up of its partition");
-    }
-    return chunk;
+  private void uploadChunkPart(AdminArguments arguments, Consumer<Response> callback) {
+    int totalBytes = (int) arguments.getLong("total_bytes", 1, RestoreChunks.MAX_CHUNK_BYTES);
+    byte[] bytes = arguments.decode("part", reader -> reader.readRaw(reader.remaining()));
+    var request =
+        new ReplicaRequest.UploadChunkPart(
+            getPartition(arguments),
+            arguments.getLong("upload_id", 0, Long.MAX_VALUE),
+            totalBytes,
+            (int) arguments.getLong("offset", 0, totalBytes - bytes.length),
+            bytes);
+    Scatter.start(
+        siteClient,
+        request.partition(),
+        ReplicaReply.PartReceived.class,
+        request,
+        reply -> respond(Map.of("next_offset", reply.nextOffset()), callback),
+        callback);
+  }
+
+  private void readTips(AdminArguments arguments, Consumer<Response> callback) {
+    var request =
+        new ReplicaRequest.ReadTips(
+            getPartition(arguments), arguments.decode("sequences", VersionVector::decode));
+    Scatter.start(
+        siteClient,
+        request.partition(),
+        ReplicaReply.Tips.class,
+        request,
+        reply ->
+            respond(
+                Map.of(
+                    "tips",
+                    AdminArguments.encode(
+                        writer -> writer.writeList(reply.tips(), BranchTipCodec::encode))),
+                callback),
+        callback);
+  }
+
+  private int getPartition(AdminArguments arguments) {
+    return (int) arguments.getLong("partition", 0, getPartitionCount() - 1);
   }
 
   private void describeErasure(AdminArguments arguments, Consumer<Response> callback) {

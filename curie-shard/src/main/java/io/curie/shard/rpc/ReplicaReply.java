@@ -4,6 +4,7 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
 import io.curie.multiraft.StoppedReplica;
 import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.stream.BranchTip;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Biased;
 import io.curie.protocol.Encoded.Fixed;
@@ -249,6 +250,13 @@ public interface ReplicaReply {
   /** What the request asked for is done. */
   @Tag(21)
   record Confirmed() implements ReplicaReply {}
+
+  @Tag(26)
+  record Tips(List<BranchTip> tips) implements ReplicaReply {}
+
+  /** The upload continues at {@code nextOffset}, which is its length once the chunk is staged. */
+  @Tag(27)
+  record PartReceived(int nextOffset) implements ReplicaReply {}
 
   /** The requested keys whose records are erased. */
   @Tag(22)

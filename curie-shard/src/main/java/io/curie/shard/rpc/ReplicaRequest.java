@@ -154,4 +154,17 @@ public sealed interface ReplicaRequest {
   /** Reads from a stopped replica; {@link ReplicaReply.BackedUp}. */
   @Tag(25)
   record ReadSalvagePage(int partition, @Nullable RecordKey after) implements ReplicaRequest {}
+
+  /**
+   * Reads the branch of each actor's last applied delta within {@code sequences}; {@link
+   * ReplicaReply.Tips}.
+   */
+  @Tag(26)
+  record ReadTips(int partition, VersionVector sequences) implements ReplicaRequest {}
+
+  /** Gives the leader a part of an encoded {@link RowChunk}; {@link ReplicaReply.PartReceived}. */
+  @Tag(27)
+  record UploadChunkPart(
+      int partition, @Fixed long uploadId, int totalBytes, int offset, byte[] bytes)
+      implements ReplicaRequest {}
 }

@@ -1,0 +1,86 @@
+package io.curie.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.curie.cli.api.ApiClient;
+import io.curie.cli.api.ApiRequest;
+import io.curie.control.api.AdminArguments;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.state.PartitionMetadata;
+import io.curie.partition.stream.BranchTip;
+import io.curie.partition.stream.BranchTipCodec;
+import io.curie.protocol.AdminOperation;
+import io.curie.support.Parallel;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Compares a backup with a site by their branches. Epoch numbers and dots cannot, because a
+ * rolled-back site reuses them.
+ */
+record BackupComparison(ApiClient site, Map<Integer, PartitionMetadata> partitions) {
+  /** How the writes of a backup relate to those of a site, in ascending order of difference. */
+  enum Relation {
+    CONTAINED,
+    AHEAD,
+    FORKED
+  }
+
+  /** Reads the branches of {@code manifest}, and throws if a file of its chain is damaged. */
+  static BackupComparison read(ApiClient site, BackupDirectory directory, Manifest manifest)
+      throws IOException {
+    return new BackupComparison(site, directory.readMetadata(manifest));
+  }
+
+  /** Throws if a join would take each side's writes as removed by the other. */
+  void checkMergeable() throws IOException {
+    if (compareBranches() == Relation.FORKED) {
+      throw createForkError();
+    }
+  }
+
+  /** Throws if the site lacks writes of the backup, although it has epochs with their numbers. */
+  void checkContained() throws IOException {
+    if (compareBranches() != Relation.CONTAINED) {
+      throw createForkError();
+    }
+  }
+
+  Relation compareBranches() throws IOException {
+    Set<Relation> relations = ConcurrentHashMap.newKeySet();
+    Parallel.runForRange(
+        partitions.size(),
+        BackupDirectory.THREAD_COUNT,
+        partition -> relations.add(comparePartition(partition)));
+    return Collections.max(relations);
+  }
+
+  private Relation comparePartition(int partition) throws IOException {
+    PartitionMetadata backup = Objects.requireNonNull(partitions.get(partition));
+    Map<String, ?> arguments =
+        Map.of(
+            "partition",
+            partition,
+            "sequences",
+            AdminArguments.encode(backup.getSequences()::encode));
+    JsonNode response = site.send(ApiRequest.administer(AdminOperation.BACKUP_COMPARE, arguments));
+    VersionVector sharedSequences = VersionVector.EMPTY;
+    for (BranchTip tip :
+        AdminArguments.openEncoded(response.path("tips").asText())
+            .readList(BranchTipCodec::decode)) {
+      if (!backup.containsTip(tip)) {
+        return Relation.FORKED;
+      }
+      sharedSequences = sharedSequences.with(tip.actor(), tip.sequence());
+    }
+    return sharedSequences.covers(backup.getSequences()) ? Relation.CONTAINED : Relation.AHEAD;
+  }
+
+  private static IOException createForkError() {
+    return new IOException(
+        "the backup holds another branch of a rolled-back site, whose writes cannot be restored; copy them with `curie backup restore-table`");
+  }
+}

@@ -1,0 +1,196 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sequences of several salvages, rejoins, retirements and restores. */
+final class RejoinTest {
+  private final ScriptedCluster sites = new ScriptedCluster(1, 3, ScriptedCluster.SMALL_BOUNDS);
+  private final SimulatedCluster cluster = sites.cluster;
+  private final Backups backups = new Backups(cluster, new AdminCalls(cluster));
+
+  @Test
+  void newerSalvageAddsItsWritesToAnOlderOne() {
+    increment(2, "deleted", 1);
+    increment(2, "counted", 1);
+    sites.awaitQuiescence();
+    sites.isolate(2);
+    increment(2, "reset", 20);
+    Backups.Salvage older = backups.createSalvage(2);
+    cluster.getNodes(2).forEach(SimulatedNode::crash);
+    assertThat(cluster.startNodes()).isTrue();
+    increment(2, "counted", 300);
+    increment(2, "reset", 300);
+    sites.delete(2, "deleted");
+    Backups.Salvage newer = backups.createSalvage(2);
+    rebuildSites(2);
+
+    backups.rejoin(2, older);
+    sites.awaitQuiescence();
+    sites.delete(0, "reset");
+    sites.awaitQuiescence();
+    backups.rejoin(2, newer);
+
+    assertThat(awaitCounts()).isEqualTo(Map.of("counted", 301L, "reset", 300L));
+  }
+
+  @Test
+  void salvagesOfTwoBranchesBothRejoin() {
+    increment(2, "counted", 1);
+    sites.awaitQuiescence();
+    sites.isolate(0);
+    var image = cluster.copySite(2);
+    increment(2, "counted", 20);
+    increment(1, "counted", 300);
+    sites.runSeconds(5);
+    sites.isolate(2);
+    cluster.restoreSite(2, image);
+    assertThat(cluster.startNodes()).isTrue();
+    increment(2, "counted", 4000);
+    List<Backups.Salvage> salvages = List.of(backups.createSalvage(2), backups.createSalvage(1));
+    rebuildSites(1, 2);
+
+    backups.rejoin(2, salvages.getFirst());
+    backups.rejoin(1, salvages.getLast());
+
+    assertThat(awaitCounts()).isEqualTo(Map.of("counted", 4321L));
+  }
+
+  @Test
+  void rejoinSurvivesTheLossOfItsSiteRightAfterItEnds() {
+    sites.isolate(2);
+    increment(2, "counted", 5);
+    Backups.Salvage salvage = backups.createSalvage(2);
+    rebuildSites(2);
+
+    backups.rejoin(2, salvage);
+    rebuildSites(2);
+
+    assertThat(sites.awaitTotalCount()).isEqualTo(5);
+  }
+
+  /** With a rollback, the backup has another branch instead of further epochs. */
+  @ParameterizedTest(name = "isRolledBack={0}")
+  @ValueSource(booleans = {false, true})
+  void cutOffSiteDoesNotSpreadABackupOfRejoinedWrites(boolean isRolledBack) {
+    increment(2, "counted", 100);
+    sites.awaitQuiescence();
+    if (isRolledBack) {
+      var image = cluster.copySite(2);
+      sites.runSeconds(60);
+      cluster.restoreSite(2, image);
+    }
+    sites.isolate(2);
+    assertThat(cluster.startNodes()).isTrue();
+    increment(2, "counted", 5);
+    increment(2, "deleted", 1);
+    Backups.Image backup = backups.createBackup(2);
+    salvageAndRejoin(2);
+    sites.awaitQuiescence();
+    sites.delete(0, "deleted");
+    sites.isolate(2);
+    cluster.wipeSite(2);
+    cluster.getNodes(2).forEach(SimulatedNode::start);
+    backups.restore(2, backup);
+    increment(2, "counted", 2000);
+
+    sites.heal();
+    sites.runSeconds(20);
+
+    assertThat(getCounts(sites.scan(0))).isEqualTo(Map.of("counted", 105L));
+    assertThat(new SiteOperator(sites, 0).getStatus("peers", 1, "link"))
+        .isEqualTo(Value.of(isRolledBack ? "diverged" : "rolled_back"));
+    salvageAndRejoin(2);
+    assertThat(awaitCounts()).isEqualTo(Map.of("counted", 2105L));
+  }
+
+  @Test
+  void newCoordinatorDoesNotRetireARunningSite() {
+    var operator = new SiteOperator(sites, 0);
+    Value actors = operator.execute("site.describe", Map.of("name", "site2")).get("actors");
+    // The updates of site 2 reach the new coordinator later than the command does.
+    sites.isolate(2);
+    cluster.getNodes(0).forEach(SimulatedNode::crash);
+    assertThat(cluster.startNodes()).isTrue();
+
+    assertThat(operator.call("site.retire", Map.of("actors", actors)))
+        .isInstanceOf(Response.Failure.class);
+  }
+
+  @Test
+  void retirementWaitsForASiteThatWasRebuiltBehindACut() {
+    increment(1, "counted", 100);
+    sites.awaitQuiescence();
+    cluster.wipeSite(2);
+    retireSite(2, List.of(0, 1));
+    sites.isolate(0);
+    assertThat(cluster.startNodes()).isTrue();
+    sites.delete(0, "counted");
+    increment(1, "counted", 5);
+    sites.runSeconds(5);
+    cluster.wipeSite(1);
+
+    retireSite(1, List.of(0, 2));
+    sites.runSeconds(20);
+    sites.heal();
+    sites.runSeconds(20);
+
+    assertThat(getCounts(sites.scan(0))).isEqualTo(Map.of("counted", 5L));
+  }
+
+  private void retireSite(int site, List<Integer> survivors) {
+    var admin = new AdminCalls(cluster);
+    String name = "site" + site;
+    List<Map<String, Value>> descriptions =
+        survivors.stream()
+            .map(survivor -> admin.call(survivor, "site.describe", Map.of("name", name)))
+            .toList();
+    Map<String, ?> arguments =
+        Map.of(
+            "name",
+            name,
+            "actors",
+            descriptions.getFirst().get("actors"),
+            "surviving_actors",
+            descriptions.stream().map(description -> description.get("local_actor")).toList());
+    survivors.forEach(survivor -> admin.call(survivor, "site.retire", arguments));
+  }
+
+  private void salvageAndRejoin(int site) {
+    Backups.Salvage salvage = backups.createSalvage(site);
+    rebuildSites(site);
+    backups.rejoin(site, salvage);
+  }
+
+  private void rebuildSites(int... indexes) {
+    IntStream.of(indexes).forEach(cluster::wipeSite);
+    sites.heal();
+    assertThat(cluster.startNodes()).isTrue();
+  }
+
+  private void increment(int site, String key, long amount) {
+    sites.update(site, key, Update.builder().increment("count", amount));
+  }
+
+  private Map<String, Long> awaitCounts() {
+    return getCounts(sites.awaitQuiescence());
+  }
+
+  private static Map<String, Long> getCounts(Map<String, RecordBody> records) {
+    return records.entrySet().stream()
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey, record -> record.getValue().fields().get("count").asLong()));
+  }
+}
