@@ -3,6 +3,7 @@ package io.curie.client;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 record ClientOptions(
     List<List<InetSocketAddress>> sites,
     String token,
-    @Nullable SSLContext sslContext,
+    @Nullable Supplier<SSLContext> sslContext,
     long requestTimeoutNanos,
     long nodeTimeoutNanos,
     long failoverDelayNanos,

@@ -9,6 +9,7 @@ import io.curie.protocol.Hello;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Topology;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -26,17 +27,20 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A pipelined connection to one shard of one node. Every call that it accepts gets exactly one
- * {@link Call#finishAttempt}. Calls are not written before the server has accepted the hello, so a
- * failed connection attempt never leaves a write's outcome unknown.
+ * {@link Call#finishAttempt}. Calls are not written before the server has accepted the hello and,
+ * if in doubt, named its site, so a failed connection attempt never leaves a write's outcome
+ * unknown.
  */
 final class Connection {
   private static final int MAX_BATCH_BYTES = 64 << 10;
   private static final long PROBE_REQUEST_ID = -1;
+  private static final long SITE_CHECK_REQUEST_ID = -2;
 
   /** Bulks can keep a healthy node from answering a probe, and resending them adds to its load. */
   private static final int BULK_TIMEOUT_FACTOR = 8;
@@ -55,6 +59,7 @@ final class Connection {
   private final EventLoop loop;
   private final ClientOptions options;
   private final Node node;
+  private final boolean checksSite;
   private final Queue<Call> unsentCalls = new ArrayDeque<>();
   private final Map<Long, Call> sentCalls = new HashMap<>();
   private final FrameSplitter splitter = new FrameSplitter();
@@ -78,6 +83,7 @@ final class Connection {
     this.node = node;
     var hello = new ByteWriter();
     new Hello(options.token(), shardIndex).encode(hello);
+    checksSite = node.getSite().mayBeForeign(node);
     output = ByteBuffer.wrap(hello.toByteArray());
     loop.resolve(node.getAddress(), this::connect);
   }
@@ -200,11 +206,11 @@ final class Connection {
 
   private void finishConnect() throws IOException {
     if (channel != null && channel.finishConnect()) {
-      SSLContext context = options.sslContext();
+      Supplier<SSLContext> context = options.sslContext();
       transport =
           context == null
               ? new Transport.Plain(channel)
-              : new TlsTransport(channel, context, node.getAddress());
+              : new TlsTransport(channel, context.get(), node.getAddress());
       recordActivity();
     }
   }
@@ -227,14 +233,21 @@ final class Connection {
   private void handleFrame(ByteReader frame) {
     long requestId = frame.readLong();
     Response response = Response.decode(frame);
-    if (requestId != Frames.HELLO_REQUEST_ID) {
+    if (requestId != Frames.HELLO_REQUEST_ID && requestId != SITE_CHECK_REQUEST_ID) {
       Call call = sentCalls.remove(requestId);
       if (call != null) {
         call.finishAttempt(response);
       }
     } else if (response instanceof Response.Failure failure) {
       handleRejection(failure);
+    } else if (checksSite && requestId == Frames.HELLO_REQUEST_ID) {
+      var check = new ByteWriter();
+      Frames.writeRequest(SITE_CHECK_REQUEST_ID, new Request.GetTopology(), check);
+      output = ByteBuffer.wrap(check.toByteArray());
     } else {
+      if (response instanceof Topology topology) {
+        node.getSite().checkTopology(topology);
+      }
       isEstablished = true;
       node.markUp();
     }

@@ -140,10 +140,7 @@ public final class CurieClient implements AutoCloseable {
 
   /** Starts {@code operation} and waits for its result. */
   <T> T await(Supplier<CompletableFuture<T>> operation) {
-    if (loop.isCurrentThread()) {
-      throw new IllegalStateException(
-          "a synchronous call in a callback would block the I/O thread; use the Async method");
-    }
+    EventLoop.checkMayBlock();
     try {
       return operation.get().get();
     } catch (InterruptedException e) {

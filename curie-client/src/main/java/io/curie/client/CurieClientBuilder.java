@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public final class CurieClientBuilder {
 
   private final List<List<URI>> sites = new ArrayList<>();
   private String token = "";
-  private @Nullable SSLContext sslContext;
+  private @Nullable Supplier<SSLContext> sslContext;
   private Duration requestTimeout = Duration.ofSeconds(15);
   private Duration nodeTimeout = Duration.ofMillis(500);
   private Duration failoverDelay = Duration.ofSeconds(5);
@@ -36,10 +37,14 @@ public final class CurieClientBuilder {
     return this;
   }
 
-  /** Trusts the authorities in a PEM file instead of the JVM's defaults. */
+  /**
+   * Trusts the authorities in a PEM file instead of the JVM's defaults. Each new connection reads
+   * the file again.
+   */
   public CurieClientBuilder trustedCertificates(Path certificateFile) {
     try {
-      return sslContext(TrustedCertificates.read(certificateFile).createSslContext());
+      sslContext = new CertificateFile(certificateFile)::loadSslContext;
+      return this;
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "cannot load certificateFile=" + certificateFile + ": " + e, e);
@@ -48,7 +53,7 @@ public final class CurieClientBuilder {
 
   /** Sets the context for {@code https} URLs. Host names are verified regardless. */
   public CurieClientBuilder sslContext(SSLContext sslContext) {
-    this.sslContext = sslContext;
+    this.sslContext = () -> sslContext;
     return this;
   }
 
@@ -130,9 +135,13 @@ public final class CurieClientBuilder {
     }
   }
 
-  private SSLContext getSslContext() {
+  private Supplier<SSLContext> getSslContext() {
+    if (sslContext != null) {
+      return sslContext;
+    }
     try {
-      return sslContext != null ? sslContext : SSLContext.getDefault();
+      SSLContext defaultContext = SSLContext.getDefault();
+      return () -> defaultContext;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JVM has no default TLS context", e);
     }

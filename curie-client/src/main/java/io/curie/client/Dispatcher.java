@@ -5,6 +5,7 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -19,6 +20,9 @@ final class Dispatcher implements EventLoop.Handler {
 
   /** A large request takes one more permit for each such size, which bounds memory too. */
   private static final int BYTES_PER_PERMIT = 8 << 10;
+
+  /** A node waits this long for a version before it answers {@code site_behind}. */
+  private static final long VERSION_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final String CLOSED_REASON = "client is closed";
 
@@ -37,13 +41,17 @@ final class Dispatcher implements EventLoop.Handler {
   private volatile int currentSiteIndex;
   private long nextTickNanos = System.nanoTime();
 
-  /** When the current site last served a request, or became the current site. */
-  private long servedAtNanos = System.nanoTime();
+  /** The failures since the current site last served a request, or became the current site. */
+  private final OutageTimer outage = new OutageTimer(System.nanoTime());
+
+  /** For each site, the attempts that timed out while they awaited the client's own versions. */
+  private final List<OutageTimer> versionWaits = new ArrayList<>();
 
   Dispatcher(EventLoop loop, ClientOptions options) {
     this.loop = loop;
     this.options = options;
     options.sites().forEach(seeds -> sites.add(new Site(loop, options, seeds)));
+    sites.forEach(site -> versionWaits.add(new OutageTimer(System.nanoTime())));
     history = new CausalHistory(sites.size());
     callerPermits = new Semaphore(options.maxInFlightRequests());
     callbackPermits = new Semaphore(options.maxInFlightRequests());
@@ -97,16 +105,28 @@ final class Dispatcher implements EventLoop.Handler {
     }
   }
 
-  private static boolean isOverloaded(Response response) {
-    return hasCode(response, ErrorCode.OVERLOADED);
-  }
-
   private static boolean hasCode(Response response, ErrorCode code) {
     return response instanceof Response.Failure failure && failure.code() == code;
   }
 
-  private void reportFailover(FailoverEvent.Type type) {
-    var event = new FailoverEvent(type, currentSiteIndex);
+  /** A bulk in which every operation failed says as much about its site as one of the failures. */
+  private static Response summarizeResults(Response response) {
+    if (response instanceof Response.BulkResults bulk) {
+      return bulk.results().stream()
+          .min(Comparator.comparing(RetryPolicy::isTransient))
+          .map(Response.class::cast)
+          .orElse(response);
+    }
+    return response;
+  }
+
+  /** Returns whether a node may answer {@code request} without a majority or awaited versions. */
+  private static boolean isAboutNodes(Request request) {
+    return request instanceof Request.Admin || request instanceof Request.GetTopology;
+  }
+
+  private void reportFailover(FailoverEvent.Type type, int siteIndex) {
+    var event = new FailoverEvent(type, siteIndex);
     System.Logger logger = System.getLogger(CurieClient.class.getName());
     logger.log(System.Logger.Level.WARNING, event);
     try {
@@ -130,7 +150,14 @@ final class Dispatcher implements EventLoop.Handler {
     private @Nullable Node node;
     private @Nullable Response outcome;
     private int failureCount;
-    private long firstFailureNanos;
+    private boolean skipsVersions;
+
+    /** When the first attempt started, or the previous one failed. */
+    private long waitStartNanos;
+
+    /** The client's own versions, if the previous attempt had them and was refused as invalid. */
+    private List<byte[]> suspectedVersions = List.of();
+
     private long retryAtNanos;
 
     Execution(
@@ -175,9 +202,17 @@ final class Dispatcher implements EventLoop.Handler {
         siteIndex = currentSiteIndex;
         node = null;
         failureCount = 0;
+        suspectedVersions = List.of();
+        skipsVersions = false;
+      }
+      if (failureCount == 0) {
+        waitStartNanos = System.nanoTime();
       }
       Site site = sites.get(siteIndex);
-      awaitedVersions = history.getUnconfirmedVersions(siteIndex);
+      awaitedVersions =
+          isAboutNodes(request.unwrap()) || skipsVersions || !suspectedVersions.isEmpty()
+              ? List.of()
+              : history.getUnconfirmedVersions(siteIndex);
       Call call;
       try {
         call = awaitedVersions.isEmpty() ? plainCall : createCallAfter(awaitedVersions);
@@ -202,6 +237,16 @@ final class Dispatcher implements EventLoop.Handler {
 
     private void handleResponse(Response response) {
       long nowNanos = System.nanoTime();
+      if (hasCode(response, ErrorCode.INVALID_REQUEST) && !awaitedVersions.isEmpty()) {
+        // A rotation of the secret invalidates versions. An attempt without them shows the cause.
+        suspectedVersions = awaitedVersions;
+        retryAtNanos = nowNanos;
+        delayedExecutions.add(this);
+        return;
+      }
+      updateHistory(response, nowNanos);
+      boolean isNodeFailure = updateOutage(summarizeResults(response), nowNanos);
+      waitStartNanos = nowNanos;
       if (outcome != null && isExpiry(response, nowNanos)) {
         complete(outcome);
         return;
@@ -209,30 +254,19 @@ final class Dispatcher implements EventLoop.Handler {
       Response combined = RetryPolicy.combine(outcome, response);
       outcome = combined;
       if (!(response instanceof Response.Failure)) {
-        history.recordResponse(siteIndex, awaitedVersions, response);
         retryBudget.recordSuccess();
       }
       if (!RetryPolicy.isRetryable(request.unwrap(), response)
           || !RetryPolicy.isRetryable(request.unwrap(), combined)
-          || (isOverloaded(response) && !retryBudget.tryAcquire(nowNanos))) {
-        recordService(nowNanos);
+          || (hasCode(response, ErrorCode.OVERLOADED) && !retryBudget.tryAcquire(nowNanos))) {
         complete(combined);
         return;
       }
-      if (failureCount++ == 0) {
-        firstFailureNanos = nowNanos;
-      }
-      if (hasCode(response, ErrorCode.SITE_BEHIND) && isAwaitingOtherSite()) {
-        recordService(nowNanos);
-        abandonAwaitedVersions();
-      } else if (response instanceof Response.Failure && !isOverloaded(response)) {
+      failureCount++;
+      if (isNodeFailure && response instanceof Response.Failure) {
         sites.get(siteIndex).markTopologyStale();
-        failOverIfDue(nowNanos);
-      } else {
-        recordService(nowNanos);
-        if (!(request.unwrap() instanceof Request.Get)) {
-          node = null; // Another node would only forward a write to the same leader.
-        }
+      } else if (!(request.unwrap() instanceof Request.Get)) {
+        node = null; // Another node would only forward a write to the same leader.
       }
       retryAtNanos = nowNanos + RetryPolicy.computeBackoffNanos(failureCount);
       if (retryAtNanos - deadlineNanos >= 0) {
@@ -250,10 +284,45 @@ final class Dispatcher implements EventLoop.Handler {
           || (request instanceof Request.DeleteRecord delete && delete.context() != null);
     }
 
+    private void updateHistory(Response response, long nowNanos) {
+      if (!hasCode(response, ErrorCode.INVALID_REQUEST)) {
+        abandonVersions(suspectedVersions, nowNanos);
+      }
+      suspectedVersions = List.of();
+      OutageTimer versionWait = versionWaits.get(siteIndex);
+      if (!(response instanceof Response.Failure)) {
+        history.recordResponse(siteIndex, awaitedVersions, response);
+        if (!awaitedVersions.isEmpty()) {
+          versionWait.reset(nowNanos);
+        }
+      } else if (hasCode(response, ErrorCode.SITE_BEHIND)) {
+        abandonVersions(awaitedVersions, nowNanos);
+      } else if (isVersionTimeout(response, nowNanos)) {
+        versionWait.recordFailure(waitStartNanos, nowNanos);
+        if (versionWait.getOutageNanos() >= VERSION_WAIT_NANOS) {
+          abandonVersions(awaitedVersions, nowNanos);
+        }
+      }
+    }
+
+    /** Returns whether the request's timeout may have preceded a {@code site_behind}. */
+    private boolean isVersionTimeout(Response response, long nowNanos) {
+      return !awaitedVersions.isEmpty()
+          && RetryPolicy.isTransient(response)
+          && plainCall.isExpired(nowNanos);
+    }
+
     /** What a failed site has not sent within the failover delay may be missing for days. */
-    private void abandonAwaitedVersions() {
-      if (siteIndex == currentSiteIndex && history.stopAwaiting(siteIndex, awaitedVersions)) {
-        reportFailover(FailoverEvent.Type.CHANGES_MISSING);
+    private void abandonVersions(List<byte[]> versions, long nowNanos) {
+      if (versions.isEmpty()) {
+        return;
+      }
+      // The versions of a client that writes in another site advance during each attempt.
+      skipsVersions = siteIndex != currentSiteIndex;
+      if (history.stopAwaiting(
+          siteIndex, skipsVersions ? history.getUnconfirmedVersions(siteIndex) : versions)) {
+        versionWaits.get(siteIndex).reset(nowNanos);
+        reportFailover(FailoverEvent.Type.CHANGES_MISSING, siteIndex);
       }
     }
 
@@ -264,22 +333,50 @@ final class Dispatcher implements EventLoop.Handler {
           && failure.code() == ErrorCode.NO_QUORUM;
     }
 
-    private void recordService(long nowNanos) {
-      if (siteIndex == currentSiteIndex) {
-        servedAtNanos = nowNanos;
+    /**
+     * Moves on once attempts have failed, and none has been served, for the failover delay. Returns
+     * whether {@code response} shows a fault of the site.
+     */
+    private boolean updateOutage(Response response, long nowNanos) {
+      boolean isBehind = hasCode(response, ErrorCode.SITE_BEHIND) && isAwaitingOtherSite();
+      boolean isOverloaded = hasCode(response, ErrorCode.OVERLOADED);
+      boolean isFault = RetryPolicy.isTransient(response) && !isBehind && !isOverloaded;
+      if (sites.size() == 1
+          || siteIndex != currentSiteIndex
+          || isAboutNodes(request.unwrap())
+          || loop.isClosed()) {
+        return isFault;
       }
+      if (isBehind || provesService(response)) {
+        outage.reset(nowNanos);
+      } else if (isFault
+          ? !isVersionTimeout(response, nowNanos)
+          : isOverloaded && outage.getOutageNanos() > 0) {
+        // The last node of a site fills up with requests that wait for a majority, so an overload
+        // continues an outage. One slow request does not make one.
+        long maxNanos = options.failoverDelayNanos() / 2 + 1;
+        long pollNanos =
+            request.unwrap() instanceof Request.ReadChanges read && failureCount == 0
+                ? TimeUnit.MILLISECONDS.toNanos(read.waitMillis())
+                : 0;
+        outage.recordFailure(
+            nowNanos - Math.min(nowNanos - waitStartNanos - pollNanos, maxNanos), nowNanos);
+        if (outage.getOutageNanos() >= options.failoverDelayNanos()) {
+          currentSiteIndex = (siteIndex + 1) % sites.size();
+          outage.reset(nowNanos);
+          reportFailover(FailoverEvent.Type.SITE_CHANGED, currentSiteIndex);
+        }
+      }
+      return isFault;
     }
 
-    /** Moves on once this request has failed, and no other has succeeded, for the whole delay. */
-    private void failOverIfDue(long nowNanos) {
-      long outageNanos = Math.min(nowNanos - firstFailureNanos, nowNanos - servedAtNanos);
-      if (sites.size() > 1
-          && siteIndex == currentSiteIndex
-          && outageNanos >= options.failoverDelayNanos()) {
-        currentSiteIndex = (siteIndex + 1) % sites.size();
-        servedAtNanos = nowNanos;
-        reportFailover(FailoverEvent.Type.SITE_CHANGED);
-      }
+    /** A node refuses an invalid request, and may list definitions, without a majority. */
+    private boolean provesService(Response response) {
+      boolean mayBeCached =
+          request.unwrap() instanceof Request.ListTables
+              || request.unwrap() instanceof Request.GetTable;
+      return (RetryPolicy.isDecided(response) || hasCode(response, ErrorCode.NOT_FOUND))
+          && (failureCount > 0 || !(mayBeCached || hasCode(response, ErrorCode.TOO_LARGE)));
     }
 
     private void complete(Response response) {

@@ -55,9 +55,17 @@ final class EventLoop {
   }
 
   void start(Handler handler) {
-    Thread loopThread = createThread("curie-client-io", () -> run(handler));
+    Thread loopThread = new LoopThread(() -> run(handler));
     thread = loopThread;
     loopThread.start();
+  }
+
+  /** Throws on the I/O thread of any client. */
+  static void checkMayBlock() {
+    if (Thread.currentThread() instanceof LoopThread) {
+      throw new IllegalStateException(
+          "a synchronous call in a callback would block the I/O thread; use the Async method");
+    }
   }
 
   boolean isCurrentThread() {
@@ -168,6 +176,13 @@ final class EventLoop {
     Runnable task;
     for (int count = 0; count < maxCount && (task = tasks.poll()) != null; count++) {
       task.run();
+    }
+  }
+
+  private static final class LoopThread extends Thread {
+    LoopThread(Runnable task) {
+      super(task, "curie-client-io");
+      setDaemon(true);
     }
   }
 

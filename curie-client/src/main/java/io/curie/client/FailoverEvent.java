@@ -3,7 +3,7 @@ package io.curie.client;
 /**
  * A step of a move to another site; see {@link CurieClientBuilder#onFailover}.
  *
- * @param siteIndex the site that the client now uses, in the order in which the sites were added
+ * @param siteIndex the site that the event is about, in the order in which the sites were added
  */
 public record FailoverEvent(Type type, int siteIndex) {
   /** What happened. */

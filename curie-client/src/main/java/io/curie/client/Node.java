@@ -11,16 +11,22 @@ final class Node {
 
   private final EventLoop loop;
   private final ClientOptions options;
+  private final Site site;
   private final InetSocketAddress address;
   private @Nullable Connection[] connectionsByShard = new Connection[1];
   private @Nullable String failureReason;
   private long reconnectAtNanos;
   private boolean hasLateCall;
 
-  Node(EventLoop loop, ClientOptions options, InetSocketAddress address) {
+  Node(EventLoop loop, ClientOptions options, Site site, InetSocketAddress address) {
+    this.site = site;
     this.loop = loop;
     this.options = options;
     this.address = address;
+  }
+
+  Site getSite() {
+    return site;
   }
 
   /** Returns the unresolved address. */

@@ -68,6 +68,7 @@ public final class ParallelScan implements Iterator<List<RecordData>> {
    */
   @Override
   public List<RecordData> next() {
+    EventLoop.checkMayBlock();
     Response.RecordPage page =
         CurieClient.castResponse(fetches.element().response().join(), Response.RecordPage.class);
     ScanSegment segment = fetches.remove().position().segment();

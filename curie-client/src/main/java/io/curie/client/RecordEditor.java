@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class RecordEditor {
   private final Table table;
   private final CurieRecord original;
   private final Update.Builder builder = Update.builder();
+  private final NavigableSet<FieldPath> editedPaths = new TreeSet<>();
 
   RecordEditor(Table table, CurieRecord original) {
     this.table = table;
@@ -33,7 +36,10 @@ public final class RecordEditor {
   public RecordEditor set(String path, @Nullable Object value) {
     FieldPath fieldPath = FieldPath.parse(path);
     Value newValue = Value.from(value);
-    if (!newValue.equals(original.getFields().get(fieldPath)) || hasConflict(fieldPath)) {
+    if (!newValue.equals(original.getFields().get(fieldPath))
+        || hasConflict(fieldPath)
+        || isEdited(fieldPath)) {
+      editedPaths.add(fieldPath);
       builder.set(fieldPath, newValue);
     }
     return this;
@@ -50,9 +56,9 @@ public final class RecordEditor {
         .entrySet()
         .removeIf(
             input ->
-                original
-                    .getField(input.getKey())
-                    .equals(Optional.of(Value.from(input.getValue()))));
+                original.getField(input.getKey()).equals(Optional.of(Value.from(input.getValue())))
+                    && !isEdited(FieldPath.parse(input.getKey())));
+    changed.keySet().forEach(this::markEdited);
     builder.form(changed);
     return this;
   }
@@ -69,6 +75,7 @@ public final class RecordEditor {
     if (!others.remove(kept)) {
       throw new IllegalArgumentException("kept is not a conflicting value of the field at path");
     }
+    editedPaths.add(path);
     builder.discard(path, others.stream().map(RecordBody.Candidate::id).toList());
     return this;
   }
@@ -78,21 +85,25 @@ public final class RecordEditor {
   }
 
   public RecordEditor unset(String path) {
+    markEdited(path);
     builder.unset(path);
     return this;
   }
 
   public RecordEditor add(String path, Object... elements) {
+    markEdited(path);
     builder.add(path, elements);
     return this;
   }
 
   public RecordEditor remove(String path, Object... elements) {
+    markEdited(path);
     builder.remove(path, elements);
     return this;
   }
 
   public RecordEditor increment(String path, long amount) {
+    markEdited(path);
     builder.increment(path, amount);
     return this;
   }
@@ -124,6 +135,18 @@ public final class RecordEditor {
       return CompletableFuture.completedFuture(original.getVersion());
     }
     return table.updateAsync(original.getKey(), update);
+  }
+
+  private void markEdited(String path) {
+    editedPaths.add(FieldPath.parse(path));
+  }
+
+  /** Omitting a value that overlaps an earlier edit would save that edit instead of failing. */
+  private boolean isEdited(FieldPath path) {
+    FieldPath previous = editedPaths.floor(path);
+    FieldPath next = editedPaths.ceiling(path);
+    return (previous != null && path.startsWith(previous))
+        || (next != null && next.startsWith(path));
   }
 
   private boolean hasConflict(FieldPath path) {

@@ -1,12 +1,10 @@
 package io.curie.client;
 
-import io.curie.protocol.AdminOperation;
+import io.curie.protocol.ReadOnlyOperations;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class RetryPolicy {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
-  private static final Set<AdminOperation> READ_ONLY_ADMIN_OPERATIONS =
-      EnumSet.of(AdminOperation.STATUS, AdminOperation.VERIFY, AdminOperation.CREDENTIAL_LIST);
 
   private RetryPolicy() {}
 
@@ -26,7 +22,7 @@ final class RetryPolicy {
         || request instanceof Request.PutIndex
         || request instanceof Request.DropIndex
         || (request instanceof Request.Admin admin
-            && !READ_ONLY_ADMIN_OPERATIONS.contains(admin.findOperation()));
+            && !ReadOnlyOperations.containsName(admin.operation()));
   }
 
   /** Returns whether to repeat {@code request} in the same site after {@code response}. */
@@ -95,12 +91,12 @@ final class RetryPolicy {
   }
 
   /** Returns whether every later attempt has the same outcome as {@code response}. */
-  private static boolean isDecided(Response response) {
+  static boolean isDecided(Response response) {
     return !(response instanceof Response.Failure failure)
         || failure.code().isReplicatedRejection();
   }
 
-  private static boolean isTransient(Response response) {
+  static boolean isTransient(Response response) {
     return response instanceof Response.Failure failure && failure.code().isTransient();
   }
 

@@ -1,5 +1,6 @@
 package io.curie.client;
 
+import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Partitioner;
 import io.curie.protocol.Request;
@@ -29,6 +30,9 @@ final class Site {
 
   /** The configured nodes. They remain a fallback, since the advertised ones may be unreachable. */
   private final List<Node> seeds = new ArrayList<>();
+
+  /** The site of the first seed that answered. */
+  private @Nullable String name;
 
   private List<Node> members = List.of();
 
@@ -84,6 +88,28 @@ final class Site {
     return "no node of the site is reachable; " + seeds.get(0).getFailureReason();
   }
 
+  /** Returns whether {@code node} must pass {@link #checkTopology} before it gets a call. */
+  boolean mayBeForeign(Node node) {
+    return !members.contains(node) && (seeds.size() > 1 || name != null);
+  }
+
+  /**
+   * Throws if {@code topology} is from another site than the first one. That site does not know the
+   * idempotency keys of this one, and would apply a retried write again.
+   */
+  void checkTopology(Topology topology) {
+    if (name == null) {
+      handleTopology(topology, topologyNanos);
+    } else if (!name.equals(topology.site())) {
+      throw CurieException.invalidRequest(
+          "the node is in site "
+              + topology.site()
+              + ", but the client uses site "
+              + name
+              + "; list the URLs of other sites in addFailoverSite");
+    }
+  }
+
   void markTopologyStale() {
     isTopologyStale = true;
   }
@@ -126,6 +152,7 @@ final class Site {
               && failure.code() != ErrorCode.UNAUTHENTICATED;
       return;
     }
+    name = name == null ? topology.site() : name;
     topologyNanos = requestedAtNanos;
     Map<Integer, Node> nodesById = new TreeMap<>();
     for (Topology.Node member : topology.nodes()) {
@@ -191,7 +218,8 @@ final class Site {
   }
 
   private Node getNode(InetSocketAddress address) {
-    return nodesByAddress.computeIfAbsent(address, unused -> new Node(loop, options, address));
+    return nodesByAddress.computeIfAbsent(
+        address, unused -> new Node(loop, options, this, address));
   }
 
   /** Returns the unresolved address of {@code host:port}, or null if the syntax is invalid. */

@@ -3,6 +3,8 @@ package io.curie.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Order;
@@ -10,6 +12,7 @@ import io.curie.protocol.Partitioner;
 import io.curie.protocol.RecordBodyWriter;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -151,6 +154,54 @@ final class CurieClientTest {
                 .add("tags", "t")
                 .context(CONTEXT)
                 .build());
+  }
+
+  @Test
+  void refusesUnchangedValueAfterAnEditOfItsPath() {
+    site.handler = exchange -> exchange.respond(new Response.Found(createRecord("a")));
+    CurieRecord record = table.get("a").orElseThrow();
+    site.handler = exchange -> exchange.respond(MockSite.createWritten(2));
+
+    ClientAssertions.assertFails(
+        ErrorCode.INVALID_REQUEST, () -> record.edit().set("name", "y").set("name", "x").save());
+    ClientAssertions.assertFails(
+        ErrorCode.INVALID_REQUEST,
+        () -> record.edit().unset("name").setAll(Map.of("name", "x")).save());
+  }
+
+  @Test
+  void filterKeepsIncludeConflicts() {
+    Where filter = Where.equal("status", "open");
+    assertThat(Where.ALL.andFilter(filter.includeConflicts()))
+        .isEqualTo(Where.ALL.andFilter(filter).includeConflicts());
+  }
+
+  @Test
+  void refusesParallelScanInCallback() throws InterruptedException {
+    site.handler = exchange -> {};
+    var scan =
+        new ParallelScan(
+            request -> CompletableFuture.completedFuture(new Response.RecordPage(List.of(), null)),
+            "cases",
+            null,
+            ParallelScan.START);
+    var page = table.updateAsync("a", UPDATE).thenApply(version -> scan.next());
+    MockSite.waitUntil(() -> !site.exchanges.isEmpty());
+    site.exchanges.element().respond(MockSite.createWritten(1));
+    MockSite.waitUntil(page::isDone);
+    assertThatThrownBy(page::join).hasCauseInstanceOf(IllegalStateException.class);
+  }
+
+  /** Version 0.1.0 reads any flag as {@code keep}, but refuses an unknown requirement. */
+  @Test
+  void overwriteIsUnreadableForFirstRelease() {
+    Update update = Update.builder().set("a", 1).overwrite(true).build();
+    var writer = new ByteWriter();
+    update.encode(writer);
+    byte[] bytes = writer.toByteArray();
+
+    assertThat((int) bytes[bytes.length - 1]).isGreaterThanOrEqualTo(Requirement.values().length);
+    assertThat(Update.decode(new ByteReader(bytes))).isEqualTo(update);
   }
 
   @Test

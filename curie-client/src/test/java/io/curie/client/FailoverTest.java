@@ -7,14 +7,18 @@ import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 final class FailoverTest {
@@ -127,6 +131,124 @@ final class FailoverTest {
     assertThat(bulk.join().countFailures()).isOne();
     assertThat(keyedWrite).isCompletedExceptionally();
     assertThat(secondSite.exchanges).isEmpty();
+  }
+
+  @Test
+  void leavesSiteWithoutMajorityThatShedsLoadAndAnswersStatus() {
+    var attemptCount = new AtomicInteger();
+    firstSite.handler =
+        exchange -> {
+          if (exchange.request() instanceof Request.Admin) {
+            exchange.respond(new Response.Admin(Value.TRUE));
+          } else {
+            exchange.fail(
+                attemptCount.getAndIncrement() == 0 ? ErrorCode.NO_QUORUM : ErrorCode.OVERLOADED);
+          }
+        };
+    CompletableFuture<byte[]> write = table.updateAsync("a", UPDATE);
+    while (!write.isDone()) {
+      client.getStatus();
+    }
+    assertThat(write.join()).containsExactly(1);
+  }
+
+  @Test
+  void leavesSiteThatRefusesEveryOperationOfABulk() {
+    firstSite.handler =
+        exchange ->
+            exchange.respond(
+                new Response.BulkResults(
+                    List.of(new Response.Failure(ErrorCode.NO_QUORUM, "injected"))));
+    secondSite.handler =
+        exchange -> exchange.respond(new Response.BulkResults(List.of(MockSite.createWritten(1))));
+    assertThat(table.createBulk().delete("a").executeAsync().join().countFailures()).isZero();
+  }
+
+  @Test
+  void leavesSiteAlthoughEachRequestEndsWithinTheFailoverDelay() {
+    firstSite.handler = exchange -> {};
+    for (int count = 0; count < 20 && events.isEmpty(); count++) {
+      client.executeAsync(new Request.Get("cases", "a", null), Duration.ofMillis(40)).join();
+    }
+    assertThat(client.getCurrentSiteIndex()).isOne();
+  }
+
+  @Test
+  void abandonsVersionsAlthoughEachRequestEndsBeforeSiteBehind() {
+    table.update("a", UPDATE);
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.OUTCOME_UNKNOWN);
+    secondSite.handler = handleAwaitingRequests(exchange -> {});
+    ClientAssertions.assertFails(ErrorCode.OUTCOME_UNKNOWN, () -> table.update("a", UPDATE));
+
+    for (int count = 0; count < 4; count++) {
+      client.executeAsync(new Request.Get("cases", "a", null), Duration.ofSeconds(1)).join();
+    }
+
+    assertThat(events).endsWith(new FailoverEvent(FailoverEvent.Type.CHANGES_MISSING, 1));
+    assertThat(table.update("a", UPDATE)).containsExactly(1);
+  }
+
+  @Test
+  void abandonsVersionsOnlyIfTheyMakeARequestInvalid() {
+    table.update("a", UPDATE);
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
+    secondSite.handler = exchange -> exchange.fail(ErrorCode.INVALID_REQUEST);
+    ClientAssertions.assertFails(ErrorCode.INVALID_REQUEST, () -> table.update("a", UPDATE));
+    assertThat(events).hasSize(1);
+
+    secondSite.handler = handleAwaitingRequests(secondSite.handler);
+
+    assertThat(table.update("a", UPDATE)).containsExactly(1);
+    assertThat(events).endsWith(new FailoverEvent(FailoverEvent.Type.CHANGES_MISSING, 1));
+  }
+
+  @Test
+  void reportsChangesMissingInFirstSiteAfterStatusCallAndWritesThereWithCallerKey() {
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
+    table.update("unreplicated", UPDATE);
+    firstSite.handler = exchange -> exchange.respond(new Response.Admin(Value.TRUE));
+    client.getStatus();
+    firstSite.handler = handleAwaitingRequests(exchange -> exchange.fail(ErrorCode.SITE_BEHIND));
+
+    assertThat(table.update("a", UPDATE, "caller-key")).containsExactly(1);
+    assertThat(events).endsWith(new FailoverEvent(FailoverEvent.Type.CHANGES_MISSING, 0));
+  }
+
+  @Test
+  @ExpectedToFail("a write with the caller's idempotency key fails during the first site's outage")
+  void writesWithCallerKeyDuringOutageOfFirstSite() {
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
+    table.update("a", UPDATE);
+    assertThat(table.updateAsync("b", UPDATE, "caller-key")).succeedsWithin(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void neverResendsWriteToSeedOfAnotherSite() {
+    secondSite.name = "other";
+    List<MockSite> sites = List.of(firstSite, secondSite);
+    sites.forEach(site -> site.handler = exchange -> site.nodes.forEach(MockNode::kill));
+    List<String> urls = sites.stream().flatMap(site -> site.getUrls().stream()).toList();
+    try (var mixed =
+        CurieClient.builder(urls)
+            .token(MockSite.TOKEN)
+            .requestTimeout(Duration.ofSeconds(3))
+            .build()) {
+      ClientAssertions.assertFails(
+          ErrorCode.OUTCOME_UNKNOWN, () -> mixed.getTable("cases").update("a", UPDATE));
+    }
+    assertThat(sites).filteredOn(site -> site.exchanges.isEmpty()).hasSize(1);
+  }
+
+  /** Returns a handler that accepts the writes which await no version. */
+  private static Consumer<MockSite.Exchange> handleAwaitingRequests(
+      Consumer<MockSite.Exchange> handler) {
+    return exchange -> {
+      if (exchange.request() instanceof Request.After) {
+        handler.accept(exchange);
+      } else {
+        exchange.respond(MockSite.createWritten(1));
+      }
+    };
   }
 
   @Test

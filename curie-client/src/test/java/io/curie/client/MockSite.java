@@ -38,6 +38,7 @@ final class MockSite implements AutoCloseable {
   final AtomicInteger topologyRequestCount = new AtomicInteger();
   volatile Consumer<Exchange> handler = exchange -> exchange.respond(createWritten(1));
   volatile int leaderOffset;
+  volatile String name = "mock";
 
   /** A node whose partitions the next one leads. */
   volatile MockNode unloadedNode;
@@ -105,7 +106,7 @@ final class MockSite implements AutoCloseable {
               .toList();
       exchange.respond(
           new Topology(
-              "mock",
+              name,
               SHARD_COUNT,
               members,
               IntStream.range(0, PARTITION_COUNT).map(this::getLeaderIndex).toArray()));

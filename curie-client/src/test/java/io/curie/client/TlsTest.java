@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.protocol.CurieException;
+import io.curie.protocol.Response;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,26 @@ final class TlsTest {
       assertHandshakeFails(
           createBuilder(site).trustedCertificates(getCertificateFile()),
           "subject alternative names");
+    }
+  }
+
+  @Test
+  void trustsAuthorityThatReplacedTheConfiguredOne() throws Exception {
+    createSite("ip:127.0.0.1").close();
+    String oldAuthority = Files.readString(getCertificateFile());
+    Files.delete(directory.resolve("node.p12"));
+    try (var site = createSite("ip:127.0.0.1")) {
+      String newAuthority = Files.readString(getCertificateFile());
+      Files.writeString(getCertificateFile(), oldAuthority);
+      site.handler = exchange -> exchange.respond(new Response.Tables(List.of()));
+      try (var client =
+          createBuilder(site)
+              .trustedCertificates(getCertificateFile())
+              .nodeTimeout(Duration.ofSeconds(10))
+              .build()) {
+        Files.writeString(getCertificateFile(), newAuthority);
+        assertThat(client.listTables()).isEmpty();
+      }
     }
   }
 

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An atomic change to one record.
  *
- * @param edits sorted by path; no path equals or is nested in another
+ * @param edits sorted by path; no path equals or is nested in another, except that concurrent
+ *     {@link FieldEdit.Put}s may refill a field that a preceding edit unsets
  * @param keep whether to confirm a record that survived a concurrent delete
  * @param context from an earlier read of the record; limits the update to replacing what it saw
  * @param overwrite whether an update without a context may replace existing values
@@ -29,8 +30,15 @@ public record Update(
   private static final int KEEP_FLAG = 1;
   private static final int OVERWRITE_FLAG = 2;
   private static final int RESTORE_FLAG = 4;
+
+  /**
+   * Is added to the requirement of an update with a flag other than {@link #KEEP_FLAG}. Version
+   * 0.1.0 then refuses the update, instead of reading that flag as {@code keep}.
+   */
+  private static final int NEWER_FLAGS_BIT = 0x40;
+
   private static final Comparator<FieldEdit> PATH_ORDER = Comparator.comparing(FieldEdit::path);
-  private static final Requirement[] REQUIREMENTS = Requirement.values();
+  private static final List<Requirement> REQUIREMENTS = List.of(Requirement.values());
 
   // Explicit, because a compact constructor loses @Nullable on arrays in the class file.
   public Update(
@@ -41,18 +49,10 @@ public record Update(
       boolean overwrite,
       boolean isRestore) {
     checkEntryCount(edits);
-    FieldEdit[] sorted = edits.toArray(new FieldEdit[0]);
-    Arrays.sort(sorted, PATH_ORDER);
-    for (int index = 1; index < sorted.length; index++) {
-      if (sorted[index].path().startsWith(sorted[index - 1].path())) {
-        throw CurieException.invalidRequest(
-            "update has two operations on the same path, or on a path and its descendant");
-      }
-    }
-    this.edits = List.of(sorted);
+    this.edits = sortEdits(edits);
     checkContext(context, require, overwrite);
     if (context == null) {
-      for (FieldEdit edit : sorted) {
+      for (FieldEdit edit : edits) {
         if (edit instanceof FieldEdit.Discard) {
           throw CurieException.invalidRequest("discard needs a context");
         }
@@ -73,6 +73,32 @@ public record Update(
 
   public Update asRestore() {
     return new Update(edits, keep, context, require, overwrite, true);
+  }
+
+  /**
+   * Returns {@code edits} in the order of their paths.
+   *
+   * @throws CurieException if their paths overlap
+   */
+  private static List<FieldEdit> sortEdits(List<FieldEdit> edits) {
+    FieldEdit[] sorted = edits.toArray(new FieldEdit[0]);
+    Arrays.sort(sorted, PATH_ORDER);
+    FieldEdit unset = null;
+    FieldEdit previous = null;
+    for (FieldEdit edit : sorted) {
+      boolean mayRefill = edit instanceof FieldEdit.Put put && put.isConcurrent();
+      if ((previous != null && edit.path().startsWith(previous.path()))
+          || (unset != null && !mayRefill && edit.path().startsWith(unset.path()))) {
+        throw CurieException.invalidRequest(
+            "update has two operations on the same path, or on a path and its descendant");
+      }
+      if (edit instanceof FieldEdit.Unset) {
+        unset = edit;
+      } else {
+        previous = edit;
+      }
+    }
+    return List.of(sorted);
   }
 
   static void checkContext(byte @Nullable [] context, Requirement require, boolean overwrite) {
@@ -133,7 +159,8 @@ public record Update(
     writer.writeByte(
         (keep ? KEEP_FLAG : 0) | (overwrite ? OVERWRITE_FLAG : 0) | (isRestore ? RESTORE_FLAG : 0));
     writer.writeNullable(context, (bytes, output) -> output.writeBytes(bytes));
-    writer.writeEnum(require);
+    writer.writeByte(
+        REQUIREMENTS.indexOf(require) | (overwrite || isRestore ? NEWER_FLAGS_BIT : 0));
   }
 
   public static Update decode(ByteReader reader) {
@@ -142,11 +169,16 @@ public record Update(
     if (flags > (KEEP_FLAG | OVERWRITE_FLAG | RESTORE_FLAG)) {
       throw new MalformedDataException("update has an unknown flag");
     }
+    byte[] context = reader.readNullable(ByteReader::readBytes);
+    int requirementIndex = reader.readByte() & ~NEWER_FLAGS_BIT;
+    if (requirementIndex >= REQUIREMENTS.size()) {
+      throw MalformedDataException.unknownTag("Requirement", requirementIndex);
+    }
     return new Update(
         edits,
         (flags & KEEP_FLAG) != 0,
-        reader.readNullable(ByteReader::readBytes),
-        reader.readEnum(REQUIREMENTS),
+        context,
+        REQUIREMENTS.get(requirementIndex),
         (flags & OVERWRITE_FLAG) != 0,
         (flags & RESTORE_FLAG) != 0);
   }

@@ -64,10 +64,15 @@ public record Where(
     return new Where(merge(conditions, Map.of(path, condition)), filter, includesConflicts);
   }
 
-  /** Adds all conditions of {@code other} to the {@link #filter}. */
+  /**
+   * Adds all conditions of {@code other} to the {@link #filter}. Its {@link #includeConflicts}
+   * applies to the whole result.
+   */
   public Where andFilter(Where other) {
     return new Where(
-        conditions, merge(merge(filter, other.conditions), other.filter), includesConflicts);
+        conditions,
+        merge(merge(filter, other.conditions), other.filter),
+        includesConflicts || other.includesConflicts);
   }
 
   /** Also selects the records that match by a conflicting value that is not displayed. */

@@ -1,0 +1,26 @@
+package io.curie.protocol;
+
+import java.util.EnumSet;
+import java.util.Set;
+
+/** The administrative operations that change nothing, and so have no unknown outcome. */
+public final class ReadOnlyOperations {
+  private static final Set<AdminOperation> OPERATIONS =
+      EnumSet.of(
+          AdminOperation.STATUS,
+          AdminOperation.LAYOUT_GET_VERSION,
+          AdminOperation.NODE_OK_TO_STOP,
+          AdminOperation.SITE_DESCRIBE,
+          AdminOperation.BACKUP_READ,
+          AdminOperation.SALVAGE_READ,
+          AdminOperation.ERASURE_FILTER,
+          AdminOperation.ERASURE_STATUS,
+          AdminOperation.VERIFY,
+          AdminOperation.CREDENTIAL_LIST);
+
+  private ReadOnlyOperations() {}
+
+  public static boolean containsName(String wireName) {
+    return OPERATIONS.contains(AdminOperation.findByWireName(wireName));
+  }
+}
