@@ -62,6 +62,15 @@ public final class Main {
 
   /** Runs a command and returns its exit code; see {@link ExitCodes}. */
   static int execute(PrintWriter out, PrintWriter err, String... arguments) {
+    for (int index = 0; index < arguments.length; index++) {
+      // The JVM replaces undecodable bytes, which would make different keys equal.
+      if (arguments[index].contains("\uFFFD")) {
+        err.printf(
+            "curie: argument %d is not valid %s, or contains U+FFFD; set LC_ALL to an installed locale with its encoding%n",
+            index + 1, System.getProperty("native.encoding"));
+        return ExitCodes.INVALID_INPUT;
+      }
+    }
     var commandLine = new CommandLine(new Main());
     selectSubcommands(arguments).forEach(commandLine::addSubcommand);
     return commandLine

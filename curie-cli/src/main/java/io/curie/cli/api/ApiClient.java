@@ -75,6 +75,8 @@ public final class ApiClient {
       try {
         return sendOnce(url, request, attemptTimeout.plus(request.serverWait()));
       } catch (ApiException e) {
+        // A proxy answers 502 if the node's connection ends.
+        mayHaveApplied |= List.of(500, 502, 504).contains(e.getStatus());
         if (!e.isTransient()) {
           throw mayHaveApplied && !e.isReplicatedRejection()
               ? describeUnknownOutcome(request, e)
@@ -82,7 +84,6 @@ public final class ApiClient {
         }
         failure = e;
         refusedCount = 0;
-        mayHaveApplied |= e.getStatus() == 504;
       } catch (SSLHandshakeException e) {
         IOException refusal =
             new IOException(
@@ -212,8 +213,15 @@ public final class ApiClient {
 
   private static IOException describeUnknownOutcome(ApiRequest request, IOException failure) {
     String idempotencyKey = request.getIdempotencyKey();
-    if (idempotencyKey == null) {
+    if (!request.hasSideEffects()) {
       return failure;
+    }
+    if (idempotencyKey == null) {
+      return new ApiException(
+          504,
+          "outcome_unknown",
+          "the change may have been applied; check that before you repeat it (%s)"
+              .formatted(failure.getMessage()));
     }
     return new ApiException(
         504,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.curie.protocol.AdminOperation;
+import io.curie.protocol.ReadOnlyOperations;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.HashMap;
@@ -136,6 +137,12 @@ public record ApiRequest(
   /** Replaces the random idempotency key of a write, unless {@code key} is null. */
   public ApiRequest withIdempotencyKey(@Nullable String key) {
     return withHeader(IDEMPOTENCY_KEY, key);
+  }
+
+  boolean hasSideEffects() {
+    return !method.equals("GET")
+        && !(method.equals("POST") && target.matches(".*/indexes/[^/]+/(query|count)"))
+        && !ReadOnlyOperations.containsName(target.replace("/v1/admin/", ""));
   }
 
   @Nullable String getIdempotencyKey() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.curie.support.HttpClient;
 import java.io.IOException;
@@ -50,6 +51,7 @@ final class ApiClientTest {
       503 507                    | 507
       504 507                    | 504
       504 401                    | 504
+      500                        | 504
       504 412                    | 412
       """)
   void refusalOfARetryDoesNotHideAnUnknownOutcome(String statuses, int expectedStatus)
@@ -68,6 +70,29 @@ final class ApiClientTest {
     assertThatExceptionOfType(ApiException.class)
         .isThrownBy(() -> client.send(ApiRequest.writeBulk("cases", List.of())))
         .satisfies(error -> assertThat(error.getStatus()).isEqualTo(expectedStatus));
+  }
+
+  @Test
+  void lostResponseIsAnUnknownOutcomeOnlyForAChange() throws IOException {
+    server.createContext("/", HttpExchange::close);
+    var client = new ApiClient(List.of(url), "token", null, Duration.ZERO);
+
+    assertThatExceptionOfType(ApiException.class)
+        .isThrownBy(() -> client.send(ApiRequest.dropIndex("cases", "by_status")))
+        .withMessageStartingWith("outcome_unknown");
+    assertThatExceptionOfType(ApiException.class)
+        .isThrownBy(
+            () -> client.send(ApiRequest.countIndex("cases", "by_status", Json.createObject())))
+        .withMessageStartingWith("unreachable");
+  }
+
+  @Test
+  void parameterKeepsTheTextOfNumbers() {
+    String form = "{\"a\":40,\"b\":38.50,\"c\":1e3}";
+    ApiRequest request = ApiRequest.updateRecord("cases", "k", Json.createObject());
+    assertThat(request.withParameter("form", Json.parse(form)).body())
+        .hasToString("{\"form\":" + form + "}");
+    assertThat(Json.toTree(List.of(Json.parse(form)))).hasToString("[" + form + "]");
   }
 
   @Test
