@@ -14,8 +14,12 @@ final class InterruptOnShutdown implements AutoCloseable {
   private final CountDownLatch closed = new CountDownLatch(1);
 
   InterruptOnShutdown() {
-    Thread owner = Thread.currentThread();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> interruptAndWait(owner)));
+    this(Thread.currentThread()::interrupt);
+  }
+
+  /** Runs {@code interruption} instead of interrupting the thread. */
+  InterruptOnShutdown(Runnable interruption) {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> interruptAndWait(interruption)));
   }
 
   @Override
@@ -23,9 +27,9 @@ final class InterruptOnShutdown implements AutoCloseable {
     closed.countDown();
   }
 
-  private void interruptAndWait(Thread owner) {
+  private void interruptAndWait(Runnable interruption) {
     if (closed.getCount() > 0) {
-      owner.interrupt();
+      interruption.run();
       var _ = Uninterruptibles.awaitUninterruptibly(closed, CLEANUP_TIMEOUT);
     }
   }

@@ -133,8 +133,11 @@ final class TransferCommands {
           new ImportOptions(
               table, fileFormat, encoding, columns.toOptions(), choosePolicy(), isDryRun);
       Importer.Paths paths = choosePaths(fileFormat);
-      Map<Status, Long> counts =
-          new Importer(client, options, paths, progress).importRows(parallelism);
+      var importer = new Importer(client, options, paths, progress);
+      Map<Status, Long> counts;
+      try (var _ = isDryRun ? null : new InterruptOnShutdown(importer::requestStop)) {
+        counts = importer.importRows(parallelism);
+      }
       progress.eraseBar();
       List<String> parts = new ArrayList<>();
       counts.forEach(

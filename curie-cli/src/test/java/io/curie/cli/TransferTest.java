@@ -7,10 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.curie.cli.api.ClusterFile;
-import io.curie.cli.dev.ClusterShape;
-import io.curie.cli.dev.DevCluster;
-import io.curie.cli.dev.RunOptions;
 import io.curie.cli.transfer.ColumnOptions;
 import io.curie.cli.transfer.ContentWriter;
 import io.curie.cli.transfer.Exporter;
@@ -40,25 +36,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs import, export and table restores against two sites. */
 @Timeout(300)
-final class TransferTest {
+final class TransferTest extends TransferFixture {
   private static final List<String> DIFFICULT_STRINGS =
       List.of(
           "=1+1",
@@ -78,31 +71,6 @@ final class TransferTest {
           "02134",
           "\uD83D\uDE00",
           "Total");
-
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  private static Path directory;
-
-  private static DevCluster cluster;
-  private static CurieClient client;
-
-  @BeforeAll
-  static void startCluster() throws IOException {
-    cluster = DevCluster.create(directory, ClusterShape.of(2, 3));
-    cluster.start(RunOptions.SMALL);
-    ClusterFile description = cluster.describe();
-    String url = description.sites().getFirst().nodes().getFirst().http();
-    client = CurieClient.builder(url).token(description.token()).build();
-    writeSourceTable();
-  }
-
-  @AfterAll
-  static void stopCluster() throws IOException {
-    try {
-      client.close();
-    } finally {
-      cluster.close();
-    }
-  }
 
   @ParameterizedTest
   @ValueSource(strings = {"csv", "jsonl"})
@@ -153,7 +121,7 @@ final class TransferTest {
     assertThat(execute("import rejects " + rejects + " -t n=counter --overwrite").getLines())
         .containsExactly("1 created, 1 updated, 0 unchanged, 0 rejected");
     assertThat(execute("export rejects - --format csv").getLines())
-        .map(line -> line.replaceFirst("\"b[\\w-]{24}\"", "BASE"))
+        .map(line -> line.replaceFirst("\"b[\\w-]+\"", "BASE"))
         .containsExactlyInAnyOrder(
             "\uFEFF\"key\",\"n:counter\",\"_base\",\"_extra\"",
             "\"a\",\"3\",BASE,",
@@ -213,11 +181,11 @@ final class TransferTest {
     RecordContent expected = readTable("source").get("typed");
     expected
         .toEditSteps()
-        .subList(0, 2)
+        .subList(0, 1)
         .forEach(edits -> table.update("typed", new Update(edits, false, null, Requirement.NONE)));
 
-    new ContentWriter(client, "partial", WritePolicy.DEFAULT, false)
-        .write(List.of(new KeyedContent("typed", expected)), true);
+    new ContentWriter(client, "partial", WritePolicy.RESTORE, false)
+        .write(List.of(new KeyedContent("typed", expected)), Set.of());
 
     assertThat(readTable("partial")).containsExactly(Map.entry("typed", expected));
   }
@@ -377,6 +345,49 @@ final class TransferTest {
   }
 
   @Test
+  void restoredConflictReplacesNoLiveValue() throws IOException {
+    createTable("live").update("typed", Update.builder().set("status", "deceased").build());
+    Map<String, RecordContent> expected = readTable("live");
+
+    new ContentWriter(client, "live", WritePolicy.RESTORE, false)
+        .write(List.of(new KeyedContent("typed", readRecord("source", "typed"))), Set.of());
+
+    assertThat(readTable("live")).isEqualTo(expected);
+  }
+
+  @Test
+  void resumedImportUndoesNoLaterEditAndNeedsItsOwnTable() throws IOException {
+    Table table = createTable("crashed");
+    List<String> lines = new ArrayList<>(List.of("key,status"));
+    IntStream.range(0, 2000).forEach(index -> lines.add("k" + index + ",open"));
+    Path file = Files.write(directory.resolve("crashed.csv"), lines);
+    var policy = new WritePolicy(WritePolicy.Mode.OVERWRITE, null);
+    var options =
+        new ImportOptions("crashed", Format.CSV, UTF_8, ColumnOptions.DEFAULT, policy, false);
+    var paths =
+        new Importer.Paths(file, Path.of(file + ".rejected.csv"), Path.of(file + ".checkpoint"));
+    assertThatThrownBy(
+            () -> new Importer(client, options, paths, createFailingProgress()).importRows(1))
+        .isInstanceOf(CancellationException.class);
+    String checkpoint = Files.readString(paths.checkpoint());
+    // The state after rows that were written, but not recorded, and then changed by a user.
+    table.update("k1900", Update.builder().set("status", "open").build());
+    table.forceDelete("k1900");
+    table.update("k1901", Update.builder().set("status", "closed").build());
+
+    CommandResult result = execute("import crashed " + file + " --overwrite");
+
+    assertThat(result.output()).contains("1998 created, 0 updated, 0 unchanged, 2 rejected");
+    assertThat(table.get("k1900")).isEmpty();
+    assertThat(table.get("k1901").orElseThrow().getField("status")).contains(Value.of("closed"));
+
+    Files.writeString(paths.checkpoint(), checkpoint);
+    execute("table drop crashed --delete-all-records").assertSuccess();
+    table.create();
+    execute("import crashed " + file + " --overwrite").assertFailure(2, "no longer has");
+  }
+
+  @Test
   void tableRestoreCopiesRecordsThatMergeMadeOversized() {
     execute("table create grown").assertSuccess();
     execute("table create grown --site 1").assertSuccess();
@@ -452,32 +463,6 @@ final class TransferTest {
         .containsExactly("KIND", "damaged", "damaged", "full");
   }
 
-  private static RecordContent readRecord(String table, String key) {
-    var response =
-        (Response.Records) client.execute(new Request.MultiGet(table, List.of(key), null));
-    return response.records().getFirst().decodeContent();
-  }
-
-  private static Path exportCase(String table, String format) {
-    client
-        .getTable(table)
-        .update(
-            "k",
-            Update.builder()
-                .set("name", "Ann")
-                .set("lab", "pending")
-                .set("phone", "111")
-                .set("status", "open")
-                .set("town", "Leeds")
-                .add("symptoms", "cough", "fever")
-                .increment("contacts", 2)
-                .increment("visits", 70_000)
-                .build());
-    Path file = directory.resolve(table + "." + format);
-    execute("export " + table + " " + file).assertSuccess();
-    return file;
-  }
-
   private static void editCase(Table table) {
     table
         .get("k")
@@ -493,7 +478,8 @@ final class TransferTest {
         .save();
   }
 
-  private static void writeSourceTable() {
+  @BeforeAll
+  static void writeSourceTable() {
     Table source = client.getTable("source");
     source.create(false);
     for (String text : DIFFICULT_STRINGS) {
@@ -540,16 +526,5 @@ final class TransferTest {
     var progress = new Progress(output, true);
     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
     return progress;
-  }
-
-  private static Map<String, RecordContent> readTable(String table) {
-    var page = (Response.RecordPage) client.execute(new Request.Scan(table, 1000, null, null));
-    Map<String, RecordContent> contents = new TreeMap<>();
-    page.records().forEach(record -> contents.put(record.key(), record.decodeContent()));
-    return contents;
-  }
-
-  private static CommandResult execute(String commandLine) {
-    return CommandResult.execute(commandLine + " --directory " + directory);
   }
 }

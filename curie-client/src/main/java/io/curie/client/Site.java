@@ -218,8 +218,7 @@ final class Site {
   }
 
   private Node getNode(InetSocketAddress address) {
-    return nodesByAddress.computeIfAbsent(
-        address, unused -> new Node(loop, options, this, address));
+    return nodesByAddress.computeIfAbsent(address, key -> new Node(loop, options, this, key));
   }
 
   /** Returns the unresolved address of {@code host:port}, or null if the syntax is invalid. */

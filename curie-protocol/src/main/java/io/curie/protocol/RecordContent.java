@@ -78,7 +78,7 @@ public record RecordContent(
       conflictRoot = path;
       List<FieldEdit> edits = listConflictEdits(path);
       if (!isConcurrent) {
-        edits.add(0, new FieldEdit.Unset(path));
+        steps.get(0).add(new FieldEdit.Unset(path));
       }
       for (int index = 0; index < edits.size(); index++) {
         if (index == steps.size()) {

@@ -328,6 +328,9 @@ public sealed interface Request {
   @Tag(9)
   record ReadChanges(String table, int limit, byte @Nullable [] cursor, long waitMillis)
       implements TableRequest {
+    /** No signed cursor is this short. */
+    private static final byte[] CURRENT_POSITION = {'n', 'o', 'w'};
+
     public ReadChanges(String table, int limit, byte @Nullable [] cursor, long waitMillis) {
       Limits.checkTableName(table);
       Limits.checkPageSize(limit);
@@ -339,6 +342,15 @@ public sealed interface Request {
       this.limit = limit;
       this.cursor = cursor;
       this.waitMillis = waitMillis;
+    }
+
+    /** Starts a feed that omits the existing records. Its first page has only a cursor. */
+    public static ReadChanges fromCurrentPosition(String table) {
+      return new ReadChanges(table, 1, CURRENT_POSITION.clone(), 0);
+    }
+
+    public boolean isFromCurrentPosition() {
+      return Arrays.equals(cursor, CURRENT_POSITION);
     }
   }
 

@@ -115,7 +115,9 @@ public record Update(
     for (FieldEdit edit : edits) {
       if (edit instanceof FieldEdit.EditElements elements) {
         entryCount += elements.added().size() + elements.removed().size();
-      } else if (edit instanceof FieldEdit.FormInput input) {
+        continue;
+      }
+      if (edit instanceof FieldEdit.FormInput input) {
         entryCount += countEntries(input.value());
       } else if (edit instanceof FieldEdit.Put put) {
         entryCount += countEntries(put.value());
@@ -299,7 +301,7 @@ public record Update(
 
     private Elements getElements(FieldPath path) {
       return elementsByPath.computeIfAbsent(
-          path, unused -> new Elements(new ArrayList<>(), new ArrayList<>()));
+          path, key -> new Elements(new ArrayList<>(), new ArrayList<>()));
     }
   }
 }

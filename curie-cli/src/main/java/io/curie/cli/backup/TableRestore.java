@@ -106,7 +106,7 @@ public final class TableRestore {
                         RecordContent.fromBody(keyed.record().render(null, List.of()))))
             .toList();
     long rejectedCount = 0;
-    for (ContentWriter.Outcome outcome : writer.write(contents, /* mayBePartial= */ true)) {
+    for (ContentWriter.Outcome outcome : writer.write(contents, /* uncertainKeys= */ Set.of())) {
       if (outcome.status() == ContentWriter.Status.REJECTED) {
         rejectedCount++;
         printError(outcome.error());

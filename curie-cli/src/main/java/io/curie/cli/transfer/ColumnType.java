@@ -69,6 +69,19 @@ record ColumnType(String name, Function<String, TypedValue> parser) {
     return value.type() == TypedValue.Type.SET && value.value().asList().isEmpty();
   }
 
+  /** An export writes no comma, and a spreadsheet may mean it as a decimal mark. */
+  ColumnType rejectCommas() {
+    return new ColumnType(
+        name,
+        text -> {
+          if (text.contains(",")) {
+            throw CurieException.invalidRequest(
+                "the comma may be a decimal mark or a thousands separator; load that column as text, or set its --type to number(,) for 1.234,5 or number(.) for 1,234.5");
+          }
+          return parser.apply(text);
+        });
+  }
+
   /** Applies this type to a member of a JSON object. A string is parsed like a cell. */
   TypedValue convert(Value value) {
     if (name.equals("json") || value instanceof Value.NullValue) {

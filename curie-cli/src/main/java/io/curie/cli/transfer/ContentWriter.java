@@ -4,24 +4,34 @@ import io.curie.client.CurieClient;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
 import io.curie.protocol.Response;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Update;
+import io.curie.protocol.Value;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes whole records idempotently: a record is created only if it is absent, and otherwise is
  * merged with what the site holds; see {@link RowMerge}. Thread-safe, if concurrent calls have no
  * key in common.
+ *
+ * <p>One update applies a whole row, except that each further value of a conflict needs its own.
+ * Such a series is sent only if a {@link RecordSimulation} accepts all of it.
  */
 public final class ContentWriter {
   /** What happened to a record, or in a dry run, what would. */
@@ -53,27 +63,40 @@ public final class ContentWriter {
           ErrorCode.CONTEXT_REQUIRED,
           ErrorCode.TOO_LARGE);
 
+  private static final int MAX_READ_COUNT = 20;
+
+  /** Adds no value, but keeps an update from creating an ordinary record. */
+  private static final FieldEdit EMPTY_CONCURRENT_PUT =
+      new FieldEdit.Put(
+          FieldPath.of("_"),
+          new TypedValue(TypedValue.Type.SET, new Value.ArrayValue(List.of())),
+          /* isConcurrent= */ true);
+
   private static final class Task {
     final KeyedContent record;
-    final RowBaseline.@Nullable Ancestor ancestor;
+
+    /** Whether an interrupted call may have written the row, and somebody changed it afterwards. */
+    final boolean mayBeWritten;
 
     /** The edits of the remaining updates. */
     final Deque<List<FieldEdit>> steps = new ArrayDeque<>();
 
     Requirement requirement = Requirement.NONE;
+    boolean keep;
     byte @Nullable [] context;
     Outcome outcome = Outcome.of(Status.CREATED);
     boolean needsRead;
+    boolean hasWritten;
 
-    Task(KeyedContent record, RowBaseline.@Nullable Ancestor ancestor) {
-      this.ancestor = ancestor;
+    Task(KeyedContent record, boolean mayBeWritten) {
       this.record = record;
+      this.mayBeWritten = mayBeWritten;
     }
 
     void reject(String error) {
       steps.clear();
-      requirement = Requirement.NONE;
-      outcome = new Outcome(Status.REJECTED, error);
+      String suffix = hasWritten ? "; only a part of the row was written" : "";
+      outcome = new Outcome(Status.REJECTED, error + suffix);
     }
   }
 
@@ -82,6 +105,12 @@ public final class ContentWriter {
   private final WritePolicy policy;
   private final boolean isDryRun;
   private final RowBaseline.Origin origin;
+  private final boolean keepsTypes;
+
+  /** What a dry run would have written to the records that {@link #mayRepeat}. */
+  private final Map<String, RecordContent> simulatedRecords = new ConcurrentHashMap<>();
+
+  private Predicate<String> mayRepeat = _ -> true;
 
   public ContentWriter(CurieClient client, String table, WritePolicy policy, boolean isDryRun)
       throws IOException {
@@ -90,30 +119,53 @@ public final class ContentWriter {
     this.policy = policy;
     this.isDryRun = isDryRun;
     origin = Responses.fetchOrigin(client, table);
+    // Otherwise the site checks the types, in the first update of a row.
+    keepsTypes = isDryRun && Responses.checkTable(client, table).requireContext();
+  }
+
+  /** Lets a dry run forget the other keys. Call it before {@link #write}. */
+  void setRepeatedKeys(Set<String> keys) {
+    mayRepeat = keys::contains;
   }
 
   /**
    * Writes {@code records}, whose keys are distinct, and returns the outcome of each.
    *
-   * @param mayBePartial whether an interrupted call may have written only some values of conflicts
+   * @param uncertainKeys the records that an interrupted call may have written. Writing one again
+   *     could undo a later edit, so it is rejected unless it needs no write.
    * @throws IOException if the site fails; any of the records may then have been written
    */
-  public List<Outcome> write(List<KeyedContent> records, boolean mayBePartial) throws IOException {
+  public List<Outcome> write(List<KeyedContent> records, Set<String> uncertainKeys)
+      throws IOException {
     List<Task> tasks =
-        records.stream().map(record -> new Task(record, findAncestor(record))).toList();
+        records.stream()
+            .map(record -> new Task(record, uncertainKeys.contains(record.key())))
+            .toList();
     for (Task task : tasks) {
-      task.needsRead = isDryRun || task.ancestor != null;
+      RowBaseline.Ancestor export = findExport(task.record);
+      task.needsRead =
+          isDryRun
+              || task.mayBeWritten
+              || findAncestor(task.record) != null
+              || (export != null && EditedCells.hasEditedCell(task.record, export));
       if (!task.needsRead) {
-        planCreation(task);
+        planMerge(task, null, null);
       }
     }
     applyUpdates(tasks);
-    while (tasks.stream().anyMatch(task -> task.needsRead)) {
+    for (int readCount = 0; readCount < MAX_READ_COUNT; readCount++) {
       List<Task> existing = tasks.stream().filter(task -> task.needsRead).toList();
-      planMerges(existing, mayBePartial);
+      if (existing.isEmpty()) {
+        break;
+      }
+      planMerges(existing);
       applyUpdates(existing);
     }
     return tasks.stream().map(task -> task.outcome).toList();
+  }
+
+  private RowBaseline.@Nullable Ancestor findExport(KeyedContent record) {
+    return record.baseline() == null ? null : record.baseline().findExport(origin, record.key());
   }
 
   private RowBaseline.@Nullable Ancestor findAncestor(KeyedContent record) {
@@ -122,17 +174,15 @@ public final class ContentWriter {
         : record.baseline().findAncestor(origin, record.key());
   }
 
-  private static void planCreation(Task task) {
-    try {
-      task.steps.addAll(task.record.content().toEditSteps());
-      task.requirement = Requirement.ABSENT;
-    } catch (CurieException e) {
-      task.reject(e.getCode().getWireName() + ": " + e.getMessage());
-    }
+  private static RowMerge.Plan planCreation(RecordContent content) {
+    return content.deletedConcurrently() && content.fields().isEmpty()
+        ? new RowMerge.Plan(
+            Status.CREATED, List.of(List.of(EMPTY_CONCURRENT_PUT)), /* keep= */ true)
+        : new RowMerge.Plan(Status.CREATED, content.toEditSteps(), /* keep= */ false);
   }
 
   private void applyUpdates(List<Task> tasks) throws IOException {
-    while (!isDryRun && tasks.stream().anyMatch(task -> !task.steps.isEmpty())) {
+    while (tasks.stream().anyMatch(task -> !task.steps.isEmpty())) {
       List<Task> senders = new ArrayList<>();
       List<Request.RecordWrite> writes = new ArrayList<>();
       for (Task task : tasks) {
@@ -153,7 +203,7 @@ public final class ContentWriter {
   }
 
   private Update createUpdate(Task task) {
-    var update = new Update(task.steps.getFirst(), false, task.context, task.requirement);
+    var update = new Update(task.steps.getFirst(), task.keep, task.context, task.requirement);
     return policy.mode() == WritePolicy.Mode.RESTORE ? update.asRestore() : update;
   }
 
@@ -181,7 +231,11 @@ public final class ContentWriter {
         handleFailure(task, failure);
       } else {
         task.steps.removeFirst();
-        task.requirement = Requirement.NONE;
+        task.hasWritten = true;
+        task.keep = false;
+        // The first half of a divided update may leave the record absent.
+        task.requirement =
+            policy.mode() == WritePolicy.Mode.RESTORE ? Requirement.NONE : Requirement.EXISTS;
       }
     }
   }
@@ -195,7 +249,7 @@ public final class ContentWriter {
             ? EditSplitter.splitEdits(task.steps.removeFirst())
             : List.of();
     if (halves.isEmpty()) {
-      task.needsRead = failure.code() == ErrorCode.PRECONDITION_FAILED;
+      task.needsRead = !task.hasWritten && failure.code() == ErrorCode.PRECONDITION_FAILED;
       task.reject(failure.code().getWireName() + ": " + failure.message());
       return;
     }
@@ -206,42 +260,96 @@ public final class ContentWriter {
     }
   }
 
-  private void planMerges(List<Task> tasks, boolean mayBePartial) throws IOException {
-    if (tasks.isEmpty()) {
-      return;
-    }
+  private void planMerges(List<Task> tasks) throws IOException {
     List<String> keys = tasks.stream().map(task -> task.record.key()).toList();
     Response response = client.execute(new Request.MultiGet(table, keys, null));
     if (Responses.isTooLarge(response) && tasks.size() > 1) {
-      planMerges(tasks.subList(0, tasks.size() / 2), mayBePartial);
-      planMerges(tasks.subList(tasks.size() / 2, tasks.size()), mayBePartial);
+      planMerges(tasks.subList(0, tasks.size() / 2));
+      planMerges(tasks.subList(tasks.size() / 2, tasks.size()));
       return;
     }
     List<@Nullable RecordData> records = Responses.cast(response, Response.Records.class).records();
     for (int index = 0; index < tasks.size(); index++) {
       Task task = tasks.get(index);
       RecordData stored = records.get(index);
+      RecordContent simulated = simulatedRecords.get(task.record.key());
       task.needsRead = false;
-      if (stored != null) {
-        planMerge(task, stored, mayBePartial);
-      } else if (task.ancestor != null) {
-        task.reject(
-            "the record was deleted since the export, or has not reached this site; to create it again, set --replace");
+      if (stored == null || simulated != null) {
+        planMerge(task, simulated, null);
+      } else {
+        planMerge(task, stored.decodeContent(), stored.context());
       }
     }
   }
 
-  private void planMerge(Task task, RecordData stored, boolean mayBePartial) {
+  private void planMerge(Task task, @Nullable RecordContent stored, byte @Nullable [] context) {
+    RowMerge.Plan plan;
     try {
-      RowMerge.Plan plan =
-          new RowMerge(task.record, stored.decodeContent(), policy, task.ancestor, mayBePartial)
-              .createPlan();
-      task.steps.addAll(plan.steps());
-      task.needsRead = !plan.isFinal() && !isDryRun;
-      task.context = stored.context();
-      task.outcome = Outcome.of(plan.status());
+      plan = createPlan(task, stored);
     } catch (CurieException e) {
       task.reject(e.getMessage());
+      return;
     }
+    task.outcome = Outcome.of(plan.status());
+    try {
+      if (isDryRun
+          ? !plan.steps().isEmpty()
+          : plan.steps().size() > 1 && policy.mode() != WritePolicy.Mode.RESTORE) {
+        simulatePlan(task.record.key(), stored, plan);
+      }
+    } catch (CurieException e) {
+      task.reject(e.getCode().getWireName() + ": " + e.getMessage());
+      return;
+    }
+    if (!isDryRun) {
+      task.steps.addAll(plan.steps());
+      task.keep = plan.keep();
+      task.context = context;
+      task.requirement = stored == null ? Requirement.ABSENT : chooseRequirement(plan);
+    }
+  }
+
+  private RowMerge.Plan createPlan(Task task, @Nullable RecordContent stored) {
+    RowBaseline.Ancestor ancestor = findAncestor(task.record);
+    if (stored == null && ancestor != null) {
+      throw CurieException.invalidRequest(
+          "the record was deleted since the export, or has not reached this site; to create it again, set --replace");
+    }
+    RowBaseline.Ancestor export = findExport(task.record);
+    KeyedContent row =
+        export == null ? task.record : EditedCells.interpretRow(task.record, export, stored);
+    RowMerge.Plan plan =
+        stored == null
+            ? planCreation(row.content())
+            : new RowMerge(row, stored, policy, ancestor).createPlan();
+    if (task.mayBeWritten && !plan.steps().isEmpty()) {
+      throw CurieException.invalidRequest(
+          "the interrupted import may have written this row, and its record may have been "
+              + (stored == null ? "deleted" : "edited")
+              + " since; check the record before you import the row again");
+    }
+    return plan;
+  }
+
+  private void simulatePlan(String key, @Nullable RecordContent stored, RowMerge.Plan plan) {
+    var simulation = new RecordSimulation(stored);
+    for (List<FieldEdit> edits : plan.steps()) {
+      simulation.applyUpdate(new Update(edits, plan.keep(), null, Requirement.NONE), keepsTypes);
+    }
+    if (isDryRun && mayRepeat.test(key)) {
+      simulatedRecords.compute(key, (_, _) -> simulation.getContent());
+    }
+  }
+
+  /** Concurrent writes of a register become a conflict, but those of a counter would add up. */
+  private static Requirement chooseRequirement(RowMerge.Plan plan) {
+    boolean writesCounter =
+        plan.steps().stream()
+            .flatMap(List::stream)
+            .anyMatch(
+                edit ->
+                    edit instanceof FieldEdit.Put put
+                        && put.value().type() == TypedValue.Type.COUNTER);
+    return writesCounter || plan.keep() ? Requirement.UNCHANGED : Requirement.EXISTS;
   }
 }

@@ -150,7 +150,11 @@ final class CsvHeader {
       skipColumn(name, titleType != null, rule);
     } else {
       FieldPath path = choosePath(name, titleType != null, rule);
-      ColumnType type = rule.type() == null ? titleType : rule.type();
+      ColumnType type = rule.type();
+      if (type == null && titleType != null) {
+        boolean isExportedNumber = isExport() && titles.get(index).endsWith(":number(.)");
+        type = isExportedNumber ? titleType.rejectCommas() : titleType;
+      }
       var column =
           new Column(
               index,

@@ -1,5 +1,6 @@
 package io.curie.cli.transfer;
 
+import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -58,7 +60,7 @@ final class CsvReader implements RowReader {
         return null;
       }
       if (cells.stream().allMatch(cell -> CsvText.stripPadding(cell).isEmpty())
-          || cells.equals(headerCells)) {
+          || isRepeatedHeader(cells)) {
         continue;
       }
       long rowNumber = ++rowCount;
@@ -80,6 +82,18 @@ final class CsvReader implements RowReader {
   @Override
   public String formatRejectedRow(Row row, String error) {
     return formatWithError(row.source(), row.generatedKey(), error);
+  }
+
+  /** After the byte order mark of a concatenated file, a cell's quotes are read as text. */
+  private boolean isRepeatedHeader(List<String> cells) {
+    return cells.size() == headerCells.size()
+        && IntStream.range(0, cells.size())
+            .allMatch(
+                index -> stripQuotes(cells.get(index)).equals(stripQuotes(headerCells.get(index))));
+  }
+
+  private static String stripQuotes(String cell) {
+    return CharMatcher.is('"').trimFrom(CsvText.stripPadding(cell));
   }
 
   /** The added cells come first, because a rejected row may have too many or too few cells. */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the cells of a CSV row to a record. Thread-safe. */
 final class CsvRowParser {
-  private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?");
+  private static final Pattern TOTAL =
+      Pattern.compile("(?i)((grand |sub[ -]?)?totals?|sum)(\\h+[\\p{L}(][\\p{L}\\h()]*)?:?");
 
   /**
    * Text in brackets, an HXL tag, a date pattern, a ratio such as mg/dL or Y/N, or a common unit.
@@ -64,11 +65,19 @@ final class CsvRowParser {
       isDeletedConcurrently = extra.deletedConcurrently();
     }
     FieldPaths.checkNesting(fields);
+    RowBaseline baseline = parseBaseline(cells);
+    if (baseline != null
+        && rules.getKeyNames().equals(List.of(RecordJson.KEY))
+        && SpreadsheetConversions.mayBeConvertedKey(key, baseline::hasKeyTrait)) {
+      throw CurieException.invalidRequest(
+          "a spreadsheet may have converted the key; load that column as text. To write the row under another key, empty its "
+              + RowBaseline.NAME);
+    }
     return new KeyedContent(
         key,
         new RecordContent(fields, isDeletedConcurrently),
-        parseBaseline(cells),
-        /* isFromCsv= */ true,
+        baseline,
+        path -> getFieldCell(path, cells),
         header::explainAbsence);
   }
 
@@ -136,6 +145,11 @@ final class CsvRowParser {
     }
     String cell = getReservedCell(RowBaseline.NAME, cells);
     return cell.isEmpty() ? RowBaseline.MISSING : RowBaseline.parse(cell);
+  }
+
+  private String getFieldCell(FieldPath path, List<String> cells) {
+    Column column = header.findColumn(path);
+    return column == null ? "" : cells.get(column.index());
   }
 
   private String getReservedCell(String name, List<String> cells) {

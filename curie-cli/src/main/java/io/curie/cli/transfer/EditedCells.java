@@ -1,73 +1,119 @@
 package io.curie.cli.transfer;
 
+import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import java.math.RoundingMode;
-import java.util.regex.Pattern;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a user's edit of an exported cell from what a spreadsheet does to it when it saves. */
 final class EditedCells {
-  private static final Pattern NUMBER =
-      Pattern.compile("[+-]?[0-9]{1,40}([.,][0-9]{1,40})?([eE][+-]?[0-9]{1,3})?");
-
-  private static final Pattern ISO_DATE =
-      Pattern.compile("[0-9]{4}-[0-9]{2}(-[0-9]{2}([ T][0-9:.]+)?)?");
-
-  private static final Pattern LOCAL_DATE =
-      Pattern.compile(
-          "([0-9]{1,2}[./-]\\w+[./-][0-9]{2,4}|[0-9]{4}/[0-9/]+|\\p{L}{3}[ -][0-9]{2})( [0-9:]+( [AP]M)?)?");
-
-  private static final MathContext SPREADSHEET_PRECISION = new MathContext(15, RoundingMode.DOWN);
+  private static final int MAX_DROPPED_ZERO_COUNT = 15;
 
   private EditedCells() {}
 
+  /** Returns whether {@link #interpretRow} depends on the stored record. */
+  static boolean hasEditedCell(KeyedContent row, RowBaseline.Ancestor export) {
+    return row.cells() != null
+        && !row.content().fields().entrySet().stream()
+            .allMatch(field -> export.hasValues(field.getKey(), field.getValue()));
+  }
+
   /**
-   * Returns what the user meant by {@code cell}, which differs from the export, or null for no
-   * value.
+   * Returns what the user meant by {@code row}.
    *
-   * @throws CurieException if {@code cell} is the text {@code stored} as a number or date
+   * @throws CurieException if a cell may have been converted instead of edited
    */
-  static @Nullable Value interpretCell(FieldPath path, Value cell, @Nullable Value stored) {
-    if (cell instanceof Value.NumberValue number && stored instanceof Value.NumberValue original) {
-      if (number.toBigDecimal().compareTo(original.toBigDecimal()) == 0) {
-        return stored;
+  static KeyedContent interpretRow(
+      KeyedContent row, RowBaseline.Ancestor export, @Nullable RecordContent stored) {
+    Function<FieldPath, String> cells = row.cells();
+    if (cells == null) {
+      return row;
+    }
+    Map<FieldPath, List<TypedValue>> storedFields = stored == null ? Map.of() : stored.fields();
+    SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>(row.content().fields());
+    storedFields.forEach(
+        (path, values) -> {
+          if (!fields.containsKey(path)
+              && isPadding(values.getFirst())
+              && row.absences().apply(path) == Absence.EMPTY
+              && export.hasValues(path, values)) {
+            throw createConversionError(path);
+          }
+        });
+    row.content()
+        .fields()
+        .forEach(
+            (path, values) -> {
+              List<TypedValue> storedValues = storedFields.getOrDefault(path, List.of());
+              // If the cell has the exported text, only a declared type has changed its value.
+              if (values.size() == 1
+                  && !storedValues.contains(values.getFirst())
+                  && !export.hasValues(path, values)
+                  && !export.hasValues(path, toValues(Value.of(cells.apply(path))))) {
+                fields.compute(
+                    path, (_, _) -> interpretCell(path, values.getFirst(), storedValues, export));
+              }
+            });
+    return row.withContent(new RecordContent(fields, row.content().deletedConcurrently()));
+  }
+
+  /** Returns null for no value. */
+  private static @Nullable List<TypedValue> interpretCell(
+      FieldPath path, TypedValue cell, List<TypedValue> stored, RowBaseline.Ancestor export) {
+    String text = CsvText.stripPadding(formatText(cell));
+    List<TypedValue> values =
+        cell.value() instanceof Value.StringValue ? toValues(Value.of(text)) : List.of(cell);
+    if (export.hasValues(path, values)) {
+      return values;
+    }
+    if (cell.value() instanceof Value.NumberValue && text.matches("[-0-9.]{1,20}")) {
+      for (int count = 1; count <= MAX_DROPPED_ZERO_COUNT; count++) {
+        String padded = text + (text.contains(".") ? "" : ".") + "0".repeat(count);
+        if (export.hasValues(path, toValues(new Value.NumberValue(padded)))) {
+          return toValues(new Value.NumberValue(padded));
+        }
       }
-      checkNotReformatted(path, number.text(), original.text());
     }
-    if (!(cell instanceof Value.StringValue string)) {
-      return cell;
+    String exported =
+        !stored.isEmpty() && export.hasValues(path, stored) ? formatText(stored.getFirst()) : null;
+    Predicate<String> hasTrait =
+        exported == null
+            ? trait -> export.hasTrait(path, trait)
+            : SpreadsheetConversions.listTraits(exported)::contains;
+    if (!text.equals(exported) && SpreadsheetConversions.mayBeConverted(text, hasTrait, exported)) {
+      throw createConversionError(path);
     }
-    String text = CsvText.stripPadding(string.value());
-    if (stored instanceof Value.StringValue original && !text.equals(original.value())) {
-      checkNotReformatted(path, text, original.value());
-    }
-    return text.isEmpty() ? null : Value.of(text);
+    return text.isEmpty() ? null : values;
   }
 
-  private static void checkNotReformatted(FieldPath path, String text, String original) {
-    if (isSameNumber(text, original)
-        || (ISO_DATE.matcher(original).matches() && LOCAL_DATE.matcher(text).matches())) {
-      throw CurieException.invalidRequest(
-          "a spreadsheet seems to have reformatted %s as a number or date; load that column as text, or set --skip %1$s"
-              .formatted(path));
-    }
+  /** Returns the text of {@code value} in a column of its own type. */
+  static String formatText(TypedValue value) {
+    return CsvLayout.formatCell(List.of(value), ColumnType.getName(value));
   }
 
-  private static boolean isSameNumber(String text, String original) {
-    // A spreadsheet adds neither a leading zero nor a plus sign.
-    if (!NUMBER.matcher(text).matches()
-        || !NUMBER.matcher(original).matches()
-        || text.matches("(\\+|0[0-9]).*")) {
-      return false;
-    }
-    var number = new BigDecimal(text.replace(',', '.'));
-    var originalNumber = new BigDecimal(original.replace(',', '.'));
-    MathContext precision =
-        text.contains("E") ? new MathContext(number.precision()) : SPREADSHEET_PRECISION;
-    return originalNumber.round(precision).compareTo(number) == 0;
+  private static boolean isPadding(TypedValue value) {
+    return value.value() instanceof Value.StringValue(String text)
+        && !text.isEmpty()
+        && CsvText.stripPadding(text).isEmpty();
+  }
+
+  private static List<TypedValue> toValues(Value value) {
+    return List.of(TypedValue.plain(value));
+  }
+
+  private static CurieException createConversionError(FieldPath path) {
+    return CurieException.invalidRequest(
+        ("a spreadsheet may have converted %s; load that column as text, or set --skip %1$s. If it"
+                + " is an edit, make it in a JSON Lines export or with `curie update`")
+            .formatted(path));
   }
 }

@@ -107,7 +107,7 @@ public final class Exporter {
   }
 
   private Checkpoint chooseStart(@Nullable Checkpoint saved, Path partialFile) throws IOException {
-    String job = table + " " + format + " " + fields + " " + RowBaseline.NAME;
+    String job = Responses.fetchOrigin(client, table).getId() + " " + format + " " + fields;
     if (saved != null
         && job.equals(saved.job())
         && AppendFile.canResume(partialFile, saved.outputSize())) {
@@ -149,7 +149,7 @@ public final class Exporter {
           var text = new StringBuilder();
           for (RecordData data : records) {
             RecordContent content = data.decodeContent();
-            RowBaseline baseline = RowBaseline.create(origin, data.key(), content, fields);
+            RowBaseline baseline = RowBaseline.create(origin, data.key(), content, fields, format);
             text.append(
                 switch (format) {
                   case CSV -> layout.formatRecord(data.key(), content, baseline);

@@ -7,21 +7,23 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 
 /** Finds the header of a CSV file below any title rows, and with it the separator. */
 final class HeaderSearch {
   private static final List<String> SEPARATORS = List.of(",", ";", "\t", "|");
   private static final int MAX_HEADER_LINE_NUMBER = 20;
+  private static final int MAX_SAMPLE_LINE_COUNT = 500;
   private static final int MAX_HEADER_CHAR_COUNT = 1 << 20;
 
-  /** A line, as it splits in {@code format}. */
+  /** The row that starts in a line, as it splits in {@code format}. */
   record Line(int number, CSVFormat format, List<String> cells) {
     long countFilledCells() {
       return cells.stream().filter(cell -> !cell.isBlank()).count();
@@ -32,7 +34,8 @@ final class HeaderSearch {
 
   /** Returns the header without consuming {@code input}. */
   static Line findHeader(TextInput input, ColumnRules rules) throws IOException {
-    List<String> texts = peekLines(input.getReader());
+    List<String> allTexts = peekLines(input.getReader());
+    List<String> texts = allTexts.subList(0, Math.min(allTexts.size(), MAX_HEADER_LINE_NUMBER));
     List<String> names =
         new ArrayList<>(
             rules.getKeyNames().isEmpty()
@@ -40,6 +43,7 @@ final class HeaderSearch {
                 : rules.getKeyNames());
     names.removeIf(name -> name.matches(ColumnNames.UNTITLED_PREFIX + "[0-9]+"));
     List<Line> candidates = new ArrayList<>();
+    Map<CSVFormat, List<Line>> linesByFormat = new HashMap<>();
     for (String separator : SEPARATORS) {
       CSVFormat format =
           CSVFormat.RFC4180
@@ -47,19 +51,22 @@ final class HeaderSearch {
               .setDelimiter(separator)
               .setIgnoreSurroundingSpaces(true)
               .get();
-      List<Line> lines = new ArrayList<>();
-      for (String text : texts) {
-        lines.add(new Line(lines.size() + 1, format, splitLine(text, format)));
-      }
+      List<Line> lines = splitRows(allTexts, format);
+      linesByFormat.put(format, lines);
       lines.stream()
+          .filter(line -> line.number() <= MAX_HEADER_LINE_NUMBER)
           .filter(names.isEmpty() ? createWidthTest(lines) : createNameTest(names, rules))
           .findFirst()
           .ifPresent(candidates::add);
     }
-    // Without names, the right separator is the one that splits the most lines, the header
-    // included.
+    // Without names, the right separator is the one that splits the greatest share of the rows.
     candidates.sort(
-        Comparator.comparingLong((Line line) -> names.isEmpty() ? -countSplitLines(texts, line) : 0)
+        Comparator.comparingDouble(
+                (Line line) ->
+                    names.isEmpty()
+                        ? -computeSplitShare(
+                            linesByFormat.getOrDefault(line.format(), List.of()), line)
+                        : 0)
             .thenComparingInt(Line::number)
             .thenComparingInt(line -> -line.cells().size()));
     int lastNumber = candidates.isEmpty() ? texts.size() : candidates.getFirst().number();
@@ -67,7 +74,11 @@ final class HeaderSearch {
       input.checkEncoding(number, texts.get(number - 1));
     }
     if (!candidates.isEmpty()) {
-      return candidates.getFirst();
+      Line header = candidates.getFirst();
+      if (names.isEmpty()) {
+        checkTitleRows(linesByFormat.getOrDefault(header.format(), List.of()), header);
+      }
+      return header;
     }
     throw new IllegalArgumentException(
         texts.stream().allMatch(String::isBlank)
@@ -79,12 +90,21 @@ final class HeaderSearch {
                     names.isEmpty() ? "header" : "column named " + String.join(" or ", names)));
   }
 
-  private static long countSplitLines(List<String> texts, Line header) {
+  private static double computeSplitShare(List<Line> lines, Line header) {
     return header.cells().size() == 1
         ? 0
-        : texts.stream()
-            .filter(text -> text.contains(header.format().getDelimiterString()))
-            .count();
+        : (double) lines.stream().filter(line -> line.cells().size() > 1).count() / lines.size();
+  }
+
+  /** A skipped row that is as full as {@code header} may be the real header. */
+  private static void checkTitleRows(List<Line> lines, Line header) {
+    for (Line line : lines) {
+      if (line.number() < header.number() && line.countFilledCells() >= header.countFilledCells()) {
+        throw new IllegalArgumentException(
+            "the header may be in line %d or %d; name one of its columns, as in --type NAME=string"
+                .formatted(line.number(), header.number()));
+      }
+    }
   }
 
   private static Predicate<Line> createNameTest(Collection<String> names, ColumnRules rules) {
@@ -120,7 +140,7 @@ final class HeaderSearch {
     var text = new StringBuilder();
     reader.mark(MAX_HEADER_CHAR_COUNT + 1);
     int lineCount = 0;
-    while (lineCount < MAX_HEADER_LINE_NUMBER && text.length() < MAX_HEADER_CHAR_COUNT) {
+    while (lineCount < MAX_SAMPLE_LINE_COUNT && text.length() < MAX_HEADER_CHAR_COUNT) {
       int next = reader.read();
       if (next < 0) {
         break;
@@ -129,17 +149,27 @@ final class HeaderSearch {
       lineCount += next == '\n' ? 1 : 0;
     }
     reader.reset();
-    return text.toString().lines().limit(MAX_HEADER_LINE_NUMBER).toList();
+    return text.toString().lines().limit(MAX_SAMPLE_LINE_COUNT).toList();
   }
 
-  /** Returns no cells if {@code line} is not a row in {@code format}. */
-  private static List<String> splitLine(String line, CSVFormat format) throws IOException {
-    // A later title may contain a line break, which leaves its quote open at the end of this line.
-    boolean hasOpenQuote = line.chars().filter(next -> next == '"').count() % 2 == 1;
-    try (CSVParser lineParser = format.parse(new StringReader(hasOpenQuote ? line + '"' : line))) {
-      return lineParser.stream().flatMap(CSVRecord::stream).toList();
-    } catch (UncheckedIOException e) {
-      return List.of();
+  /** Returns the first rows. A line that starts no row in {@code format} has no cells. */
+  private static List<Line> splitRows(List<String> texts, CSVFormat format) throws IOException {
+    List<Line> rows = new ArrayList<>();
+    int index = 0;
+    while (index < texts.size() && rows.size() < MAX_HEADER_LINE_NUMBER) {
+      // The last line closes a cell that the end of the sample has left open.
+      String text = String.join("\n", texts.subList(index, texts.size())) + "\n\"";
+      List<String> cells;
+      int lineCount = 1;
+      try (CSVParser parser = format.parse(new StringReader(text))) {
+        cells = parser.iterator().next().toList();
+        lineCount = (int) parser.getCurrentLineNumber();
+      } catch (UncheckedIOException e) {
+        cells = List.of();
+      }
+      rows.add(new Line(index + 1, format, cells));
+      index += lineCount;
     }
+    return rows;
   }
 }

@@ -1,10 +1,10 @@
 package io.curie.cli.transfer;
 
+import com.google.common.hash.BloomFilter;
+import com.google.common.hash.Funnels;
 import io.curie.cli.transfer.ContentWriter.Outcome;
 import io.curie.cli.transfer.ContentWriter.Status;
 import io.curie.client.CurieClient;
-import io.curie.protocol.Request;
-import io.curie.protocol.Topology;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -17,17 +17,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams one file into a table in concurrent batches. Rows with one key apply in file order. The
- * checkpoint only saves work: writing a row again is harmless; see {@link ContentWriter}.
+ * Streams one file into a table in concurrent batches. Rows with one key apply in file order. An
+ * interrupted import resumes at its {@link ImportCheckpoints}.
  */
 public final class Importer {
   private static final int MAX_BATCH_ROW_COUNT = 500;
   private static final int MAX_BATCH_CHAR_COUNT = 1 << 20;
   private static final int MAX_PRINTED_ERROR_COUNT = 10;
   private static final int PARSER_COUNT = 4;
+  private static final int MIN_ROW_BYTES = 16;
+  private static final int MAX_FILTER_KEY_COUNT = 400_000_000;
 
   /**
    * The files of an import.
@@ -37,14 +40,6 @@ public final class Importer {
    */
   public record Paths(@Nullable Path input, Path rejects, @Nullable Path checkpoint) {}
 
-  /**
-   * The state after all rows up to {@code lineNumber}.
-   *
-   * @param job identifies the input's content and the options
-   */
-  record Checkpoint(
-      String site, String job, long lineNumber, long rejectsSize, Map<Status, Long> counts) {}
-
   private record Batch(List<Row> rows, long endOffset) {}
 
   private record WrittenBatch(List<Row> rows, List<Outcome> outcomes, long endOffset) {}
@@ -53,14 +48,18 @@ public final class Importer {
   private final ImportOptions options;
   private final Paths paths;
   private final Progress progress;
-  private final CheckpointFile<Checkpoint> checkpointFile;
+  private volatile boolean isStopRequested;
 
   public Importer(CurieClient client, ImportOptions options, Paths paths, Progress progress) {
     this.client = client;
     this.options = options;
     this.paths = paths;
     this.progress = progress;
-    checkpointFile = new CheckpointFile<>(paths.checkpoint(), Checkpoint.class);
+  }
+
+  /** Makes {@link #importRows} finish the rows in flight, save their checkpoint, and fail. */
+  public void requestStop() {
+    isStopRequested = true;
   }
 
   /** Imports the file with up to {@code batchCount} batches in flight; returns the row counts. */
@@ -68,19 +67,19 @@ public final class Importer {
     Path file = paths.input();
     try (InputStream bytes = file == null ? System.in : Files.newInputStream(file)) {
       var input = new TextInput(bytes, options.encoding());
-      var rules = new ColumnRules(options.columns());
-      RowReader reader =
-          switch (options.format()) {
-            case CSV -> new CsvReader(input, rules, progress::printRemark);
-            case JSONL -> new JsonLinesReader(input, rules);
-          };
+      RowReader reader = createReader(input, progress::printRemark);
       Responses.checkTable(client, options.table());
-      Checkpoint saved = checkpointFile.read();
-      Checkpoint start = chooseStart(saved);
-      try (var rejects = new AppendFile(paths.rejects(), start.rejectsSize())) {
-        checkpointFile.save(start, rejects);
-        var run = new Run(input, reader, rejects, start, saved != null);
+      var checkpoints = new ImportCheckpoints(client, options, paths, progress);
+      try (var rejects = new AppendFile(paths.rejects(), checkpoints.getStart().rejectsSize())) {
+        var run = new Run(input, reader, rejects, checkpoints);
+        if (options.isDryRun() && file != null && Files.isRegularFile(file)) {
+          run.writer.setRepeatedKeys(findRepeatedKeys(file));
+        }
         run.writeRows(batchCount);
+        if (isStopRequested) {
+          checkpoints.saveStop(rejects, run.counts);
+          throw new IOException("the import was interrupted; repeat the command to resume it");
+        }
         reader
             .listUnusedNames()
             .forEach(
@@ -88,33 +87,37 @@ public final class Importer {
                     progress.printRemark(
                         "an option names " + name + ", but no row has that member"));
         rejects.sync();
-        checkpointFile.delete();
+        checkpoints.delete();
         return run.counts;
       }
     }
   }
 
-  private Checkpoint chooseStart(@Nullable Checkpoint saved) throws IOException {
-    String site = Responses.cast(client.execute(new Request.GetTopology()), Topology.class).site();
-    Path file = paths.input();
-    String job =
-        file == null
-            ? ""
-            : Files.size(file) + " " + Files.getLastModifiedTime(file) + " " + options;
-    if (saved != null && !site.equals(saved.site())) {
-      throw new IllegalArgumentException(
-          ("%s is from an import into site %s; resume it there. Deleting it is safe only once site"
-                  + " %s has received that site's writes, or counters would count twice")
-              .formatted(paths.checkpoint(), saved.site(), site));
-    }
-    if (saved != null) {
-      if (job.equals(saved.job()) && AppendFile.canResume(paths.rejects(), saved.rejectsSize())) {
-        progress.printRemark("resuming after line " + saved.lineNumber());
-        return saved;
+  private RowReader createReader(TextInput input, Consumer<String> remarks) throws IOException {
+    var rules = new ColumnRules(options.columns());
+    return switch (options.format()) {
+      case CSV -> new CsvReader(input, rules, remarks);
+      case JSONL -> new JsonLinesReader(input, rules);
+    };
+  }
+
+  /** Returns the keys of several rows, and a few others. */
+  private Set<String> findRepeatedKeys(Path file) throws IOException {
+    BloomFilter<CharSequence> seenKeys =
+        BloomFilter.create(
+            Funnels.unencodedCharsFunnel(),
+            Math.min(Files.size(file) / MIN_ROW_BYTES, MAX_FILTER_KEY_COUNT));
+    Set<String> repeatedKeys = new HashSet<>();
+    try (InputStream bytes = Files.newInputStream(file)) {
+      RowReader reader = createReader(new TextInput(bytes, options.encoding()), _ -> {});
+      for (Row.Unparsed row = reader.readRow(0); row != null; row = reader.readRow(0)) {
+        KeyedContent record = row.parse().record();
+        if (record != null && !seenKeys.put(record.key())) {
+          repeatedKeys.add(record.key());
+        }
       }
-      progress.printRemark("the files or options changed since the checkpoint; starting over");
     }
-    return new Checkpoint(site, job, 0, 0, Map.of());
+    return repeatedKeys;
   }
 
   /** One pass over the rows after a checkpoint. */
@@ -122,29 +125,22 @@ public final class Importer {
     private final TextInput input;
     private final RowReader reader;
     private final AppendFile rejects;
-    private final Checkpoint start;
-    private final boolean wasInterrupted;
+    private final ImportCheckpoints checkpoints;
     private final double inputSize;
     private final ContentWriter writer;
     private final Map<Status, Long> counts = new EnumMap<>(Status.class);
     private final Set<String> unwrittenKeys = new HashSet<>();
 
-    Run(
-        TextInput input,
-        RowReader reader,
-        AppendFile rejects,
-        Checkpoint start,
-        boolean wasInterrupted)
+    Run(TextInput input, RowReader reader, AppendFile rejects, ImportCheckpoints checkpoints)
         throws IOException {
       this.input = input;
       this.reader = reader;
       this.rejects = rejects;
-      this.start = start;
-      this.wasInterrupted = wasInterrupted;
+      this.checkpoints = checkpoints;
       writer = new ContentWriter(client, options.table(), options.policy(), options.isDryRun());
       inputSize = paths.input() == null ? Double.NaN : Files.size(paths.input());
       for (Status status : Status.values()) {
-        counts.put(status, start.counts().getOrDefault(status, 0L));
+        counts.put(status, checkpoints.getStart().counts().getOrDefault(status, 0L));
       }
     }
 
@@ -166,8 +162,10 @@ public final class Importer {
     private List<Row.Unparsed> readBatch() throws IOException {
       List<Row.Unparsed> rows = new ArrayList<>();
       int charCount = 0;
-      while (rows.size() < MAX_BATCH_ROW_COUNT && charCount < MAX_BATCH_CHAR_COUNT) {
-        Row.Unparsed row = reader.readRow(start.lineNumber());
+      while (!isStopRequested
+          && rows.size() < MAX_BATCH_ROW_COUNT
+          && charCount < MAX_BATCH_CHAR_COUNT) {
+        Row.Unparsed row = reader.readRow(checkpoints.getStart().lineNumber());
         if (row == null) {
           break;
         }
@@ -197,7 +195,8 @@ public final class Importer {
     private void submitRows(List<Row> rows, long endOffset, Pipeline<WrittenBatch> writes)
         throws IOException {
       List<KeyedContent> records = rows.stream().map(Row::record).filter(Objects::nonNull).toList();
-      writes.submit(() -> new WrittenBatch(rows, writer.write(records, wasInterrupted), endOffset));
+      Set<String> uncertainKeys = checkpoints.startRows(rows, rejects, counts);
+      writes.submit(() -> new WrittenBatch(rows, writer.write(records, uncertainKeys), endOffset));
     }
 
     private void finishBatch(WrittenBatch written) throws IOException {
@@ -210,22 +209,19 @@ public final class Importer {
           outcome = outcomes.next();
           unwrittenKeys.remove(row.record().key());
         }
+        checkpoints.finishRow(row, outcome.status());
         long count = counts.merge(outcome.status(), 1L, Long::sum);
         if (outcome.status() == Status.REJECTED) {
           String error = "line " + row.lineNumber() + ": " + outcome.error();
-          String header = rejects.getSize() == 0 ? reader.formatRejectsHeader() : "";
+          String header =
+              rejects.getSize() == 0 ? input.getUtf8Mark() + reader.formatRejectsHeader() : "";
           rejects.append(header + reader.formatRejectedRow(row, error));
           if (count <= MAX_PRINTED_ERROR_COUNT) {
             progress.printRemark(error);
           }
         }
       }
-      if (checkpointFile.isSaveDue()) {
-        long lineNumber = written.rows().getLast().lineNumber();
-        checkpointFile.save(
-            new Checkpoint(start.site(), start.job(), lineNumber, rejects.getSize(), counts),
-            rejects);
-      }
+      checkpoints.saveIfDue(rejects, counts);
       progress.addRows(written.rows().size(), written.endOffset() / inputSize);
     }
   }

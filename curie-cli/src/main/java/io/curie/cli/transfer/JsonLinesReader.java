@@ -116,7 +116,7 @@ final class JsonLinesReader implements RowReader {
         key,
         content,
         baseline,
-        /* isFromCsv= */ false,
+        /* cells= */ null,
         path -> {
           if (!missingPaths.contains(path) && mapper.isSkippedOrRenamed(path)) {
             return Absence.SKIPPED;

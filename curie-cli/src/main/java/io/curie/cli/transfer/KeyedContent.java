@@ -10,13 +10,14 @@ import org.jspecify.annotations.Nullable;
  * A record to write.
  *
  * @param baseline null unless the row was exported
+ * @param cells gives the text of each field's cell; null unless the row is from a CSV file
  * @param absences tells why {@code content} has no value at a path
  */
 public record KeyedContent(
     String key,
     RecordContent content,
     @Nullable RowBaseline baseline,
-    boolean isFromCsv,
+    @Nullable Function<FieldPath, String> cells,
     Function<FieldPath, Absence> absences) {
 
   /** The reason why a row has no value for a field. */
@@ -34,6 +35,10 @@ public record KeyedContent(
   }
 
   public KeyedContent(String key, RecordContent content) {
-    this(key, content, null, false, _ -> Absence.UNMENTIONED);
+    this(key, content, null, null, _ -> Absence.UNMENTIONED);
+  }
+
+  KeyedContent withContent(RecordContent newContent) {
+    return new KeyedContent(key, newContent, baseline, cells, absences);
   }
 }

@@ -21,8 +21,8 @@ final class Responses {
   }
 
   /** Fails before any file is created, if {@code table} is not declared. */
-  static void checkTable(CurieClient client, String table) throws ApiException {
-    cast(client.execute(new Request.GetTable(table)), Response.TableInfo.class);
+  static Response.TableInfo checkTable(CurieClient client, String table) throws ApiException {
+    return cast(client.execute(new Request.GetTable(table)), Response.TableInfo.class);
   }
 
   static RowBaseline.Origin fetchOrigin(CurieClient client, String table) throws IOException {

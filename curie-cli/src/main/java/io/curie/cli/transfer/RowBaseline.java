@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * RowMerge}. They are keyed by the cluster's fingerprint, so a file does not disclose the values of
  * a column that was removed from it. Immutable.
  *
+ * <p>A CSV row also has the traits of {@link SpreadsheetConversions}, and the digests of its values
+ * do not depend on the table, so that its cells can be checked in any table of the cluster.
+ *
  * <pre>
  * baseline = "b" base64url(48-bit digest* 48-bit checksum), the digests in ascending order
  * </pre>
@@ -43,10 +46,22 @@ final class RowBaseline {
   /** Occurs among the digests if the export was limited to some fields. */
   private static final long SELECTION_MARKER = 0;
 
+  /** Occurs among the digests of a row with traits. */
+  private static final long TRAITS_MARKER = 1;
+
   /** One table of one cluster. */
-  record Origin(long secret) {
+  record Origin(long secret, long clusterSecret) {
     Origin(String clusterFingerprint, String table) {
-      this(Hashing.sha256().hashString(clusterFingerprint + "/" + table, UTF_8).asLong());
+      this(hashText(clusterFingerprint + "/" + table), hashText(clusterFingerprint));
+    }
+
+    /** Returns a name that does not disclose the secrets. */
+    String getId() {
+      return Long.toHexString(hashText(secret + "/" + clusterSecret));
+    }
+
+    private static long hashText(String text) {
+      return Hashing.sha256().hashString(text, UTF_8).asLong();
     }
   }
 
@@ -65,14 +80,21 @@ final class RowBaseline {
     boolean hasElement(FieldPath path, Value element) {
       return contains(digester.digestElement(path, element));
     }
+
+    /** In a row without traits, any value may have been numeric. */
+    boolean hasTrait(FieldPath path, String trait) {
+      return contains(TRAITS_MARKER)
+          ? contains(digester.digestTrait(path, trait))
+          : trait.equals(SpreadsheetConversions.NUMERIC_TRAIT);
+    }
   }
 
   /** Each record has its own hash function, so equal values in two rows have different digests. */
   private static final class Digester {
     private final HashFunction keyedHash;
 
-    Digester(Origin origin, String key) {
-      keyedHash = Hashing.sipHash24(origin.secret(), UNKEYED_HASH.hashString(key, UTF_8).asLong());
+    Digester(long secret, String key) {
+      keyedHash = Hashing.sipHash24(secret, UNKEYED_HASH.hashString(key, UTF_8).asLong());
     }
 
     private long digestOrigin() {
@@ -85,6 +107,10 @@ final class RowBaseline {
         value.value().encode(writer.writeByte(value.type().name().charAt(0)));
       }
       return computeDigest(keyedHash, writer);
+    }
+
+    private long digestTrait(FieldPath path, String trait) {
+      return computeDigest(keyedHash, encodePath(path).writeByte(1).writeString(trait));
     }
 
     private long digestElement(FieldPath path, Value element) {
@@ -102,14 +128,28 @@ final class RowBaseline {
 
   /** Returns the baseline of {@code content}, which holds {@code selection}, or all if null. */
   static RowBaseline create(
-      Origin origin, String key, RecordContent content, @Nullable List<FieldPath> selection) {
-    var digester = new Digester(origin, key);
+      Origin origin,
+      String key,
+      RecordContent content,
+      @Nullable List<FieldPath> selection,
+      Format format) {
+    boolean hasTraits = format == Format.CSV;
+    var digester = new Digester(hasTraits ? origin.clusterSecret() : origin.secret(), key);
     LongStream.Builder digests = LongStream.builder().add(digester.digestOrigin());
+    if (hasTraits) {
+      digests.add(TRAITS_MARKER).add(new Digester(origin.secret(), key).digestOrigin());
+      SpreadsheetConversions.listKeyTraits(key)
+          .forEach(trait -> digests.add(digestKeyTrait(trait)));
+    }
     content
         .fields()
         .forEach(
             (path, values) -> {
               digests.add(digester.digestValues(path, values));
+              if (hasTraits) {
+                SpreadsheetConversions.listTraits(EditedCells.formatText(values.getFirst()))
+                    .forEach(trait -> digests.add(digester.digestTrait(path, trait)));
+              }
               if (values.getFirst().type() == TypedValue.Type.SET) {
                 for (Value element : values.getFirst().value().asList()) {
                   digests.add(digester.digestElement(path, element));
@@ -162,8 +202,24 @@ final class RowBaseline {
 
   /** Returns null unless the row was exported from the record {@code key} of {@code origin}. */
   @Nullable Ancestor findAncestor(Origin origin, String key) {
-    var digester = new Digester(origin, key);
+    return contains(new Digester(origin.secret(), key).digestOrigin())
+        ? findExport(origin, key)
+        : null;
+  }
+
+  /** Like {@link #findAncestor}, but a CSV row may be from any table of the cluster. */
+  @Nullable Ancestor findExport(Origin origin, String key) {
+    var digester =
+        new Digester(contains(TRAITS_MARKER) ? origin.clusterSecret() : origin.secret(), key);
     return contains(digester.digestOrigin()) ? new Ancestor(digester) : null;
+  }
+
+  boolean hasKeyTrait(String trait) {
+    return contains(digestKeyTrait(trait));
+  }
+
+  private static long digestKeyTrait(String trait) {
+    return computeDigest(UNKEYED_HASH, new ByteWriter().writeByte(0).writeString(trait));
   }
 
   /** Returns whether the export would have included a value at {@code path}. */

@@ -29,36 +29,43 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowMerge {
   /**
-   * The edits of successive updates; see {@link RecordContent#toEditSteps}.
+   * The edits of successive updates; see {@link RecordContent#toEditSteps}. All but the first only
+   * add values to conflicts.
    *
-   * @param isFinal false if the record must then be read and merged again
+   * @param keep the {@link io.curie.protocol.Update#keep} of the first update
    */
-  record Plan(Status status, List<List<FieldEdit>> steps, boolean isFinal) {}
+  record Plan(Status status, List<List<FieldEdit>> steps, boolean keep) {}
+
+  private static final List<TypedValue> EMPTY_OBJECT =
+      List.of(TypedValue.plain(new Value.ObjectValue(Map.of())));
 
   private final KeyedContent row;
   private final SortedMap<FieldPath, List<TypedValue>> rowFields;
   private final SortedMap<FieldPath, List<TypedValue>> storedFields;
   private final WritePolicy policy;
-  private final boolean mayBePartial;
+  private final boolean isSurvivor;
 
   /** Null unless this is a three-way merge. */
   private final RowBaseline.@Nullable Ancestor ancestor;
 
   private final SortedMap<FieldPath, List<TypedValue>> writtenFields = new TreeMap<>();
+
+  /** The fields below the paths that {@link #edits} unsets. */
+  private final SortedMap<FieldPath, List<TypedValue>> refilledFields = new TreeMap<>();
+
   private final List<FieldEdit> edits = new ArrayList<>();
+  private final Set<FieldPath> emptiedSets = new HashSet<>();
   private boolean addsConflict;
   private boolean isOutdated;
 
-  /** With {@code mayBePartial}, an interrupted write may have left only some values of a field. */
   RowMerge(
       KeyedContent row,
       RecordContent stored,
       WritePolicy policy,
-      RowBaseline.@Nullable Ancestor ancestor,
-      boolean mayBePartial) {
+      RowBaseline.@Nullable Ancestor ancestor) {
     this.row = row;
     this.policy = policy;
-    this.mayBePartial = mayBePartial;
+    isSurvivor = stored.deletedConcurrently();
     rowFields = new TreeMap<>(row.content().fields());
     storedFields = new TreeMap<>(stored.fields());
     this.ancestor = ancestor;
@@ -66,40 +73,91 @@ final class RowMerge {
 
   /** Returns the plan, or throws {@link CurieException} if the policy forbids the row. */
   Plan createPlan() {
-    if (ancestor != null && row.isFromCsv()) {
-      listRoots(rowFields).forEach(this::interpretCell);
-    }
-    List<FieldEdit> preparation = policy.mode() == Mode.REPLACE ? removeOtherTypes() : List.of();
-    if (!preparation.isEmpty()) {
-      return new Plan(Status.UPDATED, List.of(preparation), /* isFinal= */ false);
+    resolveObjectConflicts();
+    // An emptied object says only that the members which the row may clear are absent.
+    List<FieldPath> emptiedObjects =
+        listRoots(rowFields).stream().filter(this::isEmptiedObject).toList();
+    emptiedObjects.forEach(path -> rowFields.remove(path));
+    if (policy.mode() == Mode.REPLACE) {
+      removeOtherTypes();
     }
     for (FieldPath root : listRoots(rowFields)) {
       mergeField(root, getSubtree(rowFields, root));
     }
-    clearAbsentFields();
-    List<List<FieldEdit>> steps = new RecordContent(writtenFields, false).toEditSteps();
-    steps.getFirst().addAll(edits);
-    steps.removeIf(List::isEmpty);
-    if (steps.isEmpty()) {
-      return new Plan(isOutdated ? Status.OUTDATED : Status.UNCHANGED, steps, /* isFinal= */ true);
+    Set<FieldPath> clearedPaths = clearAbsentFields();
+    emptiedObjects.stream()
+        .filter(path -> FieldPaths.startsWithAny(path, clearedPaths))
+        .forEach(path -> refilledFields.put(path, EMPTY_OBJECT));
+
+    List<List<FieldEdit>> steps = listSteps();
+    // A record that survived a delete would end with its last field.
+    boolean keep =
+        isSurvivor
+            && ((policy.mode() == Mode.REPLACE && !row.content().deletedConcurrently())
+                || (!steps.getFirst().isEmpty()
+                    && emptiedSets.containsAll(storedFields.keySet())
+                    && !addsValue(steps.getFirst())));
+    if (steps.getFirst().isEmpty() && !keep) {
+      return new Plan(isOutdated ? Status.OUTDATED : Status.UNCHANGED, List.of(), false);
     }
-    return new Plan(addsConflict ? Status.CONFLICTED : Status.UPDATED, steps, /* isFinal= */ true);
+    return new Plan(addsConflict ? Status.CONFLICTED : Status.UPDATED, steps, keep);
   }
 
-  private void interpretCell(FieldPath path) {
-    SortedMap<FieldPath, List<TypedValue>> field = getSubtree(rowFields, path);
-    Value cell = findOnlyValue(field, path, TypedValue.Type.PLAIN);
-    List<TypedValue> stored = storedFields.get(path);
-    Value displayed = stored == null ? null : stored.getFirst().value();
-    if (cell != null && !cell.equals(displayed) && !isInAncestor(field)) {
-      Value value = EditedCells.interpretCell(path, cell, displayed);
-      rowFields.compute(path, (_, _) -> value == null ? null : List.of(TypedValue.plain(value)));
+  private List<List<FieldEdit>> listSteps() {
+    List<List<FieldEdit>> steps = new RecordContent(writtenFields, false).toEditSteps();
+    steps.getFirst().addAll(edits);
+    List<List<FieldEdit>> concurrentSteps = new RecordContent(refilledFields, true).toEditSteps();
+    for (int index = 0; index < concurrentSteps.size(); index++) {
+      if (index == steps.size()) {
+        steps.add(new ArrayList<>());
+      }
+      steps.get(index).addAll(concurrentSteps.get(index));
     }
+    return steps;
+  }
+
+  private static boolean addsValue(List<FieldEdit> step) {
+    return step.stream()
+        .anyMatch(
+            edit ->
+                edit instanceof FieldEdit.Put
+                    || (edit instanceof FieldEdit.EditElements set && !set.added().isEmpty()));
+  }
+
+  /** The user has removed an exported conflict from the row, and so chosen the row's object. */
+  private void resolveObjectConflicts() {
+    for (FieldPath root : listRoots(storedFields)) {
+      SortedMap<FieldPath, List<TypedValue>> members = getSubtree(rowFields, root);
+      SortedMap<FieldPath, List<TypedValue>> conflict = getSubtree(storedFields, root);
+      if (conflict.firstEntry().getValue().size() > 1
+          && !members.isEmpty()
+          && !members.containsKey(root)
+          && isInAncestor(conflict)) {
+        if (conflict.keySet().stream()
+            .anyMatch(path -> findOverlap(rowFields, path).isEmpty() && !isClearedByRow(path))) {
+          throw createUncoveredError(root);
+        }
+        refillField(root);
+      }
+    }
+  }
+
+  private boolean isEmptiedObject(FieldPath path) {
+    if (!EMPTY_OBJECT.equals(rowFields.get(path))
+        || row.baseline() == null
+        || row.baseline().isMissing()) {
+      return false;
+    }
+    if (!isCoveredByRow(path)) {
+      return !findOverlap(storedFields, path).isEmpty();
+    }
+    return (ancestor != null || policy.mode() == Mode.REPLACE)
+        && !getSubtree(storedFields, path).isEmpty()
+        && listPrefixes(path).stream().noneMatch(prefix -> storedFields.containsKey(prefix));
   }
 
   /** No single edit changes a field's type, or the conflict of an object around it. */
-  private List<FieldEdit> removeOtherTypes() {
-    List<FieldEdit> removals = new ArrayList<>();
+  private void removeOtherTypes() {
     for (FieldPath root : listRoots(rowFields)) {
       SortedMap<FieldPath, List<TypedValue>> field = getSubtree(rowFields, root);
       SortedMap<FieldPath, List<TypedValue>> overlap = findOverlap(storedFields, root);
@@ -111,11 +169,44 @@ final class RowMerge {
                   == (expected.value() instanceof Value.ObjectValue);
       if (!overlap.isEmpty() && !overlap.equals(field) && !hasSameType) {
         FieldPath removed = root.startsWith(overlap.firstKey()) ? overlap.firstKey() : root;
-        removals.add(new FieldEdit.Unset(removed));
-        getSubtree(storedFields, removed).clear();
+        if (!field.equals(getSubtree(storedFields, root)) || mayRemove(removed)) {
+          refillField(removed);
+        }
       }
     }
-    return removals;
+  }
+
+  /** Replaces everything at {@code path} by the row's values. */
+  private void refillField(FieldPath path) {
+    checkMayRemove(path);
+    edits.add(new FieldEdit.Unset(path));
+    refilledFields.putAll(getSubtree(rowFields, path));
+    getSubtree(storedFields, path).clear();
+    storedFields.putAll(getSubtree(rowFields, path));
+  }
+
+  private void checkMayRemove(FieldPath path) {
+    if (!mayRemove(path)) {
+      throw createUncoveredError(path);
+    }
+  }
+
+  private static CurieException createUncoveredError(FieldPath path) {
+    return CurieException.invalidRequest(
+        "the row would remove values of %s that are skipped or were not exported; import all of %1$s, or resolve its conflict first"
+            .formatted(path));
+  }
+
+  /** Returns whether the row covers every stored value at {@code root}, hidden ones included. */
+  private boolean mayRemove(FieldPath root) {
+    return listLeaves(getSubtree(storedFields, root)).stream()
+        .map(Map.Entry::getKey)
+        .allMatch(path -> rowFields.containsKey(path) || isCoveredByRow(path));
+  }
+
+  private boolean isCoveredByRow(FieldPath path) {
+    return row.absences().apply(path) != Absence.SKIPPED
+        && (row.baseline() == null || row.baseline().isSelected(path));
   }
 
   private void mergeField(FieldPath path, SortedMap<FieldPath, List<TypedValue>> field) {
@@ -142,7 +233,8 @@ final class RowMerge {
       addConflict(path, field);
       return;
     }
-    boolean completesConflict = mayBePartial && field.firstEntry().getValue().size() > 1;
+    boolean completesConflict =
+        policy.mode() == Mode.RESTORE && isPartlyWritten(path, field, overlap);
     if (ancestor == null && policy.mode() != Mode.REPLACE && !completesConflict) {
       checkBaselineIsNotMissing(path);
       if (!overlap.isEmpty() && policy.mode() != Mode.OVERWRITE) {
@@ -154,7 +246,22 @@ final class RowMerge {
                     : "; correct the key, edit a new export, or set --overwrite to replace it unread"));
       }
     }
+    checkMayRemove(path);
     writtenFields.putAll(field);
+  }
+
+  /** The displayed value is written last, so by itself it is a resolution of the conflict. */
+  private static boolean isPartlyWritten(
+      FieldPath path,
+      SortedMap<FieldPath, List<TypedValue>> field,
+      SortedMap<FieldPath, List<TypedValue>> stored) {
+    List<TypedValue> values = field.firstEntry().getValue();
+    Set<Map.Entry<FieldPath, Value>> storedLeaves = listLeaves(stored);
+    List<TypedValue> displayed = values.subList(0, 1);
+    boolean isResolved =
+        stored.getOrDefault(path, displayed).equals(displayed)
+            && storedLeaves.equals(listLeaves(Map.of(path, displayed)));
+    return values.size() > 1 && listLeaves(field).containsAll(storedLeaves) && !isResolved;
   }
 
   private void addConflict(FieldPath path, SortedMap<FieldPath, List<TypedValue>> field) {
@@ -183,16 +290,32 @@ final class RowMerge {
     if (!added.isEmpty() || !removed.isEmpty()) {
       edits.add(new FieldEdit.EditElements(path, added, removed));
     }
+    if (removed.size() == storedElements.size() && added.isEmpty()) {
+      emptiedSets.add(path);
+    }
   }
 
-  private void clearAbsentFields() {
+  /** Returns the paths that it unsets. */
+  private Set<FieldPath> clearAbsentFields() {
+    SortedMap<FieldPath, List<TypedValue>> absentFields = new TreeMap<>(storedFields);
+    absentFields
+        .keySet()
+        .removeIf(path -> !findOverlap(rowFields, path).isEmpty() || !isClearedByRow(path));
     List<FieldPath> clearedPaths = new ArrayList<>();
-    for (FieldPath path : listRoots(storedFields)) {
-      if (!findOverlap(rowFields, path).isEmpty() || !isClearedByRow(path)) {
+    for (FieldPath path : listRoots(absentFields)) {
+      FieldPath root = findOverlap(storedFields, path).firstKey();
+      if (!root.equals(path)) {
+        if (ancestor == null || isInAncestor(getSubtree(storedFields, path))) {
+          throw CurieException.invalidRequest(
+              "the row removes %s, but %s is in conflict; resolve that first"
+                  .formatted(path, root));
+        }
+        isOutdated = true;
         continue;
       }
       Value set = findOnlyValue(getSubtree(storedFields, path), path, TypedValue.Type.SET);
       if (ancestor == null || isInAncestor(findOverlap(storedFields, path))) {
+        checkMayRemove(path);
         clearedPaths.add(path);
       } else if (set != null) {
         mergeElements(path, List.of(), set.asList());
@@ -213,12 +336,12 @@ final class RowMerge {
           .ifPresent(emptiedPaths::add);
     }
     emptiedPaths.forEach(path -> edits.add(new FieldEdit.Unset(path)));
+    return emptiedPaths;
   }
 
   private boolean isClearedByRow(FieldPath path) {
     Absence absence = row.absences().apply(path);
-    if (absence == Absence.SKIPPED
-        || (row.baseline() != null && !row.baseline().isSelected(path))) {
+    if (!isCoveredByRow(path)) {
       return false;
     }
     if (policy.mode() == Mode.REPLACE) {
@@ -257,6 +380,20 @@ final class RowMerge {
 
   private boolean isElementInAncestor(FieldPath path, Value element) {
     return ancestor != null && ancestor.hasElement(path, element);
+  }
+
+  /** Returns the leaves of every value of {@code fields}. */
+  private static Set<Map.Entry<FieldPath, Value>> listLeaves(
+      Map<FieldPath, List<TypedValue>> fields) {
+    Set<Map.Entry<FieldPath, Value>> leaves = new HashSet<>();
+    for (Map.Entry<FieldPath, List<TypedValue>> field : fields.entrySet()) {
+      for (TypedValue value : field.getValue()) {
+        Map<FieldPath, List<TypedValue>> members = new TreeMap<>();
+        RecordContent.addLeaves(field.getKey(), value, members);
+        members.forEach((path, leaf) -> leaves.add(Map.entry(path, leaf.getFirst().value())));
+      }
+    }
+    return leaves;
   }
 
   /** Returns the paths of {@code fields}, except those inside an object that is in conflict. */

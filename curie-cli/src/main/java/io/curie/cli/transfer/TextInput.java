@@ -5,11 +5,17 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.PushbackInputStream;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 
-/** The text of an input file in a declared encoding, without a byte order mark. */
+/**
+ * The text of an input file, without a byte order mark. That of UTF-8 overrides the declared
+ * encoding.
+ */
 final class TextInput {
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
@@ -22,14 +28,20 @@ final class TextInput {
   private static final int MAX_ROW_BYTES = 64 << 20;
 
   private final CountingInputStream bytes;
+  private final Charset declaredEncoding;
   private final Charset encoding;
   private final BufferedReader reader;
   private long rowStartOffset;
   private long lastLineNumber;
 
-  TextInput(InputStream input, Charset encoding) throws IOException {
-    this.encoding = encoding;
-    bytes = new CountingInputStream(input);
+  TextInput(InputStream input, Charset declaredEncoding) throws IOException {
+    this.declaredEncoding = declaredEncoding;
+    byte[] mark = String.valueOf(BYTE_ORDER_MARK).getBytes(StandardCharsets.UTF_8);
+    var pushback = new PushbackInputStream(input, mark.length);
+    byte[] start = pushback.readNBytes(mark.length);
+    pushback.unread(start);
+    encoding = Arrays.equals(start, mark) ? StandardCharsets.UTF_8 : declaredEncoding;
+    bytes = new CountingInputStream(pushback);
     var decoder =
         encoding
             .newDecoder()
@@ -49,6 +61,11 @@ final class TextInput {
     if (reader.read() != BYTE_ORDER_MARK) {
       reader.reset();
     }
+  }
+
+  /** Returns what a UTF-8 file must start with to be readable with the same declared encoding. */
+  String getUtf8Mark() {
+    return declaredEncoding.equals(StandardCharsets.UTF_8) ? "" : String.valueOf(BYTE_ORDER_MARK);
   }
 
   BufferedReader getReader() {

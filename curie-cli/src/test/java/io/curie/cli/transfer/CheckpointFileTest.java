@@ -13,7 +13,7 @@ final class CheckpointFileTest {
   void refusesUnknownFormatVersion(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("checkpoint"), "{\"format_version\": 2}");
     assertThatIllegalArgumentException()
-        .isThrownBy(new CheckpointFile<>(file, Importer.Checkpoint.class)::read)
+        .isThrownBy(new CheckpointFile<>(file, ImportCheckpoints.Checkpoint.class)::read)
         .withMessageContaining("unsupported format_version 2");
   }
 }

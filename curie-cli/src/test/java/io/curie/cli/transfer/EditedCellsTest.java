@@ -1,32 +1,60 @@
 package io.curie.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordContent;
 import io.curie.protocol.Value;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class EditedCellsTest {
+  private static final FieldPath PATH = FieldPath.of("field");
+  private static final RecordContent NEWER_RECORD = createContent("\"newer\"");
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
-          "02134"              | "2134"
-          "+4420794600"        | "4420794600"
-          "123456789012"       | "1.23457E+11"
-          "123456789012"       | "1,23E+11"
-          "123456789012345678" | "123456789012345000"
+          "02134"              | 2134
+          "+4420794600"        | 4420794600
+          "123456789012"       | 1.23457E+11
+          "123456789012"       | 1,23E+11
+          "123456789012345678" | 123456789012345000
           9223372036854775807  | 9.22337E+18
-          "2026-03-04"         | "3/4/2026"
-          "2026-03-04 10:15"   | "04.03.26 10:15"
-          "2026-03"            | "Mar-26"
+          22.857142857142858   | 22.8571428571429
+          22.857142857142858   | 22.85714286
+          3.125                | 3125
+          "2026-03-04"         | 3/4/2026
+          "2026-03-04 10:15"   | 04.03.26 10:15
+          "2026-03"            | Mar-26
+          "MARCH1"             | 01. März
+          "3/4"                | 03/04/27
+          "(5)"                | -5
+          "12:30"              | 12:30:00 PM
+          "50%"                | 50.00%
+          "1,000"              | 1000
+          "12E3"               | 1.20E+04
+          "true"               | TRUE
+          "true"               | WAHR
+          " pad "              | pad
+          "Łódź"               | ?ód?
           """)
-  void reformattedCellIsRejected(String stored, String cell) {
-    assertThatThrownBy(() -> interpretCell(stored, cell)).hasMessageContaining("--skip field");
+  void reformattedCellIsRejected(String exported, String cell) {
+    for (RecordContent stored : Arrays.asList(createContent(exported), NEWER_RECORD, null)) {
+      assertThatThrownBy(() -> interpretCell(exported, cell, stored))
+          .hasMessageContaining("--skip field");
+    }
   }
 
   @ParameterizedTest
@@ -34,18 +62,76 @@ final class EditedCellsTest {
       delimiter = '|',
       textBlock =
           """
-          "2134"       | "02134"        | "02134"
-          "30019"      | "30020\u00A0"  | "30020"
-          "2026-03-04" | "2026-04-03"   | "2026-04-03"
-          1.50         | 1.5            | 1.50
-          38.54        | 38.5           | 38.5
+          # exported   | cell        | expected     | also if the table has changed
+          "2134"       | 02134       | "02134"      | true
+          "02134"      | 30019       | "30019"      | true
+          "30019"      | 30020\u00A0 | "30020"      | true
+          "2026-03-04" | 2026-04-03  | "2026-04-03" | true
+          "12:30"      | 13:45       | "13:45"      | true
+          "1 Elm St"   | 22 Oak St   | "22 Oak St"  | true
+          "A15"        | U07.1       | "U07.1"      | true
+          "Иван"       | Пётр        | "Пётр"       | true
+          "true"       | false       | "false"      | true
+          1.50         | 1.5         | 1.50         | true
+          9            | 10          | 10           | true
+          38.54        | 38.5        | 38.5         | false
+          "120/80"     | 95/60       | "95/60"      | false
           """)
-  void editIsKept(String stored, String cell, String expected) {
-    assertThat(interpretCell(stored, cell)).isEqualTo(RecordJson.parseValue(expected));
+  void editIsKept(String exported, String cell, String expected, boolean needsOnlyTraits) {
+    Value value = RecordJson.parseValue(expected);
+    assertThat(interpretCell(exported, cell, createContent(exported))).isEqualTo(value);
+    if (needsOnlyTraits) {
+      assertThat(interpretCell(exported, cell, NEWER_RECORD)).isEqualTo(value);
+    }
   }
 
-  private static @Nullable Value interpretCell(String stored, String cell) {
-    return EditedCells.interpretCell(
-        FieldPath.of("field"), RecordJson.parseValue(cell), RecordJson.parseValue(stored));
+  @Test
+  void commaInExportedNumberIsRejected() {
+    assertThat(parseRow("k", "3.125", "k", "3,250").error()).contains("may be a decimal mark");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"00123,123", "3-4,03/04/27", "123456789012345678,123456789012345000", "true,TRUE"})
+  void convertedKeyIsRejected(String exportedKey, String key) {
+    assertThat(parseRow(exportedKey, "1", exportedKey, "1").error()).isNull();
+    assertThat(parseRow(exportedKey, "1", key, "1").error()).contains("converted the key");
+  }
+
+  private static Value interpretCell(String exported, String cell, @Nullable RecordContent stored) {
+    KeyedContent row = parseRow("k", exported, "k", cell).record();
+    RowBaseline.Ancestor export =
+        row.baseline().findExport(new RowBaseline.Origin("cluster", "copy"), "k");
+    return EditedCells.interpretRow(row, export, stored)
+        .content()
+        .fields()
+        .get(PATH)
+        .getFirst()
+        .value();
+  }
+
+  /** Exports a record with one field, and reads its row with another key and cell. */
+  private static Row parseRow(String exportedKey, String exported, String key, String cell) {
+    RecordContent content = createContent(exported);
+    var census = new CsvLayout.Census();
+    census.addRecord(content);
+    RowBaseline baseline =
+        RowBaseline.create(
+            new RowBaseline.Origin("cluster", "cases"), exportedKey, content, null, Format.CSV);
+    String text =
+        new CsvLayout(census.chooseTypes()).formatHeader()
+            + CsvText.formatRow(List.of(key, cell, baseline.format(), ""));
+    try {
+      var input = new TextInput(new ByteArrayInputStream(text.getBytes(UTF_8)), UTF_8);
+      return new CsvReader(input, new ColumnRules(ColumnOptions.DEFAULT), _ -> {})
+          .readRow(0)
+          .parse();
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private static RecordContent createContent(String value) {
+    return new RecordContent(
+        RecordJson.listLeaves(Map.of("field", RecordJson.parseValue(value))), false);
   }
 }

@@ -269,6 +269,34 @@ final class RowReaderTest {
   }
 
   @Test
+  void lineBreaksInCellsDoNotDisplaceTheHeader() throws IOException {
+    String text = "name,address,status\n" + "Ann,\"1 Elm St; rear\nDacula, GA\",open\n".repeat(50);
+    assertThat(readRows(Format.CSV, text.getBytes(UTF_8), "--generate-keys", "m-"))
+        .hasSize(50)
+        .allMatch(row -> row.contains("\"name\":\"Ann\""));
+  }
+
+  @Test
+  void shortRowsDoNotDisplaceTheHeader() {
+    byte[] bytes = "name,status,note\nAnn,open\nBo,open\nCy,open\n".getBytes(UTF_8);
+    assertThatThrownBy(() -> readRows(Format.CSV, bytes, "--generate-keys", "m-"))
+        .hasMessageContaining("the header may be in line 1 or 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\uFEFFkey,a\nk,1\n", "\uFEFF\"key\",\"a\"\nk,1\n"})
+  void headerOfConcatenatedFileIsSkipped(String text) throws IOException {
+    assertThat(readRows(Format.CSV, text.repeat(2).getBytes(UTF_8))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Sum", "Total cases", "Sub-total:"})
+  void labelledTotalIsRejected(String label) throws IOException {
+    assertThat(readRows(Format.CSV, ("key,a\n" + label + ",1").getBytes(UTF_8)).getFirst())
+        .contains("row of totals");
+  }
+
+  @Test
   void untitledColumnIsNamedByItsNumber() throws IOException {
     byte[] bytes = ",id:string,sex\n7,k,f".getBytes(UTF_8);
     assertThat(readRows(Format.CSV, bytes, "--key", "id").getFirst()).contains("--skip column1");

@@ -77,6 +77,9 @@ public final class ChangeFeedRead {
     reservation = siteClient.replies().createReservation();
     this.callback = reservation.releaseBefore(callback);
     deadlineNanos = siteClient.getDeadlineNanos(Duration.ofMillis(request.waitMillis()));
+    if (request.isFromCurrentPosition()) {
+      return;
+    }
     byte[] cursor = request.cursor();
     if (cursor == null) {
       scanCursor = PageCursor.createInitial(siteClient.getAllPartitions());

@@ -65,7 +65,9 @@ record WriteCommandFactory(ContextAuthenticator contextAuthenticator) {
         return Protection.TYPES;
       }
     }
-    return update.keep() && update.edits().isEmpty() ? Protection.TYPES : Protection.NONE;
+    boolean replacesNothing =
+        update.edits().isEmpty() || FieldEdit.Put.areAllConcurrent(update.edits());
+    return update.keep() && replacesNothing ? Protection.TYPES : Protection.NONE;
   }
 
   private @Nullable ReadContext parseContext(

@@ -1,0 +1,225 @@
+package io.curie.cli.transfer;
+
+import com.google.common.collect.EvictingQueue;
+import io.curie.cli.transfer.ContentWriter.Status;
+import io.curie.client.CurieClient;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records how far an import has come. A row is announced in the checkpoint before it is sent, so a
+ * resumed import knows which rows are finished, which may have been written, and which were not.
+ */
+final class ImportCheckpoints {
+  private static final int SAMPLE_KEY_COUNT = 100;
+
+  /** Announcing this many further lines with each save keeps saves rare. */
+  private static final int ANNOUNCED_LINE_COUNT = 4000;
+
+  /**
+   * The state after all rows up to {@code lineNumber}.
+   *
+   * @param job identifies the input's content and the options
+   * @param target null in a checkpoint of version 0.1.0
+   */
+  record Checkpoint(
+      String site,
+      String job,
+      long lineNumber,
+      long rejectsSize,
+      Map<Status, Long> counts,
+      @Nullable Target target) {}
+
+  /**
+   * What the import has done to its table.
+   *
+   * @param originId identifies the cluster and the table's name
+   * @param lastKeys the keys of the last accepted rows
+   * @param announcedLineNumber no later row has been sent
+   * @param cursor a position in the change feed that precedes the writes of all unfinished rows
+   */
+  record Target(String originId, List<String> lastKeys, long announcedLineNumber, String cursor) {}
+
+  private final CurieClient client;
+  private final String table;
+  private final Importer.Paths paths;
+  private final CheckpointFile<Checkpoint> file;
+  private final String originId;
+  private final Checkpoint start;
+  private final Queue<String> lastKeys = EvictingQueue.create(SAMPLE_KEY_COUNT);
+
+  /** Each cursor precedes the writes of the rows after its line. */
+  private final NavigableMap<Long, String> cursorsByLineNumber = new TreeMap<>();
+
+  /** The last line that an earlier run may have sent. */
+  private long uncertainLineNumber;
+
+  private Predicate<String> mayHaveChanged = _ -> false;
+  private long finishedLineNumber;
+  private long sentLineNumber;
+  private long announcedLineNumber;
+
+  /** Reads the checkpoint, and throws {@link IllegalArgumentException} if it has another target. */
+  ImportCheckpoints(
+      CurieClient client, ImportOptions options, Importer.Paths paths, Progress progress)
+      throws IOException {
+    this.client = client;
+    this.paths = paths;
+    table = options.table();
+    file = new CheckpointFile<>(paths.checkpoint(), Checkpoint.class);
+    originId = Responses.fetchOrigin(client, table).getId();
+    start = chooseStart(options, progress);
+    finishedLineNumber = start.lineNumber();
+    Target target = start.target();
+    if (target != null) {
+      lastKeys.addAll(target.lastKeys());
+      uncertainLineNumber = target.announcedLineNumber();
+      if (uncertainLineNumber > finishedLineNumber) {
+        mayHaveChanged = ChangedKeys.fetchChangedKeys(client, table, target.cursor());
+        cursorsByLineNumber.put(finishedLineNumber, target.cursor());
+      }
+    }
+    sentLineNumber = Math.max(finishedLineNumber, uncertainLineNumber);
+    announcedLineNumber = sentLineNumber;
+    fetchCursor();
+  }
+
+  Checkpoint getStart() {
+    return start;
+  }
+
+  /**
+   * Call it before {@code rows} are sent. Returns the keys that an earlier run may have written.
+   */
+  Set<String> startRows(List<Row> rows, AppendFile rejects, Map<Status, Long> counts)
+      throws IOException {
+    sentLineNumber = Math.max(sentLineNumber, rows.getLast().lineNumber());
+    if (sentLineNumber > announcedLineNumber) {
+      announcedLineNumber = sentLineNumber + ANNOUNCED_LINE_COUNT;
+      saveCheckpoint(rejects, counts);
+    }
+    Set<String> keys = new HashSet<>();
+    for (Row row : rows) {
+      if (row.lineNumber() <= uncertainLineNumber
+          && row.record() != null
+          && mayHaveChanged.test(row.record().key())) {
+        keys.add(row.record().key());
+      }
+    }
+    return keys;
+  }
+
+  /** Call it for each row, in the file's order. */
+  void finishRow(Row row, Status status) {
+    finishedLineNumber = row.lineNumber();
+    if (status != Status.REJECTED && row.record() != null) {
+      lastKeys.add(row.record().key());
+    }
+  }
+
+  void saveIfDue(AppendFile rejects, Map<Status, Long> counts) throws IOException {
+    if (file.isSaveDue()) {
+      saveCheckpoint(rejects, counts);
+    }
+  }
+
+  /** Saves the checkpoint of an import that has no row in flight, and sends no more. */
+  void saveStop(AppendFile rejects, Map<Status, Long> counts) throws IOException {
+    announcedLineNumber = sentLineNumber;
+    saveCheckpoint(rejects, counts);
+  }
+
+  void delete() throws IOException {
+    file.delete();
+  }
+
+  private void saveCheckpoint(AppendFile rejects, Map<Status, Long> counts) throws IOException {
+    if (paths.checkpoint() == null) {
+      return;
+    }
+    Map.Entry<Long, String> cursor =
+        Objects.requireNonNull(cursorsByLineNumber.floorEntry(finishedLineNumber));
+    var target =
+        new Target(originId, List.copyOf(lastKeys), announcedLineNumber, cursor.getValue());
+    file.save(
+        new Checkpoint(
+            start.site(), start.job(), finishedLineNumber, rejects.getSize(), counts, target),
+        rejects);
+    cursorsByLineNumber.headMap(cursor.getKey()).clear();
+    fetchCursor();
+  }
+
+  private void fetchCursor() throws IOException {
+    if (paths.checkpoint() != null) {
+      cursorsByLineNumber.put(sentLineNumber, ChangedKeys.fetchCursor(client, table));
+    }
+  }
+
+  private Checkpoint chooseStart(ImportOptions options, Progress progress) throws IOException {
+    Checkpoint saved = file.read();
+    String site = Responses.cast(client.execute(new Request.GetTopology()), Topology.class).site();
+    Path input = paths.input();
+    String job =
+        input == null
+            ? ""
+            : Files.size(input) + " " + Files.getLastModifiedTime(input) + " " + options;
+    if (saved != null && !site.equals(saved.site())) {
+      throw new IllegalArgumentException(
+          ("%s is from an import into site %s; resume it there. Deleting it is safe only once site"
+                  + " %s has received that site's writes, or counters would count twice")
+              .formatted(paths.checkpoint(), saved.site(), site));
+    }
+    if (saved != null) {
+      if (job.equals(saved.job())) {
+        checkTarget(saved);
+        progress.printRemark("resuming after line " + saved.lineNumber());
+        return saved;
+      }
+      progress.printRemark("the file or options changed since the checkpoint; starting over");
+    }
+    return new Checkpoint(site, job, 0, 0, Map.of(), null);
+  }
+
+  private void checkTarget(Checkpoint saved) throws IOException {
+    if (!AppendFile.canResume(paths.rejects(), saved.rejectsSize())) {
+      throw createRefusal("counts rejected rows that " + paths.rejects() + " no longer has");
+    }
+    Target target = saved.target();
+    if (target != null && !target.originId().equals(originId)) {
+      throw createRefusal("is from an import into another cluster");
+    }
+    if (target != null && !target.lastKeys().isEmpty()) {
+      // Any selection keeps the response small.
+      var read =
+          new Request.MultiGet(table, target.lastKeys(), List.of(FieldPath.of(RecordJson.KEY)));
+      long absentCount =
+          Responses.cast(client.execute(read), Response.Records.class).records().stream()
+              .filter(Objects::isNull)
+              .count();
+      if (2 * absentCount > target.lastKeys().size()) {
+        throw createRefusal(
+            "counts records that the table no longer has, as after a drop or a restore");
+      }
+    }
+  }
+
+  private IllegalArgumentException createRefusal(String cause) {
+    return new IllegalArgumentException(
+        "%s %s; delete it to import all rows again".formatted(paths.checkpoint(), cause));
+  }
+}

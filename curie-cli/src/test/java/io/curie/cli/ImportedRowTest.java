@@ -1,0 +1,182 @@
+package io.curie.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.client.CurieRecord;
+import io.curie.client.Table;
+import io.curie.protocol.RecordContent;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A row applies whole or not at all, and changes only its own fields. */
+@Timeout(300)
+final class ImportedRowTest extends TransferFixture {
+  @Test
+  void replaceRestoresAndConfirmsRecordThatSurvivedDelete() {
+    Table table = createTable("survived");
+    Path file = exportCase("survived", "jsonl");
+    Map<String, RecordContent> expected = readTable("survived");
+    CurieRecord record = table.get("k").orElseThrow();
+    record.delete();
+    record.edit().set("status", "confirmed").save();
+    record.edit().set("status", "closed").save();
+
+    execute("import survived " + file + " --replace").assertSuccess();
+
+    assertThat(readTable("survived")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'key':'k','fields':{'lab':{'a':'TEXT','b':'TEXT'}}}",
+        "{'key':'k','fields':{'lab':'aTEXT'},'conflicts':{'lab':[{'value':'aTEXT'},{'value':'bTEXT'}]}}"
+      })
+  void rejectedRowChangesNothing(String row) throws IOException {
+    createTable("atomic");
+    Path file = exportCase("atomic", "jsonl");
+    Map<String, RecordContent> expected = readTable("atomic");
+    Files.writeString(file, row.replace('\'', '"').replace("TEXT", "x".repeat(3 << 20)));
+
+    execute("import atomic " + file + " --replace --dry-run").assertFailure(2, "too_large");
+    execute("import atomic " + file + " --replace").assertFailure(2, "too_large");
+
+    assertThat(readTable("atomic").equals(expected)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--overwrite", "--replace"})
+  void removedMemberLeavesUnselectedMembers(String option) throws IOException {
+    String name = "member" + option;
+    Table table = createTable(name);
+    table.update(
+        "k",
+        Update.builder().set("address", Map.of("city", "Dacula", "postcode", "30019")).build());
+    Path file = directory.resolve(name + ".jsonl");
+    execute("export %s %s --fields address.city".formatted(name, file)).assertSuccess();
+    replaceInFile(file, "\"city\":\"Dacula\"", "");
+
+    execute("import %s %s %s".formatted(name, file, option)).assertSuccess();
+
+    assertThat(table.get("k").orElseThrow().getField("address"))
+        .contains(Value.from(Map.of("postcode", "30019")));
+  }
+
+  @Test
+  void conflictOfObjectsIsReplacedOnlyByRowWithWholeObject() throws IOException {
+    Table table = createTable("objects");
+    table.update("k", Update.builder().set("status", "open").build());
+    CurieRecord record = table.get("k").orElseThrow();
+    record.edit().set("address", Map.of("city", "Dacula", "street", "Elm")).save();
+    record.edit().set("address", Map.of("city", "Dacula", "street", "Oak")).save();
+    Map<String, RecordContent> expected = readTable("objects");
+    Path file = directory.resolve("objects.jsonl");
+
+    execute("export objects " + file + " --fields address.city").assertSuccess();
+    execute("import objects " + file + " --replace").assertSuccess();
+    replaceInFile(file, "Dacula", "Leeds");
+    execute("import objects " + file + " --replace").assertFailure(2, "were not exported");
+    replaceInFile(file, "\"city\":\"Leeds\"", "");
+    execute("import objects " + file).assertFailure(2, "address is in conflict");
+    assertThat(readTable("objects")).isEqualTo(expected);
+
+    execute("export objects " + file).assertSuccess();
+    replaceInFile(file, ",\"street\":\"Oak\"|\"conflicts\":.*(?=\"_base)", "");
+    execute("import objects " + file).assertSuccess();
+    CurieRecord resolved = table.get("k").orElseThrow();
+    assertThat(resolved.getField("address")).contains(Value.from(Map.of("city", "Dacula")));
+    assertThat(resolved.getConflicts()).isEmpty();
+  }
+
+  @Test
+  void overlappingImportsSetCounters() throws IOException {
+    createTable("overlap");
+    Path file = directory.resolve("overlap.csv");
+    List<String> lines = new ArrayList<>(List.of("key,n:counter"));
+    IntStream.range(0, 1000).forEach(index -> lines.add("k" + index + ",5"));
+    execute("import overlap " + Files.write(file, lines)).assertSuccess();
+    replaceInFile(file, ",5", ",7");
+
+    try (var executor = Executors.newFixedThreadPool(4)) {
+      IntStream.range(0, 4)
+          .mapToObj(
+              index -> "import overlap %s --overwrite --checkpoint %1$s.%d".formatted(file, index))
+          .map(command -> CompletableFuture.supplyAsync(() -> execute(command), executor))
+          .toList()
+          .forEach(result -> result.join().assertSuccess());
+    }
+
+    assertThat(execute("export overlap - --format jsonl").getLines())
+        .hasSize(1000)
+        .allMatch(line -> line.contains("{\"n\":7}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyRecordStaysDeletedConcurrently(boolean requiresContext) throws IOException {
+    String name = "flag-" + requiresContext;
+    client.getTable(name).create(requiresContext);
+    Path file =
+        Files.writeString(
+            directory.resolve("flag.jsonl"),
+            "{\"key\":\"k\",\"fields\":{},\"deleted_concurrently\":true}");
+
+    execute("import " + name + " " + file).assertSuccess();
+
+    assertThat(readRecord(name, "k")).isEqualTo(new RecordContent(new TreeMap<>(), true));
+  }
+
+  @Test
+  void dryRunRejectsRepeatedKey() throws IOException {
+    createTable("dry");
+    Path file = Files.writeString(directory.resolve("dry.csv"), "key,n\na,1\nb,1\na,2\n");
+    execute("import dry " + file + " --dry-run").assertFailure(2, "line 4: the key already exists");
+  }
+
+  @Test
+  void rejectedRowsKeepTheirTextWithTheSameEncodingOption() throws IOException {
+    createTable("legacy");
+    Path file =
+        Files.writeString(directory.resolve("legacy.csv"), "key,n:number\nköln,one\n", ISO_8859_1);
+    execute("import legacy --encoding windows-1252 " + file).assertFailure(2, "not a number");
+    Path rejects = Path.of(file + ".rejected.csv");
+    replaceInFile(rejects, "\"one\"", "1");
+
+    execute("import legacy --encoding windows-1252 " + rejects).assertSuccess();
+
+    assertThat(readTable("legacy")).containsOnlyKeys("köln");
+  }
+
+  @Test
+  @ExpectedToFail("two sites that import one row during a split add up its counters")
+  void importInTwoSitesSetsCounter() throws IOException {
+    Path file = Files.writeString(directory.resolve("twice.csv"), "key,n:counter\nk,3\n");
+    execute("table create twice").assertSuccess();
+    execute("table create twice --site 1").assertSuccess();
+    execute("dev cut 0").assertSuccess();
+    try {
+      execute("import twice " + file).assertSuccess();
+      execute("import twice " + file + " --site 1").assertSuccess();
+    } finally {
+      execute("dev heal").assertSuccess();
+    }
+    execute("verify --scan twice --wait 60").assertSuccess();
+    assertThat(execute("get twice k").parseJson().path("fields")).hasToString("{\"n\":3}");
+  }
+}
