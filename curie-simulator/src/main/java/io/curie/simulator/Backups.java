@@ -182,19 +182,50 @@ record Backups(SimulatedCluster cluster, AdminCalls admin) {
     return rows;
   }
 
+  /**
+   * Fences the salvaged incarnation, and returns the sites that must be salvaged before its rejoin.
+   */
+  List<Integer> findDivergedSites(int site, Salvage salvage) {
+    List<Value> names = listDivergedNames(site, salvage);
+    if (!names.isEmpty()) {
+      cluster.getEvents().runFor(Duration.ofSeconds(15));
+      names = listDivergedNames(site, salvage);
+    }
+    return names.stream()
+        .map(name -> Integer.parseInt(name.asString().substring("site".length())))
+        .toList();
+  }
+
+  private List<Value> listDivergedNames(int site, Salvage salvage) {
+    Map<String, Value> fence =
+        admin.callUntil(
+            site,
+            "site.fence",
+            createFenceArguments(salvage),
+            result ->
+                getMember(result, "diverged_sites")
+                    .asList()
+                    .containsAll(getMember(result, "pending_sites").asList()));
+    return getMember(fence, "diverged_sites").asList();
+  }
+
+  private Map<String, ?> createFenceArguments(Salvage salvage) {
+    return Map.of(
+        "cluster",
+        cluster.getConfig().getFingerprint(),
+        "actor",
+        salvage.actor(),
+        "vector",
+        salvage.image().vector());
+  }
+
   /** Fences the salvaged incarnation, and returns all fenced actors. */
   private List<Integer> waitForAgreement(int site, Salvage salvage) {
     Map<String, Value> fence =
         admin.callUntil(
             site,
             "site.fence",
-            Map.of(
-                "cluster",
-                cluster.getConfig().getFingerprint(),
-                "actor",
-                salvage.actor(),
-                "vector",
-                salvage.image().vector()),
+            createFenceArguments(salvage),
             result -> getMember(result, "pending_sites").asList().isEmpty());
     return getMember(fence, "fenced_actors").asList().stream()
         .map(fenced -> (int) fenced.asLong())

@@ -363,12 +363,27 @@ final class SiteOperations {
   }
 
   private void rejoin(List<Integer> sites, List<Backups.Salvage> salvages, Runnable endOutage) {
+    rebuildSalvagedSites(sites, endOutage);
+    // The rolled-back site's status can miss a site that has merged its new branch.
+    List<Integer> followers = backups.findDivergedSites(sites.getFirst(), salvages.getFirst());
+    List<Runnable> outageEnds = followers.stream().map(faults::startOutage).toList();
+    List<Backups.Salvage> followerSalvages =
+        followers.stream().map(backups::createSalvage).toList();
+    rebuildSalvagedSites(followers, () -> outageEnds.forEach(Runnable::run));
+    mergeSalvages(sites, salvages);
+    mergeSalvages(followers, followerSalvages);
+  }
+
+  private void rebuildSalvagedSites(List<Integer> sites, Runnable endOutage) {
     for (int site : sites) {
       history.recordSalvage(site);
       wipe(site).run();
     }
     sites.forEach(site -> rebuild(site, () -> {}));
     endOutage.run();
+  }
+
+  private void mergeSalvages(List<Integer> sites, List<Backups.Salvage> salvages) {
     for (int index = 0; index < sites.size(); index++) {
       backups.rejoin(sites.get(index), salvages.get(index));
     }

@@ -192,6 +192,33 @@ final class SiteRecoveryTest {
     assertThat(getCount(sites.scan(1), "counted")).isEqualTo(301);
   }
 
+  @Test
+  void rejoinNamesTheSitesThatHoldAnotherBranch() {
+    increment(2, "counted", 1);
+    sites.awaitQuiescence();
+    sites.isolate(1);
+    sites.runSeconds(2);
+    rollBackIncrementWithinOneEpoch(/* isAdmitted= */ false);
+    sites.isolate(0);
+    assertThat(cluster.startNodes()).isTrue();
+    increment(2, "counted", 300);
+    sites.runSeconds(10);
+    Backups.Salvage salvage = backups.createSalvage(2);
+    cluster.wipeSite(2);
+    sites.heal();
+    assertThat(cluster.startNodes()).isTrue();
+
+    List<Integer> diverged = backups.findDivergedSites(2, salvage);
+
+    assertThat(diverged).hasSize(1);
+    Backups.Salvage secondSalvage = backups.createSalvage(diverged.getFirst());
+    cluster.wipeSite(diverged.getFirst());
+    assertThat(cluster.startNodes()).isTrue();
+    backups.rejoin(2, salvage);
+    backups.rejoin(diverged.getFirst(), secondSalvage);
+    assertThat(getCount(sites.awaitQuiescence(), "counted")).isEqualTo(301);
+  }
+
   /** The statuses of one partition are lost, and the backlog of the others has overflowed. */
   @Test
   void catchUpDoesNotAdmitTheStagedDeltasOfAnotherBranch() {

@@ -1,6 +1,7 @@
 package io.curie.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import io.curie.cli.api.ApiClient;
 import io.curie.cli.api.ApiRequest;
 import io.curie.control.api.AdminArguments;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class SiteRejoin {
   private static final Duration SYNC_TIMEOUT = Duration.ofDays(1);
 
+  /** Outlasts the reports about an incarnation that has just been wiped. */
+  private static final Duration DIVERGENCE_TIMEOUT = Duration.ofSeconds(15);
+
   /** Holds the backups of the rebuilt site, apart from the salvages that other commands select. */
   private static final String WORK_DIRECTORY = "rejoin";
 
@@ -43,6 +47,7 @@ public final class SiteRejoin {
   private final AtomicLong changedCount = new AtomicLong();
   private List<Integer> finalActors = List.of();
   private String lastPendingStep = "";
+  private final Stopwatch divergenceTime = Stopwatch.createUnstarted();
   private String siteIncarnation = "";
 
   public SiteRejoin(ApiClient site, BackupDirectory directory) {
@@ -169,6 +174,7 @@ public final class SiteRejoin {
                   AdminOperation.SITE_FENCE,
                   Map.of(
                       "cluster", salvage.cluster(), "actor", actor, "vector", salvage.vector())));
+      checkDivergence(fence.path("diverged_sites"));
       if (fence.path("pending_sites").isEmpty()) {
         finalActors = fence.path("fenced_actors").valueStream().map(JsonNode::asInt).toList();
         return true;
@@ -183,6 +189,19 @@ public final class SiteRejoin {
       progress.accept("The site waits for " + pendingStep + ".");
     }
     return false;
+  }
+
+  /** A site with another branch never agrees, so the wait for it must end. */
+  private void checkDivergence(JsonNode siteNames) throws IOException {
+    if (siteNames.isEmpty()) {
+      divergenceTime.reset();
+    } else if (!divergenceTime.isRunning()) {
+      divergenceTime.start();
+    } else if (divergenceTime.elapsed().compareTo(DIVERGENCE_TIMEOUT) > 0) {
+      throw new IOException(
+          "the sites %s hold another branch; salvage and rebuild them too, repeat this rejoin, and then rejoin them"
+              .formatted(siteNames));
+    }
   }
 
   /** {@code merge} is null if the salvage lacks {@code partition}. */

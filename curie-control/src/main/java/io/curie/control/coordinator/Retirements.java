@@ -127,6 +127,11 @@ final class Retirements {
         Map.of(
             "fenced_actors",
             fenced,
+            "diverged_sites",
+            links.stream()
+                .filter(SiteLink::hasDiverged)
+                .map(link -> cluster.sites().get(link.getSite()).name())
+                .toList(),
             "pending_sites",
             listPendingSites(fenced, remote -> isReadyForRejoin(remote, causes)).stream()
                 .map(site -> cluster.sites().get(site).name())

@@ -27,6 +27,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SalvageMergeTest {
   private static final int SALVAGED_ACTOR = Actor.create(0, new Random(0));
@@ -200,6 +201,45 @@ final class SalvageMergeTest {
             .isEqualTo(healed.read(SHARED_KEY).fields());
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("release 0.1.0 pruned a retired site's floors without archiving their amounts")
+  void incrementAfterAFloorThatWasNotArchivedIsMerged() {
+    var salvage = new PartitionCopy();
+    var cluster = new PartitionCopy();
+    salvage.startBranch(SALVAGED_ACTOR, 1);
+    salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().set("name", "A").increment("count", 100));
+    cluster.join(salvage);
+    salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 5));
+    cluster.update(SECOND_DEAD_ACTOR, SHARED_KEY, builder().unset("count"));
+    cluster.records.replaceAll((_, record) -> record.pruneFloors((_, _) -> true));
+
+    cluster.rejoin(salvage, Long.MAX_VALUE);
+
+    assertThat(cluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(5));
+  }
+
+  @Test
+  @ExpectedToFail("release 0.1.0 kept only one page of branches, so the fork cannot be found")
+  void salvageWithATrimmedHistoryIsMerged() {
+    var salvage = new PartitionCopy();
+    var cluster = new PartitionCopy();
+    salvage.startBranch(SALVAGED_ACTOR, 1);
+    cluster.join(salvage);
+    RecordKey key = BranchHistory.getKey(SALVAGED_ACTOR, 0, 0, 1);
+    for (int sequence = 2; sequence < 2 + BranchHistory.PAGE_SIZE; sequence++) {
+      salvage.write(
+          SALVAGED_ACTOR,
+          key,
+          BranchHistory.fromRecord(salvage.getRecord(key))
+              .append(new BranchHistory.Branch(sequence, sequence)));
+    }
+    salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 5));
+
+    cluster.rejoin(salvage, Long.MAX_VALUE);
+
+    assertThat(cluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(5));
   }
 
   private static final class PartitionCopy {

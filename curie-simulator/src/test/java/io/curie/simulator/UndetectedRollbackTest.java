@@ -1,0 +1,87 @@
+package io.curie.simulator;
+
+import static io.curie.simulator.ScriptedCluster.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Rollbacks to block-level images, which keep the identity of the machine and of its files. */
+final class UndetectedRollbackTest {
+  private final ScriptedCluster sites = new ScriptedCluster(1, 1, ScriptedCluster.SMALL_BOUNDS);
+  private final SimulatedCluster cluster = sites.cluster;
+  private final String key = sites.findKey(1);
+
+  @Test
+  @ExpectedToFail(
+      "a node that returns from an image votes before the only witness of its lost writes answers")
+  void restoredNodeDoesNotServeAnOldValue() {
+    replaceNodeByItsImage();
+
+    Response response = sites.call(0, new Request.Get(TABLE, key, null));
+
+    assertThat(
+            response instanceof Response.Found found
+                ? found.record().decodeBody().fields().get("status")
+                : null)
+        .isNotEqualTo(Value.of("old"));
+  }
+
+  @Test
+  @ExpectedToFail("an exact clone of a node forms a second majority with the third node")
+  void cloneDoesNotAcknowledgeWritesBesideItsOriginal() {
+    replaceNodeByItsImage();
+
+    assertThat(setStatus(key, "other")).isInstanceOf(Response.Failure.class);
+  }
+
+  @Test
+  @ExpectedToFail("a version names the branch of only its own partition")
+  void versionThatSawALostWriteOfAnotherPartitionIsRefused() {
+    String otherKey = sites.findKey(2);
+    setStatus(otherKey, "old");
+    var image = cluster.copySite(0);
+    setStatus(key, "lost");
+    sites.runSeconds(3);
+    byte[] version =
+        ((Response.Found) sites.call(0, new Request.Get(TABLE, otherKey, null))).record().version();
+    cluster.restoreSite(0, image);
+    cluster.startNodes();
+    sites.runSeconds(20);
+
+    assertThat(
+            sites.call(0, new Request.After(List.of(version), new Request.Get(TABLE, key, null))))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.SITE_BEHIND));
+  }
+
+  /** Nodes 0 and 1 commit a write. Then only node 2 and an earlier copy of node 1 are reachable. */
+  private void replaceNodeByItsImage() {
+    List<SimulatedNode> nodes = cluster.getNodes(0);
+    sites.update(0, key, Update.builder().set("status", "old"));
+    sites.awaitQuiescence();
+    nodes.get(2).crash();
+    sites.runSeconds(3);
+    var image = nodes.get(1).copyDisks();
+    sites.update(0, key, Update.builder().set("status", "new"));
+    nodes.subList(0, 2).forEach(SimulatedNode::crash);
+    sites.runSeconds(2);
+    nodes.get(1).restoreDisks(image);
+    nodes.subList(1, 3).forEach(SimulatedNode::start);
+    sites.runSeconds(5);
+  }
+
+  private Response setStatus(String recordKey, String status) {
+    return sites.call(
+        0,
+        new Request.UpdateRecord(
+            TABLE, recordKey, Update.builder().set("status", status).build(), null));
+  }
+}
