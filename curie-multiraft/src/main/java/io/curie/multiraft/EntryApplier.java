@@ -104,10 +104,16 @@ final class EntryApplier<R> {
         : 0;
   }
 
-  /** Continues after the snapshot at {@code index}. */
-  void skipTo(long index) {
+  /** Continues after the checkpoint or snapshot at {@code index}, which the state machine holds. */
+  void resumeAt(long index) {
     stored.appliedIndex = index;
-    unfinishedClass = null;
+    unfinishedClass =
+        replica.getStateMachine().hasUnfinishedCommand() ? WorkClass.REMOTE_APPLY : null;
+  }
+
+  /** Returns whether the next entry waits for the rest of an earlier one. */
+  boolean isNextEntryBlocked() {
+    return unfinishedClass != null && !mayNextEntryOvertake();
   }
 
   void applyThrough(long lastIndex) {

@@ -98,7 +98,8 @@ public final class GroupHost {
    *     and another process may act as this node.
    */
   public void start(String peerEndpoint) {
-    boolean isIntact = log.recover(driver::onDurable);
+    var replay = new LogReplay(log, environment.tuning().retainedLogBytes());
+    boolean isIntact = log.recover(replay::trimRecord, driver::onDurable);
     log.startGeneration(false, 0);
     LogSpool.deleteAll(store);
     for (int groupId : log.state.unclearedGroups) {
@@ -109,6 +110,7 @@ public final class GroupHost {
       unclearedReplicas.put(groupId, replica);
     }
     List.copyOf(log.state.replicas.keySet()).forEach(this::openReplica);
+    replay.restoreEntries(replicasById);
     if (!isIntact) {
       LOGGER.error("The write-ahead log of {} is corrupt or incomplete", environment.address());
       startRecovery(0);
@@ -407,7 +409,8 @@ public final class GroupHost {
   private boolean isAdmissible(GroupReplica<?> replica, RaftMessage message) {
     return switch (message) {
       // The leader resends the entries when a later heartbeat reveals the gap.
-      case RaftMessage.Append append -> !isApplyLagging || append.entries().isEmpty();
+      case RaftMessage.Append append ->
+          append.entries().isEmpty() || !(isApplyLagging || log.isSyncLagging());
       case RaftMessage.VoteRequest _ ->
           replica.raft.hasLostState() || peers.isMajorityChecked(replica.getLatestMembership());
       default -> true;
@@ -502,9 +505,9 @@ public final class GroupHost {
     log.flush();
     peers.flush();
     delayProbe.checkProgress();
-    // A checkpoint must first finish each entry in progress, in one step.
+    // A checkpoint must save the rest of each entry in progress, so it prefers to wait for them.
     if (log.isCheckpointDue()
-        && (log.isStoreBehind()
+        && (log.isCheckpointOverdue()
             || replicas.stream().noneMatch(replica -> replica.applier.isInsideEntry()))) {
       checkpoint();
     }

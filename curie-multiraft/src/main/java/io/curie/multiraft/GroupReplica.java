@@ -83,6 +83,7 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
   @SuppressWarnings("unchecked") // The factory chooses R through Group.withResultType.
   void createStateMachine(StateMachineFactory factory) {
     stateMachine = (StateMachine<R>) factory.create(this);
+    applier.resumeAt(getAppliedIndex());
   }
 
   StateMachine<R> getStateMachine() {
@@ -121,7 +122,6 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   /** Writes the state as of {@link #getAppliedIndex} to the store. */
   void saveState() {
-    applier.finishEntry();
     getStateMachine().saveState();
   }
 
@@ -160,8 +160,8 @@ final class GroupReplica<R> implements Group<R>, RaftHost {
 
   void restoreSnapshot(LogPrefix prefix) {
     raft.restoreSnapshot(prefix);
-    applier.skipTo(prefix.index());
     getStateMachine().finishInstall();
+    applier.resumeAt(prefix.index());
   }
 
   /** Returns the index after which the log holds {@code maxBytes} of the applied entries. */

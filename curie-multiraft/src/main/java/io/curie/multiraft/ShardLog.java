@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,10 @@ final class ShardLog {
   private static final int BUFFER_BUDGET_FACTOR = 3;
 
   private static final int MIN_BUFFER_DIVISOR = 8;
+
+  /** This many write buffers start a checkpoint, because each read passes through all of them. */
+  private static final int TARGET_BUFFER_COUNT = 64;
+
   private static final byte[] ENDPOINT_KEY = {'g', 'e'};
 
   final ShardState state;
@@ -34,6 +40,7 @@ final class ShardLog {
   private final Environment environment;
   private final WriteAheadLog log;
   private final Store store;
+  private final long maxUnsyncedBytes;
   private final List<Runnable> checkpointCallbacks = new ArrayList<>();
   private final Queue<Waiter> durabilityWaiters = new ArrayDeque<>();
   private long structurePosition;
@@ -46,10 +53,12 @@ final class ShardLog {
     this.log = log;
     this.store = store;
     state = ShardState.load(store);
+    maxUnsyncedBytes = environment.tuning().getMemory().getMaxUnsyncedLogBytes();
+    log.setMaxUnsyncedBytes(maxUnsyncedBytes);
   }
 
   /** Replays the log onto the last checkpoint, and returns false if synced records are lost. */
-  boolean recover(Runnable durabilityListener) {
+  boolean recover(UnaryOperator<ShardRecord> trimmer, Runnable durabilityListener) {
     log.setDurabilityListener(
         () -> {
           durabilityListener.run();
@@ -57,7 +66,13 @@ final class ShardLog {
         });
     checkpointNanos = environment.clock().getMonotonicNanos();
     return log.recover(
-        state.checkpointPosition, reader -> state.apply(ShardRecordCodec.decode(reader)));
+        state.checkpointPosition,
+        reader -> state.apply(trimmer.apply(ShardRecordCodec.decode(reader))));
+  }
+
+  /** Reads the records of {@link #recover} again. */
+  void readRecoveredRecords(Consumer<ShardRecord> visitor) {
+    log.readRecoveredRecords(reader -> visitor.accept(ShardRecordCodec.decode(reader)));
   }
 
   /**
@@ -133,6 +148,11 @@ final class ShardLog {
     return log.hasSpace() && !store.isOutOfSpace();
   }
 
+  /** Returns whether followers should accept no entries, so that {@link #hasSpace} stays true. */
+  boolean isSyncLagging() {
+    return log.getEndPosition() - log.getDurablePosition() > maxUnsyncedBytes / 3;
+  }
+
   void checkSpace() {
     log.tick();
     if (hadSpace != hasSpace()) {
@@ -144,12 +164,33 @@ final class ShardLog {
 
   /** Returns whether writes to the store should wait for a checkpoint to finish. */
   boolean isStoreCongested() {
+    return areBuffersFull()
+        || store.getBufferCount() > BUFFER_BUDGET_FACTOR * TARGET_BUFFER_COUNT
+        // A full disk stops the log by itself, and reads must go on.
+        || (getLogBytes() > BUFFER_BUDGET_FACTOR * environment.tuning().checkpointBytes()
+            && hasSpace());
+  }
+
+  boolean areBuffersFull() {
     return store.getBufferedBytes() > BUFFER_BUDGET_FACTOR * getTargetBufferBytes();
   }
 
   /** Returns whether the room that is left before congestion should be kept for live writes. */
   boolean isStoreBehind() {
     return store.getBufferedBytes() > BUFFER_BUDGET_FACTOR * getTargetBufferBytes() * 2 / 3;
+  }
+
+  /** Returns whether the store will soon be congested, unless a checkpoint ends. */
+  boolean isCheckpointOverdue() {
+    long maxLogBytes = (isCheckpointRunning ? 1 : 2) * environment.tuning().checkpointBytes();
+    return isStoreBehind()
+        || store.getBufferCount() > 2 * TARGET_BUFFER_COUNT
+        || getLogBytes() > maxLogBytes;
+  }
+
+  /** Returns the size of the log since the start of the last checkpoint. */
+  private long getLogBytes() {
+    return log.getEndPosition() - state.checkpointPosition;
   }
 
   /**
@@ -165,7 +206,7 @@ final class ShardLog {
 
   void flush() {
     log.flush();
-    if (isCheckpointRunning && isStoreBehind()) {
+    if (isCheckpointRunning && isCheckpointOverdue()) {
       store.expediteCheckpoint();
     }
   }
@@ -180,12 +221,13 @@ final class ShardLog {
     if (isCheckpointRunning || !isStructureDurable()) {
       return false;
     }
-    long logBytes = log.getEndPosition() - state.checkpointPosition;
+    long logBytes = getLogBytes();
     long bufferedBytes = store.getBufferedBytes();
     long ageNanos = environment.clock().getMonotonicNanos() - checkpointNanos;
     return !checkpointCallbacks.isEmpty()
         || logBytes >= environment.tuning().checkpointBytes()
         || bufferedBytes >= getTargetBufferBytes()
+        || store.getBufferCount() >= TARGET_BUFFER_COUNT
         || (logBytes + bufferedBytes > 0 && ageNanos >= CHECKPOINT_INTERVAL_NANOS);
   }
 

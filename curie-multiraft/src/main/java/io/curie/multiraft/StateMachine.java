@@ -27,9 +27,9 @@ public interface StateMachine<R> {
   R apply(byte[] command);
 
   /**
-   * Returns whether the last command has left work for {@link #continueCommand}. Meanwhile the
-   * state is not saved, and only commands that {@link #mayOvertake} are applied. Read barriers do
-   * complete, so the state machine must account for that work in its reads.
+   * Returns whether the last command has left work for {@link #continueCommand}. Saved states and
+   * snapshots include that work. Meanwhile only commands that {@link #mayOvertake} are applied.
+   * Read barriers do complete, so the state machine must account for that work in its reads.
    */
   default boolean hasUnfinishedCommand() {
     return false;

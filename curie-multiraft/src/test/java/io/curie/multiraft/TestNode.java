@@ -20,8 +20,6 @@ import java.util.Map;
 
 /** One simulated process with one shard, and the disk that outlives it. */
 final class TestNode implements Clock, Network {
-  private static final Tuning TUNING =
-      new Tuning(16 << 10, 8 << 10, 0, 0, 0, 256, 0, 128 << 20, Duration.ofDays(1));
   private static final int SEGMENT_BYTES = 16 << 10;
 
   record DiskImage(MemoryDisk disk, MemoryStorage storage) {}
@@ -34,6 +32,8 @@ final class TestNode implements Clock, Network {
   long wallOffsetMillis;
   int minSyncMicros = 100;
   int maxSyncMicros = 3_000;
+  long checkpointBytes = 16 << 10;
+  long checkpointDelayMicros;
 
   private final TestCluster cluster;
   private MemoryDisk disk;
@@ -61,10 +61,12 @@ final class TestNode implements Clock, Network {
     scheduler = new Scheduler(this);
     wakeUpMicros = -1;
     var config = new ClusterConfig(List.of(), 1, 1, new byte[0]);
+    var tuning =
+        new Tuning(checkpointBytes, 8 << 10, 0, 0, 0, 256, 0, 128 << 20, Duration.ofDays(1));
     var environment =
         new Environment(
-            new Address(0, id, 0), config, TUNING, this, scheduler, cluster.random, this);
-    Store store = storage.openStore(this::completeIo);
+            new Address(0, id, 0), config, tuning, this, scheduler, cluster.random, this);
+    Store store = storage.openStore(completion -> completeIo(checkpointDelayMicros, completion));
     StateMachineFactory factory =
         group -> {
           var machine = new ListStateMachine(group, id, store, cluster.getHistory(group.getId()));
@@ -196,6 +198,10 @@ final class TestNode implements Clock, Network {
   }
 
   private void completeIo(Runnable completion) {
-    post(cluster.random.nextInt(minSyncMicros, maxSyncMicros), completion);
+    completeIo(0, completion);
+  }
+
+  private void completeIo(long delayMicros, Runnable completion) {
+    post(delayMicros + cluster.random.nextInt(minSyncMicros, maxSyncMicros), completion);
   }
 }

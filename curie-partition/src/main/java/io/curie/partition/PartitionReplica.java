@@ -204,7 +204,7 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
 
   @Override
   public boolean hasUnfinishedCommand() {
-    return !isCleared && state.hasUnfinishedCommand();
+    return !isCleared && state.hasRemainingWork();
   }
 
   @Override
@@ -216,10 +216,10 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   public void continueCommand(BooleanSupplier hasTime) {
     long startNanos = getNowNanos();
     int deltaCount = state.continueCommand(hasTime);
-    if (leader != null) {
+    if (leader != null && deltaCount > 0) {
       leader.recordMerge(deltaCount, getNowNanos() - startNanos);
     }
-    if (!state.hasUnfinishedCommand()) {
+    if (!state.hasRemainingWork()) {
       releaseReads.run();
       updateLeader();
     }

@@ -218,7 +218,7 @@ final class ReadGate {
     private boolean isBehind() {
       return lacksAdmission()
           || (state.hasUnfinishedCommand()
-              && requiredEpochNumber > previousEpochNumber
+              && (requiredEpochNumber > previousEpochNumber || state.isBetweenEpochs())
               && (readsPostings() || !state.mayMergeInAnyOrder()));
     }
   }

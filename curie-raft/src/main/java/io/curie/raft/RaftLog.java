@@ -90,6 +90,26 @@ public final class RaftLog {
     }
   }
 
+  /**
+   * Replaces the retained entries that have the index and term of one of {@code loaded}, for a host
+   * that has replayed them without their data.
+   *
+   * @return the index of the last such entry, or 0
+   */
+  public long replaceEntries(long firstIndex, List<Entry> loaded) {
+    long replacedIndex = 0;
+    long index = firstIndex;
+    for (Entry entry : loaded) {
+      if (index > baseIndex && matches(index, entry.term())) {
+        entries[getSlot(index)] = entry;
+        endOffsets[getSlot(index)] = getEndOffset(index - 1) + entry.getSizeBytes();
+        replacedIndex = index;
+      }
+      index++;
+    }
+    return replacedIndex;
+  }
+
   long getTerm(long index) {
     return index == baseIndex ? baseTerm : getEntry(index).term();
   }

@@ -32,6 +32,10 @@ final class ConflictPostings {
     return new Posting(addPrefix(key), PREFIX.length + termLength, 0);
   }
 
+  static boolean isConflictPosting(Posting posting) {
+    return posting.key()[0] == PREFIX[0];
+  }
+
   /** Opens a cursor whose postings and boundaries, like {@code range}, have no prefix. */
   static PostingCursor openCursor(
       PostingView view, TermRange range, boolean reverse, StepBudget budget) {
@@ -42,7 +46,7 @@ final class ConflictPostings {
   /** Returns {@code posting} itself unless it is a conflict posting. */
   static Posting removePrefix(Posting posting) {
     byte[] key = posting.key();
-    return key[0] == PREFIX[0]
+    return isConflictPosting(posting)
         ? new Posting(
             Arrays.copyOfRange(key, PREFIX.length, key.length),
             posting.termLength() - PREFIX.length,

@@ -58,6 +58,16 @@ record DeltaChain(CrdtRecord record, int weight, int preparedCount, boolean hasH
         () -> Generation.read(reader, StoreKeys.readPartition(storeKey, 0)).getVisibleNumber());
   }
 
+  /** Like {@link #decode(StoreReader, byte[], byte[])}, with the version that may be published. */
+  static RecordVersions decodeVersions(StoreReader reader, byte[] storeKey, byte[] row) {
+    DeltaChain chain = decode(reader, storeKey, row);
+    boolean isPrepared =
+        chain.hasHiddenChange()
+            && Generation.read(reader, StoreKeys.readPartition(storeKey, 0)).phase()
+                == Generation.Phase.PREPARING;
+    return new RecordVersions(chain.record(), (isPrepared ? decodePrepared(row) : chain).record());
+  }
+
   /** Decodes {@code row} with all its changes, also the hidden ones. */
   static DeltaChain decodePrepared(byte @Nullable [] row) {
     return decode(row, () -> Long.MAX_VALUE);

@@ -2,7 +2,6 @@ package io.curie.records;
 
 import static io.curie.storage.StoreKeys.concatenate;
 
-import com.google.common.collect.Lists;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.IndexTerms;
 import io.curie.crdt.RecordKey;
@@ -57,11 +56,6 @@ final class IndexLayout {
       postings.add(index++, createConflictPosting(term, storeKey));
     }
     return postings;
-  }
-
-  List<Posting> listConflictPostings(byte[] storeKey, CrdtRecord record) {
-    return Lists.transform(
-        terms.extract(record).conflicting(), term -> createConflictPosting(term, storeKey));
   }
 
   /** Returns the key of the posting of the record with {@code storeKey} under {@code term}. */

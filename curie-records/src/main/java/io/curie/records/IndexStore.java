@@ -29,9 +29,9 @@ public final class IndexStore {
 
   /**
    * Version 1, which the state does not name, had no terms for the objects in an array, and no
-   * {@link ConflictPostings}.
+   * {@link ConflictPostings}. Version 2 missed some conflicts between objects.
    */
-  static final int TERMS_VERSION = 2;
+  static final int TERMS_VERSION = 3;
 
   /** Lower ids are reserved for each {@link RecordList}. */
   private static final int FIRST_INDEX_ID = 16;
@@ -62,10 +62,12 @@ public final class IndexStore {
       var reader = new ByteReader(state);
       nextIndexId = reader.readVarInt();
       writers.addAll(reader.readList(this::readWriter));
-      if (!reader.hasRemaining()) {
+      int termsVersion = reader.hasRemaining() ? reader.readVarInt() : 1;
+      if (termsVersion == 1) {
         getDefinitions().stream().filter(IndexDefinition::hasNestedField).forEach(this::reset);
-        divideBuffer();
-        Version1Indexes.addConflictPostings(store, writers);
+      }
+      if (termsVersion < TERMS_VERSION) {
+        ConflictMigration.schedule(store);
         saveState();
       }
     }
@@ -213,6 +215,10 @@ public final class IndexStore {
     List<IndexDefinition> definitions = getDefinitions();
     setDefinitions(definitions.stream().filter(other -> !other.equals(definition)).toList());
     setDefinitions(definitions);
+  }
+
+  List<IndexWriter> getWriters() {
+    return writers;
   }
 
   List<IndexLayout> listAllLayouts() {

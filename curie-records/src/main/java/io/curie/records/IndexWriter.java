@@ -1,6 +1,7 @@
 package io.curie.records;
 
 import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.IndexTerms;
 import io.curie.crdt.TermRange;
 import io.curie.storage.ReadAhead;
 import io.curie.storage.Store;
@@ -75,7 +76,7 @@ final class IndexWriter {
       return;
     }
     readAhead.advanceTo(buildPosition);
-    StepBudget budget = StepBudget.createSmall();
+    StepBudget budget = StepBudget.createForWrites(store);
     try (StoreCursor cursor = store.openCursor(StoreTable.RECORDS, buildPosition, null, false)) {
       while (!budget.isExhausted()) {
         if (!cursor.next()) {
@@ -88,7 +89,8 @@ final class IndexWriter {
           return;
         }
         byte[] row = cursor.getValue();
-        addRow(storeKey, row);
+        listPostings(storeKey, DeltaChain.decodeVersions(store, storeKey, row))
+            .forEach(tree::applyChange);
         buildPosition = StoreKeys.getSuccessor(storeKey);
         budget.chargeRow(row.length);
       }
@@ -121,19 +123,37 @@ final class IndexWriter {
     }
   }
 
-  private void addRow(byte[] storeKey, byte[] row) {
-    DeltaChain chain = DeltaChain.decode(store, storeKey, row);
-    boolean isPrepared =
-        chain.hasHiddenChange()
-            && Generation.read(store, StoreKeys.readPartition(storeKey, 0)).phase()
-                == Generation.Phase.PREPARING;
-    var versions =
-        new RecordVersions(
-            chain.record(), (isPrepared ? DeltaChain.decodePrepared(row) : chain).record());
-    var changes =
-        PostingChanges.compute(layout, storeKey, RecordVersions.of(CrdtRecord.EMPTY), versions);
+  /**
+   * Removes the {@link ConflictPostings} of the leaf that contains {@code position}, and returns
+   * the start of the next leaf that may have any, or null.
+   */
+  byte @Nullable [] removeConflictPostings(byte[] position) {
+    PostingView view = tree.getView().withoutCache();
+    int leafIndex = view.leaves().find(position);
+    byte[] nextPosition =
+        view.leaves().startsBelow(leafIndex + 1, IndexTerms.OVERFLOW_TERM)
+            ? view.leaves().getLowerBound(leafIndex + 1)
+            : null;
+    List<Posting> removals = new ArrayList<>();
+    BlockMerger postings = view.readLeaf(leafIndex);
+    for (BlockReader reader = postings.peek(); reader != null; reader = postings.peek()) {
+      removals.add(reader.toPosting().toRemoval());
+      reader.advance();
+    }
+    removals.stream().filter(ConflictPostings::isConflictPosting).forEach(tree::applyChange);
+    return nextPosition;
+  }
 
-    changes.changes().forEach(tree::applyChange);
+  /** Adds the {@link ConflictPostings} of a record that has only its other postings. */
+  void addConflictPostings(byte[] storeKey, RecordVersions versions) {
+    listPostings(storeKey, versions).stream()
+        .filter(ConflictPostings::isConflictPosting)
+        .forEach(tree::applyChange);
+  }
+
+  private List<Posting> listPostings(byte[] storeKey, RecordVersions versions) {
+    return PostingChanges.compute(layout, storeKey, RecordVersions.of(CrdtRecord.EMPTY), versions)
+        .changes();
   }
 
   private byte[] getNextTableStart(byte[] storeKey) {

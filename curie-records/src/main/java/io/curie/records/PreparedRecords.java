@@ -10,6 +10,7 @@ import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -48,16 +49,21 @@ public final class PreparedRecords {
 
   /**
    * Applies each of {@code joins} to the prepared version of its record. It does not fill the
-   * cache.
+   * cache. After the first join it continues only while {@code hasBudget}.
    *
    * @param sequence positive, and higher than in the partition's earlier calls of this generation
    * @param plans only for records that have not changed since their {@link #openBatch}
+   * @return the results of the joins that were applied
    */
   public List<JoinResult> join(
-      int partition, long sequence, List<KeyedJoin> joins, JoinPlans plans) {
+      int partition,
+      long sequence,
+      List<KeyedJoin> joins,
+      JoinPlans plans,
+      BooleanSupplier hasBudget) {
     long generation = generations.get(partition).getVisibleNumber() + 1;
     List<JoinResult> results = new ArrayList<>(joins.size());
-    for (int index = 0; index < joins.size(); index++) {
+    for (int index = 0; index < joins.size() && (index == 0 || hasBudget.getAsBoolean()); index++) {
       KeyedJoin join = joins.get(index);
       byte[] storeKey = RecordKeys.encode(partition, join.key());
       var target =

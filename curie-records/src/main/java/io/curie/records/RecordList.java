@@ -13,6 +13,7 @@ import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordList {
   private static final int MAX_LIST_COUNT = 4;
+  private static final Set<Visibility> STORED_VISIBILITIES =
+      EnumSet.complementOf(EnumSet.of(Visibility.NEITHER));
 
   private record Sublist(int partition, Visibility visibility) {}
 
@@ -34,7 +37,7 @@ final class RecordList {
     this.store = store;
     this.listId = listId;
     this.predicate = predicate;
-    for (Visibility visibility : EnumSet.complementOf(EnumSet.of(Visibility.NEITHER))) {
+    for (Visibility visibility : STORED_VISIBILITIES) {
       byte[] namespace = getNamespace(listId, visibility);
       try (StoreCursor cursor = store.openPrefixCursor(StoreTable.POSTINGS, namespace)) {
         while (cursor.next()) {
@@ -52,6 +55,17 @@ final class RecordList {
 
   Visibility getVisibility(RecordVersions versions) {
     return Visibility.of(predicate.test(versions.current()), predicate.test(versions.prepared()));
+  }
+
+  /** Returns the visibility of the stored entry of {@code storeKey}. */
+  Visibility readVisibility(byte[] storeKey) {
+    for (Visibility visibility : STORED_VISIBILITIES) {
+      byte[] rowKey = StoreKeys.concatenate(getNamespace(listId, visibility), storeKey);
+      if (store.get(StoreTable.POSTINGS, rowKey) != null) {
+        return visibility;
+      }
+    }
+    return Visibility.NEITHER;
   }
 
   void moveEntry(byte[] storeKey, Visibility from, Visibility to) {

@@ -59,6 +59,7 @@ public final class RecordStore {
     tagSweep = new TagSweep(derived.indexes());
     prepared = new PreparedRecords(rows, derived, tagSweep);
     writeBack = new WriteBack(rows, derived, tagSweep);
+    new ConflictMigration(rows, derived, writeBack).run();
   }
 
   /** Reads a record without the cache, for example from a snapshot. */
@@ -256,14 +257,14 @@ public final class RecordStore {
    * @return true if no record is left
    */
   public boolean clearPartitionStep(int partition) {
+    StepBudget budget = StepBudget.createForWrites(store);
     prepared.discard(partition);
     if (writeBack.isPending(partition)) {
-      writeBack.writeNext(partition, CLEAR_STEP_KEY_COUNT);
+      writeBack.writeNext(partition, CLEAR_STEP_KEY_COUNT, () -> !budget.isExhausted());
       return false;
     }
     byte[] prefix = StoreKeys.getPartitionPrefix(partition);
     byte[] clearedEnd = prefix;
-    StepBudget budget = StepBudget.createSmall();
     try (StoreCursor cursor = store.openPrefixCursor(StoreTable.RECORDS, prefix)) {
       while (!budget.isExhausted() && cursor.next()) {
         byte[] storeKey = cursor.getKey();

@@ -1,5 +1,8 @@
 package io.curie.records;
 
+import io.curie.storage.Store;
+import java.util.function.BooleanSupplier;
+
 /** Bounds one step of a long task on the store's thread to about a millisecond. */
 final class StepBudget {
   private static final int ROW_COST_BYTES = 8 << 10;
@@ -8,6 +11,7 @@ final class StepBudget {
   private static final int DEFAULT_BYTES = 1 << 20;
 
   private long remainingBytes = DEFAULT_BYTES;
+  private BooleanSupplier hasWriteBudget = () -> true;
 
   /** Returns a budget of 32 small rows, for work that requests should not notice. */
   static StepBudget createSmall() {
@@ -16,8 +20,15 @@ final class StepBudget {
     return budget;
   }
 
+  /** Like {@link #createSmall}, and also bounds the step's writes to {@code store}. */
+  static StepBudget createForWrites(Store store) {
+    StepBudget budget = createSmall();
+    budget.hasWriteBudget = store.createWriteBudget(DEFAULT_BYTES);
+    return budget;
+  }
+
   boolean isExhausted() {
-    return remainingBytes <= 0;
+    return remainingBytes <= 0 || !hasWriteBudget.getAsBoolean();
   }
 
   /** Accounts for decoding and examining one posting. */

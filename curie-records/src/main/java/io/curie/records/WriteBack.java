@@ -10,6 +10,7 @@ import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Reduces published or discarded {@link PreparedRecords} to their visible version, in key order. No
@@ -40,20 +41,28 @@ public final class WriteBack {
     return generations.get(partition).isWritingBack();
   }
 
-  /** Writes back up to {@code keyCount} records. */
-  public void writeNext(int partition, int keyCount) {
+  /**
+   * Writes back up to {@code keyCount} records: one, and further ones while {@code hasBudget}.
+   *
+   * @return the part of {@code keyCount} that the budget has left for another call
+   */
+  public int writeNext(int partition, int keyCount, BooleanSupplier hasBudget) {
     Generation generation = generations.get(partition);
     if (!generation.isWritingBack()) {
-      return;
+      return 0;
     }
     List<PendingRecord> pending = listNext(partition, keyCount);
-    pending.forEach(record -> writeRecord(partition, record));
-    if (pending.size() == keyCount) {
-      generations.put(partition, generation.withWriteBackPosition(pending.getLast().storeKey()));
-    } else {
-      store.deletePrefix(StoreTable.STAGING, StoreKeys.getPartitionPrefix(partition));
-      generations.put(partition, generation.withPhase(Phase.COMPLETE));
+    int writtenCount = 0;
+    for (PendingRecord record : pending) {
+      writeRecord(partition, record);
+      if (++writtenCount == keyCount || !hasBudget.getAsBoolean()) {
+        generations.put(partition, generation.withWriteBackPosition(record.storeKey()));
+        return keyCount - writtenCount;
+      }
     }
+    store.deletePrefix(StoreTable.STAGING, StoreKeys.getPartitionPrefix(partition));
+    generations.put(partition, generation.withPhase(Phase.COMPLETE));
+    return 0;
   }
 
   /**
@@ -79,10 +88,17 @@ public final class WriteBack {
    * the record's tags are removed first. Any other leaves all work to the background.
    */
   void prepareChange(int partition, byte[] storeKey, CrdtRecord before, CrdtRecord after) {
+    if (isPending(partition)
+        && derived.changesLists(RecordVersions.of(before), RecordVersions.of(after))) {
+      removeListTags(partition, storeKey);
+    }
+  }
+
+  /** Removes the tags of a record's list entries, unless the write-back has passed it. */
+  void removeListTags(int partition, byte[] storeKey) {
     Generation generation = generations.get(partition);
     if (!generation.isWritingBack()
-        || !StoreKeys.isBelow(generation.writeBackPosition(), storeKey)
-        || !derived.changesLists(RecordVersions.of(before), RecordVersions.of(after))) {
+        || !StoreKeys.isBelow(generation.writeBackPosition(), storeKey)) {
       return;
     }
     byte[] row = store.get(StoreTable.STAGING, storeKey);

@@ -95,6 +95,9 @@ final class IndexModelTest {
         defineRandomIndexes();
       } else if (choice < 1998) {
         store = storage.openStore(Runnable::run);
+        if (choice == 1997) {
+          ConflictMigration.schedule(store);
+        }
         records = new RecordStore(store, 5000 << random.nextInt(8));
         model = new TreeMap<>(durableModel);
         preparedModel = new TreeMap<>(durablePreparedModel);
@@ -126,7 +129,7 @@ final class IndexModelTest {
     } else if (choice < 420) {
       verifyConflictLists();
     } else if (records.getWriteBack().isPending(partition)) {
-      records.getWriteBack().writeNext(partition, 1 + random.nextInt(2));
+      records.getWriteBack().writeNext(partition, 1 + random.nextInt(2), () -> choice % 2 == 0);
     } else if (choice < 425) {
       endGeneration(partition, random.nextInt(3) > 0);
     } else if (choice < 500) {
@@ -157,7 +160,7 @@ final class IndexModelTest {
         records.getIndexes().buildStep();
       }
       JoinPlans plans = choice < 300 ? batch.computePlans() : JoinPlans.NONE;
-      records.getPrepared().join(partition, ++joinCount, joins, plans);
+      records.getPrepared().join(partition, ++joinCount, joins, plans, () -> true);
     }
     CrdtRecord current = model.getOrDefault(key, CrdtRecord.EMPTY);
     preparedModel.put(key, join.applyTo(preparedModel.getOrDefault(key, current)));

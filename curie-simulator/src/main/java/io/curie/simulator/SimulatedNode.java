@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** One machine: the disks of its shards, its clock, and its processes while it runs. */
@@ -183,6 +184,10 @@ final class SimulatedNode {
   void setPaused(boolean paused) {
     isPaused = paused;
     processes.forEach(ShardProcess::resume);
+  }
+
+  void setCheckpointObserver(LongConsumer observer) {
+    disks.forEach(disk -> disk.storage().setCheckpointObserver(observer));
   }
 
   void setDiskFull(boolean isFull) {

@@ -13,6 +13,9 @@ interface Engine extends StoreReader, AutoCloseable {
    */
   void write(List<WriteBuffer> buffers, Runnable onDurable);
 
+  /** Like {@link #write}, but returns once the write is durable. */
+  void writeAndWait(List<WriteBuffer> buffers);
+
   /** See {@link Store#expediteCheckpoint}. */
   default void expediteWrite() {}
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class MemoryStorage {
   private boolean isFull;
   private boolean isReadSlow;
   private long readRowCount;
+  private LongConsumer checkpointObserver = _ -> {};
 
   /**
    * Opens a store on the durable contents, and crashes the previous one.
@@ -43,6 +45,11 @@ public final class MemoryStorage {
     var copy = new MemoryStorage();
     copy.tables = tables;
     return copy;
+  }
+
+  /** Reports the size of each checkpoint's buffers to {@code observer}, before they are stored. */
+  public void setCheckpointObserver(LongConsumer observer) {
+    checkpointObserver = observer;
   }
 
   /** Simulates a full disk: while {@code isFull}, checkpoints wait. */
@@ -114,10 +121,16 @@ public final class MemoryStorage {
             if (isFull) {
               blockedWrite = () -> write(buffers, onDurable);
             } else {
-              tables = tables.apply(buffers);
+              writeAndWait(buffers);
               executeUnlessCrashed(onDurable);
             }
           });
+    }
+
+    @Override
+    public void writeAndWait(List<WriteBuffer> buffers) {
+      checkpointObserver.accept(buffers.stream().mapToLong(WriteBuffer::getSizeBytes).sum());
+      tables = tables.apply(buffers);
     }
 
     @Override

@@ -185,6 +185,18 @@ final class RocksEngine implements Engine {
   }
 
   @Override
+  public void writeAndWait(List<WriteBuffer> buffers) {
+    try {
+      writeBuffers(buffers);
+    } catch (RocksDBException e) {
+      throw RocksErrors.translate("write a checkpoint", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new StoreException("cannot write a checkpoint", e);
+    }
+  }
+
+  @Override
   public void setWriteAwaited(boolean isAwaited) {
     pacer.setCheckpointAwaited(isAwaited);
   }

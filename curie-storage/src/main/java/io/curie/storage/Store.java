@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -27,6 +28,11 @@ public final class Store implements StoreReader, AutoCloseable {
   /** Amortizes the hand-off to another thread, while a batch still uses several threads. */
   private static final int KEYS_PER_PREFETCH_TASK = 32;
 
+  private static final int MIN_MERGED_BUFFER_COUNT = 4;
+
+  /** Bounds the time of one merge of frozen buffers, which runs on the store's thread. */
+  private static final int MAX_MERGED_BYTES = 1 << 20;
+
   private final Engine engine;
   private final LoadedValues loadedValues;
 
@@ -41,6 +47,7 @@ public final class Store implements StoreReader, AutoCloseable {
   private WriteBuffer activeBuffer = new WriteBuffer();
   private OverlayReader reader;
   private long writeCount;
+  private long writtenBytes;
   private long frozenBytes;
   private long retainedBytes;
 
@@ -153,7 +160,7 @@ public final class Store implements StoreReader, AutoCloseable {
 
   /** Acts as {@link #insert} if {@code isAbsent}. */
   public void put(StoreTable table, byte[] key, byte[] value, boolean isAbsent) {
-    countWrite(table).put(key, value, isAbsent);
+    countWrite(table, key.length + value.length).put(key, value, isAbsent);
   }
 
   /**
@@ -172,7 +179,7 @@ public final class Store implements StoreReader, AutoCloseable {
    */
   public void putDeferred(
       StoreTable table, byte[] key, Supplier<byte[]> encoder, int valueBytes, boolean isAbsent) {
-    countWrite(table).putDeferred(key, encoder, valueBytes, isAbsent);
+    countWrite(table, key.length + valueBytes).putDeferred(key, encoder, valueBytes, isAbsent);
   }
 
   /**
@@ -183,11 +190,11 @@ public final class Store implements StoreReader, AutoCloseable {
    * @return false, without any effect, if the buffer has the whole value, which is cheap to replace
    */
   public boolean tryAppend(StoreTable table, byte[] key, byte[] suffix) {
-    return countWrite(table).tryAppend(key, suffix);
+    return countWrite(table, key.length + suffix.length).tryAppend(key, suffix);
   }
 
   public void delete(StoreTable table, byte[] key) {
-    countWrite(table).delete(key);
+    countWrite(table, key.length).delete(key);
   }
 
   /**
@@ -197,7 +204,7 @@ public final class Store implements StoreReader, AutoCloseable {
   public void deleteRange(StoreTable table, byte[] from, byte @Nullable [] toExclusive) {
     var range = new KeyRange(from, toExclusive);
     if (!range.isEmpty()) {
-      countWrite(table).deleteRange(range);
+      countWrite(table, from.length).deleteRange(range);
     }
   }
 
@@ -206,9 +213,10 @@ public final class Store implements StoreReader, AutoCloseable {
     deleteRange(table, prefix, StoreKeys.getPrefixEnd(prefix));
   }
 
-  /** Opens a snapshot without copying data. Each one slows reads a little until a checkpoint. */
+  /** Opens a snapshot by freezing the write buffer; see {@link #getBufferCount}. */
   public StoreSnapshot openSnapshot() {
     freezeActiveBuffer();
+    mergeFrozenBuffers();
     return openFrozenData();
   }
 
@@ -220,6 +228,15 @@ public final class Store implements StoreReader, AutoCloseable {
   /** Returns how many writes this store has received. */
   public long getWriteCount() {
     return writeCount;
+  }
+
+  /**
+   * Returns a condition that holds until the store has received {@code maxBytes} more. It bounds a
+   * step whose input does not tell how much it writes.
+   */
+  public BooleanSupplier createWriteBudget(long maxBytes) {
+    long startBytes = writtenBytes;
+    return () -> writtenBytes - startBytes < maxBytes;
   }
 
   /** Returns how many snapshots were ever opened. */
@@ -244,6 +261,19 @@ public final class Store implements StoreReader, AutoCloseable {
     startWrite();
   }
 
+  /** Like {@link #checkpoint}, but blocks. It is for migrations, before the shard starts. */
+  public void checkpointAndWait() {
+    if (isWriting) {
+      throw new IllegalStateException("another checkpoint is in progress");
+    }
+    checkpointListener.run();
+    freezeActiveBuffer();
+    requestedBufferCount = buffers.size() - 1;
+    List<WriteBuffer> written = List.copyOf(buffers.subList(0, requestedBufferCount));
+    engine.writeAndWait(written);
+    finishWrite(written, List.of());
+  }
+
   /** States whether a caller waits for checkpoints. Otherwise they may be written more slowly. */
   public void setCheckpointAwaited(boolean isAwaited) {
     engine.setWriteAwaited(isAwaited);
@@ -262,6 +292,11 @@ public final class Store implements StoreReader, AutoCloseable {
   /** Returns the approximate heap size of the writes that are not durable yet. */
   public long getBufferedBytes() {
     return frozenBytes + activeBuffer.getSizeBytes();
+  }
+
+  /** Returns how many write buffers a read passes through. A checkpoint removes the frozen ones. */
+  public int getBufferCount() {
+    return buffers.size();
   }
 
   /** Returns the approximate heap size of the durable writes that open snapshots keep in memory. */
@@ -337,7 +372,8 @@ public final class Store implements StoreReader, AutoCloseable {
     return new Snapshot(overlay, base, () -> releaseSnapshot(ordinal));
   }
 
-  private TableBuffer countWrite(StoreTable table) {
+  private TableBuffer countWrite(StoreTable table, int byteCount) {
+    writtenBytes += byteCount;
     writeCount++;
     return activeBuffer.getTable(table);
   }
@@ -348,6 +384,33 @@ public final class Store implements StoreReader, AutoCloseable {
       frozenBytes += activeBytes;
       activeBuffer = new WriteBuffer();
       buffers.add(activeBuffer);
+      reader = new OverlayReader(List.copyOf(buffers), loadedValues);
+    }
+  }
+
+  /**
+   * Merges the newest frozen buffers that no checkpoint covers. A buffer takes part only if the
+   * result is half as large again, so each write is copied a logarithmic number of times.
+   */
+  private void mergeFrozenBuffers() {
+    int end = buffers.size() - 1;
+    int start = end;
+    long totalBytes = 0;
+    while (start > requestedBufferCount) {
+      long olderBytes = buffers.get(start - 1).getSizeBytes();
+      if ((start < end && olderBytes > 2 * totalBytes)
+          || totalBytes + olderBytes > MAX_MERGED_BYTES) {
+        break;
+      }
+      totalBytes += olderBytes;
+      start--;
+    }
+    if (end - start >= MIN_MERGED_BUFFER_COUNT) {
+      WriteBuffer merged = WriteBuffer.merge(buffers.subList(start, end));
+      buffers.subList(start, end).clear();
+      buffers.add(start, merged);
+      frozenBytes += merged.getSizeBytes() - totalBytes;
+      updateRetainedBytes();
       reader = new OverlayReader(List.copyOf(buffers), loadedValues);
     }
   }

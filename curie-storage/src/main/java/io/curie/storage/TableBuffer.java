@@ -132,6 +132,34 @@ final class TableBuffer {
     otherBytes += RANGE_BYTES;
   }
 
+  /** Applies the writes of {@code newer}, which stays unchanged. */
+  void addAll(TableBuffer newer) {
+    newer.deletedRanges.getRanges().forEach(this::deleteRange);
+    EntryOrder.Cursor cursor = newer.openCursor(new KeyRange(NO_BYTES, null), false);
+    for (int entry = cursor.next(); entry != NO_ENTRY; entry = cursor.next()) {
+      byte[] key = newer.getKey(entry);
+      byte[] value = newer.entries.copyValue(entry);
+      boolean isAbsent = (newer.entries.getState(entry) & IS_NEW) != 0;
+      switch (newer.getKind(entry)) {
+        case VALUE -> put(key, value, isAbsent);
+        case SUFFIX -> append(key, value);
+        case DEFERRED -> {
+          DeferredValue deferred = Objects.requireNonNull(newer.deferredValues.get(entry));
+          putDeferred(key, deferred.encoder(), deferred.byteCount(), isAbsent);
+        }
+        default -> delete(key);
+      }
+    }
+  }
+
+  private void append(byte[] key, byte[] suffix) {
+    if (!tryAppend(key, suffix)) {
+      int entry = find(key, KeyHash.compute(key));
+      byte[] value = entry == NO_ENTRY ? null : getValue(entry);
+      put(key, value == null ? suffix : StoreKeys.concatenate(value, suffix), false);
+    }
+  }
+
   private int write(byte[] key, long hash, byte[] value, int kind, boolean isAbsent) {
     int previous = find(key, hash);
     if (previous == NO_ENTRY) {

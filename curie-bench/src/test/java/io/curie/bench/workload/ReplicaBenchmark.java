@@ -169,7 +169,7 @@ final class ReplicaBenchmark {
       List<KeyedJoin> joins = List.of(new KeyedJoin(key, row.getValue()));
       try (JoinBatch batch = records.getPrepared().openBatch(getPartition(key), joins)) {
         JoinPlans plans = batch.computePlans();
-        runTimed(() -> records.getPrepared().join(getPartition(key), 1, joins, plans));
+        runTimed(() -> records.getPrepared().join(getPartition(key), 1, joins, plans, () -> true));
       }
     }
     System.out.printf("join shard %5.2f us/write%n", shardNanos / 1e3 / rows.size());
@@ -177,7 +177,7 @@ final class ReplicaBenchmark {
       int partition = index;
       records.getPrepared().publish(partition);
       while (records.getWriteBack().isPending(partition)) {
-        runTimed(() -> records.getWriteBack().writeNext(partition, 24));
+        runTimed(() -> records.getWriteBack().writeNext(partition, 24, () -> true));
       }
     }
     writeCount = rows.size();

@@ -118,6 +118,11 @@ final class NodeOperations {
   }
 
   private Consumer<LayoutEditor> planDrain(int nodeId, int addedNodeId) {
+    checkRemainingNodes("draining", nodeId, addedNodeId);
+    return editor -> editor.drainNode(nodeId);
+  }
+
+  private void checkRemainingNodes(String action, int nodeId, int addedNodeId) {
     Set<Integer> remaining = new TreeSet<>();
     layout.nodes().forEach(node -> remaining.add(node.id()));
     remaining.removeAll(layout.drainedNodeIds());
@@ -128,10 +133,9 @@ final class NodeOperations {
     if (remaining.size() < Placement.REPLICA_COUNT) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
-          "draining node %d would leave %d nodes, fewer than %d; add a node first"
-              .formatted(nodeId, remaining.size(), Placement.REPLICA_COUNT));
+          "%s node %d would leave %d nodes, fewer than %d; add a node first"
+              .formatted(action, nodeId, remaining.size(), Placement.REPLICA_COUNT));
     }
-    return editor -> editor.drainNode(nodeId);
   }
 
   private Consumer<LayoutEditor> planRemoval() {
@@ -142,6 +146,9 @@ final class NodeOperations {
           ErrorCode.PRECONDITION_FAILED,
           "node %d still has %d replicas; drain it and wait until it has none"
               .formatted(nodeId, replicaCount));
+    }
+    if (layout.findNode(nodeId) != null && !layout.drainedNodeIds().contains(nodeId)) {
+      checkRemainingNodes("removing", nodeId, -1);
     }
     return editor -> editor.removeNode(nodeId);
   }

@@ -86,7 +86,9 @@ public final class Placement {
 
   /** Returns how many replicas of one partition a zone may hold. */
   static int getZoneLimit(List<Node> nodes) {
-    return Math.ceilDiv(REPLICA_COUNT, (int) nodes.stream().map(Node::zone).distinct().count());
+    // An earlier release could store a layout in which every node is drained.
+    long zoneCount = Math.max(1, nodes.stream().map(Node::zone).distinct().count());
+    return Math.ceilDiv(REPLICA_COUNT, (int) zoneCount);
   }
 
   private static long countInZone(List<Node> nodes, Node node) {
@@ -137,7 +139,7 @@ public final class Placement {
     int zoneCapacity = getZoneLimit(nodes) * partitionCount;
     int[] slotCounts = new int[nodes.size()];
     Map<String, Integer> zoneSlotCounts = new HashMap<>();
-    int remainingCount = REPLICA_COUNT * partitionCount;
+    int remainingCount = nodes.isEmpty() ? 0 : REPLICA_COUNT * partitionCount;
     for (int index = 0; remainingCount > 0; index = (index + 1) % nodes.size()) {
       if (zoneSlotCounts.merge(nodes.get(index).zone(), 1, Integer::sum) <= zoneCapacity) {
         slotCounts[index]++;

@@ -62,6 +62,20 @@ final class PlacementTest {
   }
 
   @Test
+  void layoutWithOnlyDrainedNodesKeepsItsReplicas() {
+    var editor = new LayoutEditor(createLayout(4, 1, 4));
+    List.of(0, 1, 2, 3).forEach(editor::drainNode);
+    editor.setReplicas(0, List.of(1, 2, 3));
+    SiteLayout layout = editor.build();
+
+    var next = new LayoutEditor(layout);
+    new Rebalancer(next, Set.of(), Set.of()).planMoves(true);
+
+    assertThat(next.build()).isEqualTo(layout);
+    assertThat(Placement.estimateRemainingMoves(layout)).isPositive();
+  }
+
+  @Test
   void movesOnlyTheShareOfANewNode() {
     SiteLayout layout =
         rebalance(

@@ -18,6 +18,7 @@ import io.curie.records.RecordStore;
 import io.curie.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,12 @@ public final class StagedRows implements StagedRowsView {
   /** Stands where format version 1 has the name of the phase. */
   private static final String VERSION_2_MARKER = "";
 
+  /** A part of a step ends once it has written this many chunks to the store. */
+  private static final int PART_CHUNK_COUNT = 16;
+
+  private static final int INITIAL_STEP_KEY_LIMIT = 2;
+  private static final int STEP_GROWTH_FACTOR = 4;
+
   private final Store store;
   private final RecordStore records;
   private final int partition;
@@ -67,6 +74,7 @@ public final class StagedRows implements StagedRowsView {
   private final ChangeIndex changes;
   private final Listener listener;
   private final FullSyncSweep sweep;
+  private final long partBytes;
   private long catchUpId;
   private long appliedCatchUpId;
   private Transfer transfer = new Transfer();
@@ -75,6 +83,13 @@ public final class StagedRows implements StagedRowsView {
   private long joinBatchCount;
   private @Nullable Version1Rows version1Rows;
   private RecentChanges recentChanges;
+
+  // What the last command has left for continueStep.
+  private List<KeyedJoin> remainingJoins = List.of();
+  private int remainingKeyCount;
+
+  /** It is not saved. */
+  private int stepKeyLimit = INITIAL_STEP_KEY_LIMIT;
 
   /** Opens the state from what {@link #save} wrote to {@code saved}, or idle if that is null. */
   public StagedRows(
@@ -91,6 +106,7 @@ public final class StagedRows implements StagedRowsView {
     this.changes = changes;
     this.listener = listener;
     store = records.getStore();
+    partBytes = (long) PART_CHUNK_COUNT * chunkBytes;
     boolean isVersion2 = saved != null && readFields(saved);
     sweep = new FullSyncSweep(store, partition, chunkBytes, isVersion2 ? saved : null);
     recentChanges = new RecentChanges(getLogicalTime() + 1);
@@ -101,6 +117,40 @@ public final class StagedRows implements StagedRowsView {
     transfer.encode(writer);
     writer.writeBoolean(isAdmitted).writeVarLong(appliedKeyCount).writeVarLong(joinBatchCount);
     sweep.save(writer.writeNullable(version1Rows, Version1Rows::save));
+  }
+
+  /** Writes the work for {@link #continueStep}, which format version 3 added. */
+  public void saveUnfinishedStep(ByteWriter writer) {
+    writer.writeList(remainingJoins, KeyedJoin::encode).writeVarInt(remainingKeyCount);
+  }
+
+  public void loadUnfinishedStep(ByteReader saved) {
+    remainingJoins = saved.readList(KeyedJoin::decode);
+    remainingKeyCount = saved.readVarInt();
+  }
+
+  /** Returns a bound on the writes of one part of a command. */
+  public BooleanSupplier createPartBudget() {
+    return store.createWriteBudget(partBytes);
+  }
+
+  /** Returns whether {@link #continueStep} has work. Until it has none, no command may follow. */
+  public boolean hasUnfinishedStep() {
+    return !remainingJoins.isEmpty() || remainingKeyCount > 0;
+  }
+
+  /** Does the next part of the last {@link #stage} or {@link #runStep}. */
+  public void continueStep() {
+    if (remainingJoins.isEmpty()) {
+      writeBackKeys(remainingKeyCount);
+    } else {
+      joinRecords(remainingJoins, JoinPlans.NONE);
+    }
+  }
+
+  @Override
+  public int getStepKeyLimit() {
+    return stepKeyLimit;
   }
 
   @Override
@@ -313,14 +363,27 @@ public final class StagedRows implements StagedRowsView {
               .map(key -> createJoin(key, EMPTY_DIFF, sweep.getSequences()))
               .toList(),
           JoinPlans.NONE);
-      return;
+    } else {
+      writeBackKeys(keyCount);
     }
-    records.getWriteBack().writeNext(partition, keyCount);
+  }
+
+  private void writeBackKeys(int keyCount) {
+    BooleanSupplier hasBudget = createPartBudget();
+    boolean isComplete;
+    if (isAdmitted && version1Rows != null) {
+      int remainingCount = version1Rows.joinNext(keyCount, this::readForUpdate, hasBudget);
+      remainingKeyCount = Math.max(0, remainingCount);
+      isComplete = remainingCount == Version1Rows.END;
+    } else {
+      remainingKeyCount = records.getWriteBack().writeNext(partition, keyCount, hasBudget);
+      isComplete = !records.getWriteBack().isPending(partition);
+    }
+    int passedCount = keyCount - remainingKeyCount;
+    stepKeyLimit = hasBudget.getAsBoolean() ? STEP_GROWTH_FACTOR * keyCount : passedCount;
     if (isAdmitted) {
-      appliedKeyCount += keyCount;
-      if (version1Rows == null
-          ? !records.getWriteBack().isPending(partition)
-          : version1Rows.joinNext(keyCount, this::readForUpdate)) {
+      appliedKeyCount += passedCount;
+      if (isComplete) {
         appliedCatchUpId = catchUpId;
         reset(0);
       }
@@ -337,9 +400,14 @@ public final class StagedRows implements StagedRowsView {
     }
   }
 
-  /** Returns whether the prepared version of {@code key} already includes {@code delta}. */
+  /**
+   * Returns whether the prepared version of {@code key} already includes {@code delta}. {@link
+   * Version1Rows} have no prepared versions.
+   */
   private boolean isPrepared(RecordKey key, Delta delta) {
-    return !isAdmitted && delta.getDot().isCoveredBy(transfer.getReceivedSequences(key));
+    return !isAdmitted
+        && version1Rows == null
+        && delta.getDot().isCoveredBy(transfer.getReceivedSequences(key));
   }
 
   private boolean accept(RowChunk chunk) {
@@ -367,9 +435,14 @@ public final class StagedRows implements StagedRowsView {
 
   private void prepare(List<KeyedJoin> joins, JoinPlans plans) {
     joinBatchCount++;
+    joinRecords(joins, plans);
+  }
+
+  private void joinRecords(List<KeyedJoin> joins, JoinPlans plans) {
     List<PreparedRecords.JoinResult> results =
-        records.getPrepared().join(partition, joinBatchCount, joins, plans);
-    for (int index = 0; index < joins.size(); index++) {
+        records.getPrepared().join(partition, joinBatchCount, joins, plans, createPartBudget());
+    remainingJoins = List.copyOf(joins.subList(results.size(), joins.size()));
+    for (int index = 0; index < results.size(); index++) {
       if (results.get(index).isErased()) {
         listener.onErasedRecord();
       }
@@ -417,6 +490,7 @@ public final class StagedRows implements StagedRowsView {
     transfer = new Transfer();
     isAdmitted = false;
     appliedKeyCount = 0;
+    stepKeyLimit = INITIAL_STEP_KEY_LIMIT;
     recentChanges = new RecentChanges(0);
   }
 }

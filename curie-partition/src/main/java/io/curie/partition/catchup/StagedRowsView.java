@@ -40,6 +40,9 @@ public interface StagedRowsView {
   /** Returns whether {@link StagedRows#runStep} has work. */
   boolean hasSteps();
 
+  /** Estimates, from the last steps, how many keys a write-back step can take without a stall. */
+  int getStepKeyLimit();
+
   /** Loads what the steps over the next {@code keyCount} keys read, then runs {@code onLoaded}. */
   void prefetchSteps(int keyCount, Runnable onLoaded);
 

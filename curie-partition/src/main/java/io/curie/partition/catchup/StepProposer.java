@@ -36,7 +36,10 @@ public final class StepProposer {
     pendingStepCount = BATCH_STEP_COUNT;
     boolean isUrgent = rows.getPhase() != StagedRows.Phase.APPLYING;
     boolean joinsRows = rows.getPhase() == StagedRows.Phase.SWEEPING || rows.hasUnjoinedRows();
-    int keyCount = joinsRows ? JOIN_STEP_KEY_COUNT : WRITE_BACK_STEP_KEY_COUNT;
+    int keyCount =
+        joinsRows
+            ? JOIN_STEP_KEY_COUNT
+            : Math.clamp(rows.getStepKeyLimit(), 1, WRITE_BACK_STEP_KEY_COUNT);
     rows.prefetchSteps(
         BATCH_STEP_COUNT * keyCount,
         () -> {

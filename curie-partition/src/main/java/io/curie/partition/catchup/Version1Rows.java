@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * once that is joined.
  */
 final class Version1Rows {
+  static final int END = -1;
+
   private final Store store;
   private final int partition;
   private final byte[] prefix;
@@ -84,17 +87,24 @@ final class Version1Rows {
     store.put(StoreTable.STAGING, getRowKey(key), new byte[0]);
   }
 
-  /** Passes the next {@code keyCount} keys to {@code joiner}; returns true after the last one. */
-  boolean joinNext(int keyCount, Consumer<RecordKey> joiner) {
+  /**
+   * Passes the next {@code keyCount} keys to {@code joiner}: one, and further ones while {@code
+   * hasBudget}. Returns the part of {@code keyCount} that is left, or {@link #END} after the last
+   * key.
+   */
+  int joinNext(int keyCount, Consumer<RecordKey> joiner, BooleanSupplier hasBudget) {
     List<RecordKey> keys =
         transfer.isFullSync() ? listAllKeys(lastKey, keyCount) : listRowKeys(lastKey, keyCount);
-    keys.forEach(joiner);
-    if (keys.size() < keyCount) {
-      return true;
+    int remainingCount = keyCount;
+    for (RecordKey key : keys) {
+      joiner.accept(key);
+      lastKey = key;
+      passedKeyCount++;
+      if (--remainingCount == 0 || !hasBudget.getAsBoolean()) {
+        return remainingCount;
+      }
     }
-    lastKey = keys.getLast();
-    passedKeyCount += keyCount;
-    return false;
+    return END;
   }
 
   /** Returns the next {@code limit} keys after {@code after} that have a record or a row. */

@@ -3,6 +3,8 @@ package io.curie.partition.state;
 import io.curie.crdt.Delta;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.stream.StreamEntry;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +30,23 @@ final class AdmittedDeltas {
   void addAll(List<StreamEntry> entries) {
     for (StreamEntry entry : entries) {
       deltasByKey.computeIfAbsent(entry.key(), _ -> new ArrayList<>(1)).add(entry.delta());
+    }
+  }
+
+  void save(ByteWriter writer) {
+    writer.writeVarInt(deltasByKey.size());
+    deltasByKey.forEach(
+        (key, deltas) -> {
+          key.encode(writer);
+          writer.writeList(deltas, (delta, output) -> output.writeBytes(delta.toBytes()));
+        });
+  }
+
+  void load(ByteReader saved) {
+    for (int count = saved.readCount(); count > 0; count--) {
+      deltasByKey.put(
+          RecordKey.decode(saved),
+          new ArrayList<>(saved.readList(input -> Delta.fromBytes(input.readBytes()))));
     }
   }
 

@@ -68,6 +68,26 @@ public final class PartitionState implements PartitionView {
     void onErasedData();
   }
 
+  /**
+   * An advance to {@code next} that waits for the merge of the deltas within {@code vector}.
+   *
+   * @param stageIndex the first stage of {@link #listStages} that has not run
+   */
+  private record PendingAdvance(Epoch next, int stageIndex, VersionVector vector) {
+    static PendingAdvance decode(ByteReader reader) {
+      return new PendingAdvance(
+          EpochCodec.decode(reader), reader.readVarInt(), VersionVector.decode(reader));
+    }
+
+    void encode(ByteWriter writer) {
+      EpochCodec.encode(next, writer);
+      vector.encode(writer.writeVarInt(stageIndex));
+    }
+  }
+
+  /** A part of an advance: {@code action} runs once all deltas within {@code vector} are merged. */
+  private record Stage(VersionVector vector, Runnable action) {}
+
   private final int partition;
   private final int partitionCount;
   private final Listener listener;
@@ -90,6 +110,7 @@ public final class PartitionState implements PartitionView {
 
   private long lastWriteEpoch;
   private boolean isVersion1Admission;
+  private @Nullable PendingAdvance pendingAdvance;
 
   /**
    * The start of the last branch that may follow a rollback. No counter run continues across it.
@@ -133,6 +154,12 @@ public final class PartitionState implements PartitionView {
       }
       saved.readList(BranchTipCodec::decode).forEach(deltas::putTipBeyondGap);
     }
+    if (saved != null && saved.hasRemaining()) {
+      isVersion1Admission = saved.readBoolean();
+      admittedDeltas.load(saved);
+      pendingAdvance = saved.readNullable(PendingAdvance::decode);
+      rows.loadUnfinishedStep(saved);
+    }
   }
 
   static byte[] getMetadataKey(int partition) {
@@ -151,6 +178,9 @@ public final class PartitionState implements PartitionView {
     writer.writeVarInt(restartEpochs.size());
     restartEpochs.forEach((sequence, number) -> writer.writeVarLong(sequence).writeVarLong(number));
     writer.writeList(deltas.listTipsBeyondGap(), BranchTipCodec::encode);
+    admittedDeltas.save(writer.writeBoolean(isVersion1Admission));
+    writer.writeNullable(pendingAdvance, PendingAdvance::encode);
+    rows.saveUnfinishedStep(writer);
     store.put(StoreTable.METADATA, getMetadataKey(partition), writer.toByteArray());
   }
 
@@ -164,12 +194,32 @@ public final class PartitionState implements PartitionView {
 
   @Override
   public boolean hasUnfinishedCommand() {
-    return !admittedDeltas.isEmpty();
+    return !admittedDeltas.isEmpty() || isBetweenEpochs();
   }
 
-  /** Continues the running admission, and returns the number of merged deltas. */
+  @Override
+  public boolean isBetweenEpochs() {
+    return pendingAdvance != null;
+  }
+
+  /** Returns whether {@link #continueCommand} has work, including work that no read can see. */
+  public boolean hasRemainingWork() {
+    return hasUnfinishedCommand() || rows.hasUnfinishedStep();
+  }
+
+  /** Continues the last command, and returns the number of merged deltas. */
   public int continueCommand(BooleanSupplier hasTime) {
-    return admittedDeltas.merge(hasTime);
+    int deltaCount = 0;
+    do {
+      if (rows.hasUnfinishedStep()) {
+        rows.continueStep();
+      } else if (pendingAdvance != null && admittedDeltas.isEmpty()) {
+        runStages(pendingAdvance.next(), pendingAdvance.stageIndex());
+      } else {
+        deltaCount += admittedDeltas.merge(hasTime);
+      }
+    } while (hasRemainingWork() && hasTime.getAsBoolean());
+    return deltaCount;
   }
 
   @Override
@@ -180,6 +230,8 @@ public final class PartitionState implements PartitionView {
   /** Returns whether the encoded {@code command} may precede the rest of the running admission. */
   public boolean mayOvertake(byte[] command) {
     return mayMergeInAnyOrder()
+        && !isBetweenEpochs()
+        && !rows.hasUnfinishedStep()
         && switch (Command.fromBytes(command)) {
           case Command.Write _,
               Command.StartBranch _,
@@ -305,6 +357,9 @@ public final class PartitionState implements PartitionView {
 
   @Override
   public VersionVector getVersion() {
+    if (pendingAdvance != null) {
+      return pendingAdvance.vector();
+    }
     return epoch == null ? VersionVector.EMPTY : epoch.vector();
   }
 
@@ -470,38 +525,68 @@ public final class PartitionState implements PartitionView {
    * Pins and catch-ups name the exact vectors at which they happen.
    */
   private void advance(Epoch next) {
-    if (next.number() <= getEpochNumber()) {
-      return;
+    if (next.number() > getEpochNumber()) {
+      runStages(next, 0);
     }
-    List<Pin> newPins = new ArrayList<>(next.pins());
-    newPins.removeAll(getPins());
-    newPins.sort(Comparator.comparingLong(Pin::epoch));
-    CatchUp admitted = findAdmittedCatchUp(next);
-    long admittedEpoch = admitted == null ? Long.MAX_VALUE : admitted.admittedEpoch();
-    newPins.stream().filter(pin -> pin.epoch() < admittedEpoch).forEach(this::advanceToPin);
-    CatchUp listed = next.catchUp();
-    if (admitted != null) {
-      admitDeltas(admitted.vectorBefore());
-      rows.admit(admitted.id());
-      // A pin has every delta of its epochs, so any others are of a rolled-back site's other
-      // branch.
-      dropUnapplied(deltas.listActorsStagedWithin(admitted.vectorAfter()));
-      feed.publish();
-    } else if (listed == null || !listed.isAdmitted()) {
-      long id = listed == null ? 0 : listed.id();
-      if (id != rows.getCatchUpId() && rows.getTransfer().getByteCount() > 0) {
-        feed.discardPrepared();
-        // Rows of format version 1 are never joined, so they may name an erased key.
-        listener.onErasedData();
+  }
+
+  private void runStages(Epoch next, int firstIndex) {
+    List<Stage> stages = listStages(next);
+    BooleanSupplier hasBudget = rows.createPartBudget();
+    VersionVector vector = getVersion();
+    for (int index = firstIndex; index < stages.size(); index++) {
+      Stage stage = stages.get(index);
+      vector = vector.max(stage.vector());
+      startAdmission(stage.vector());
+      admittedDeltas.merge(hasBudget);
+      if (!admittedDeltas.isEmpty()) {
+        pendingAdvance = new PendingAdvance(next, index, vector);
+        return;
       }
-      rows.startTransfer(id, listed == null ? 0 : listed.pinId());
+      stage.action().run();
     }
-    newPins.stream().filter(pin -> pin.epoch() >= admittedEpoch).forEach(this::advanceToPin);
+    pendingAdvance = null;
     startAdmission(next.vector());
     if (!next.closedActors().equals(getClosedActors())) {
       dropUnapplied(next.closedActors());
     }
     setEpoch(next);
+  }
+
+  /** Depends only on the two epochs, so a pending advance can resume after a restart. */
+  private List<Stage> listStages(Epoch next) {
+    List<Pin> newPins = new ArrayList<>(next.pins());
+    newPins.removeAll(getPins());
+    newPins.sort(Comparator.comparingLong(Pin::epoch));
+    List<Stage> stages = new ArrayList<>();
+    newPins.forEach(pin -> stages.add(new Stage(pin.vector(), () -> takePin(pin))));
+
+    CatchUp admitted = findAdmittedCatchUp(next);
+    CatchUp listed = next.catchUp();
+    if (admitted != null) {
+      long index = newPins.stream().filter(pin -> pin.epoch() < admitted.admittedEpoch()).count();
+      stages.add((int) index, new Stage(admitted.vectorBefore(), () -> admitCatchUp(admitted)));
+    } else if (listed == null || !listed.isAdmitted()) {
+      stages.add(new Stage(VersionVector.EMPTY, () -> startTransfer(listed)));
+    }
+    return stages;
+  }
+
+  private void admitCatchUp(CatchUp admitted) {
+    rows.admit(admitted.id());
+    // A pin has every delta of its epochs, so any others are of a rolled-back site's other branch.
+    dropUnapplied(deltas.listActorsStagedWithin(admitted.vectorAfter()));
+    feed.publish();
+  }
+
+  private void startTransfer(@Nullable CatchUp listed) {
+    long id = listed == null ? 0 : listed.id();
+    if (id != rows.getCatchUpId() && rows.getTransfer().getByteCount() > 0) {
+      feed.discardPrepared();
+      // Rows of format version 1 are never joined, so they may name an erased key.
+      listener.onErasedData();
+    }
+    rows.startTransfer(id, listed == null ? 0 : listed.pinId());
   }
 
   private void dropUnapplied(List<Integer> actors) {
@@ -511,8 +596,7 @@ public final class PartitionState implements PartitionView {
     }
   }
 
-  private void advanceToPin(Pin pin) {
-    admitDeltas(pin.vector());
+  private void takePin(Pin pin) {
     if (!rows.hasUnjoinedRows()) {
       listener.onPinReached(pin.catchUpId(), new PinnedState(store, partition, deltas, changes));
     }
@@ -541,11 +625,6 @@ public final class PartitionState implements PartitionView {
   private void setEpoch(Epoch next) {
     epoch = next;
     listener.onPinsChanged(next.pins());
-  }
-
-  private void admitDeltas(VersionVector epochs) {
-    startAdmission(epochs);
-    admittedDeltas.mergeAll();
   }
 
   private void startAdmission(VersionVector epochs) {

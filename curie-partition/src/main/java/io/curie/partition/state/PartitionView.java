@@ -15,6 +15,12 @@ public interface PartitionView {
   boolean hasUnfinishedCommand();
 
   /**
+   * Returns whether that command is merging the deltas before a pin or a catch-up, so that the
+   * records are ahead of {@link #getEpochNumber}.
+   */
+  boolean isBetweenEpochs();
+
+  /**
    * Returns whether replicas that merge the admitted keys in different orders reach the same state.
    * While a catch-up is being prepared, a merge can append to the change feed.
    */

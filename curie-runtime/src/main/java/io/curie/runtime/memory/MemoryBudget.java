@@ -46,6 +46,11 @@ public record MemoryBudget(long heapBytes) {
     return getWriteBufferBytes() / 2;
   }
 
+  /** Returns the size of the log records that may wait for a slow or stalled disk. */
+  public long getMaxUnsyncedLogBytes() {
+    return getShare(12, 24 * MIB, 64 * MIB);
+  }
+
   /** Returns the size of the largest response, which holds at least two of the largest records. */
   public long getMaxResponseBytes() {
     return getShare(20, 5L * Limits.MAX_RECORD_BYTES / 2, 64 * MIB);

@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An immutable copy of the table, index and credential definitions, which any thread may read.
@@ -37,6 +39,8 @@ public final class Catalog {
   public static final Catalog EMPTY = new Catalog(Value.from(Map.of()));
 
   public static final String DEFINITION_FIELD = "definition";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Catalog.class);
 
   /** Separates a record's key from the index of one of its concurrent values. */
   private static final String VALUE_SEPARATOR = "#";
@@ -83,13 +87,22 @@ public final class Catalog {
     switch (key[0]) {
       case "table" -> tables.put(key[1], new Table(key[1], items.getFirst().asBoolean()));
       case "drop" -> droppedTables.add(key[1]);
-      case "index" -> {
-        var index = new IndexDefinition(key[1], key[2], FieldPath.parseAll(toStrings(items)));
-        indexes.add(index);
-        indexesByTable.computeIfAbsent(key[1], _ -> new HashMap<>()).put(key[2], index);
-      }
+      case "index" -> addIndex(key[1], key[2], toStrings(items));
       default -> credentials.addDefinition(recordKey, items);
     }
+  }
+
+  /** Ignores a definition with an empty field name, which earlier releases stored. */
+  private void addIndex(String table, String name, List<String> fieldNames) {
+    IndexDefinition index;
+    try {
+      index = new IndexDefinition(table, name, FieldPath.parseAll(fieldNames));
+    } catch (CurieException e) {
+      LOGGER.warn("Ignoring index={} of table={}: {}", name, table, e.getMessage());
+      return;
+    }
+    indexes.add(index);
+    indexesByTable.computeIfAbsent(table, _ -> new HashMap<>()).put(name, index);
   }
 
   public @Nullable Table findTable(String name) {
@@ -151,8 +164,13 @@ public final class Catalog {
     return Value.from(List.of(table.requiresContext()));
   }
 
+  /** Throws {@link CurieException} if the stored names of {@code fields} could not be parsed. */
   public static Value toDefinition(List<FieldPath> fields) {
-    return Value.from(fields.stream().map(FieldPath::toString).toList());
+    List<String> fieldNames = fields.stream().map(FieldPath::toString).toList();
+    if (!FieldPath.parseAll(fieldNames).equals(fields)) {
+      throw CurieException.invalidRequest("fields has a path without a dotted name");
+    }
+    return Value.from(fieldNames);
   }
 
   public static List<String> toStrings(List<Value> values) {

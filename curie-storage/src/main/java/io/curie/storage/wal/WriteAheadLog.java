@@ -33,7 +33,7 @@ public final class WriteAheadLog {
 
   private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9a-f]{16}\\.wal");
   private static final int MIN_FREE_SEGMENT_LIMIT = 8;
-  private static final int MAX_UNSYNCED_BYTES = 64 << 20;
+  private static final int DEFAULT_MAX_UNSYNCED_BYTES = 64 << 20;
   private static final int MAX_IDLE_BUFFER_BYTES = 4 << 20;
   private static final byte[] BLANK_HEADER = new byte[Frame.HEADER_BYTES];
 
@@ -51,6 +51,9 @@ public final class WriteAheadLog {
     }
   }
 
+  /** Where a frame is stored. Recovery holds the content of only one segment at a time. */
+  private record FrameLocation(Segment segment, int offset, long position, long endPosition) {}
+
   private final Disk disk;
   private final int segmentBytes;
   private final RandomGenerator random;
@@ -59,6 +62,11 @@ public final class WriteAheadLog {
   private ByteWriter openFrame = new ByteWriter().writeRaw(BLANK_HEADER);
   private byte[] submittedBlocks = new byte[0];
   private Runnable durabilityListener = () -> {};
+  private long maxUnsyncedBytes = DEFAULT_MAX_UNSYNCED_BYTES;
+
+  /** The frames that continue the checkpoint of {@link #recover}, until the next one. */
+  private List<FrameLocation> recoveredFrames = List.of();
+
   private long submittedPosition;
   private long durablePosition;
   private int segmentOffset;
@@ -109,20 +117,15 @@ public final class WriteAheadLog {
     EndMark storedMark = disk.readEndMark();
     EndMark mark = requireNonNullElse(storedMark, EndMark.ZERO);
     markedSegmentId = mark.segmentId();
-    List<Frame> frames = readSegments(checkpointPosition);
+    List<FrameLocation> frames = readSegments(checkpointPosition);
     // Later records may depend on a snapshot that only the lost checkpoint held.
     boolean isIntact = checkpointPosition >= mark.checkpointPosition();
     long position = checkpointPosition;
-    for (Frame frame : frames) {
+    int intactCount = 0;
+    for (FrameLocation frame : frames) {
       isIntact &= Math.max(frame.position(), checkpointPosition) == position;
-      if (isIntact) {
-        var reader = new ByteReader(frame.payload());
-        reader.skip((int) (position - frame.position()));
-        while (reader.hasRemaining()) {
-          recordReader.accept(reader);
-        }
-      }
-      position = Math.max(position, frame.getEndPosition());
+      intactCount += isIntact ? 1 : 0;
+      position = Math.max(position, frame.endPosition());
     }
     // Without its mark or its last segment a log has an unknown end, which a gap of one byte
     // records.
@@ -134,10 +137,22 @@ public final class WriteAheadLog {
     durablePosition = Math.max(isEndLost ? position + 1 : position, mark.logPosition());
     submittedPosition = durablePosition;
     highestCheckpointPosition = Math.max(checkpointPosition, mark.checkpointPosition());
+    readRecords(frames.subList(0, intactCount), checkpointPosition, recordReader);
     disk.resetEndMark(createEndMark(markedSegmentId));
     truncate(checkpointPosition);
+    recoveredFrames = frames.subList(0, intactCount);
     tick();
     return isIntact && position == durablePosition;
+  }
+
+  /** Reads the records of {@link #recover} again. It must precede the next checkpoint. */
+  public void readRecoveredRecords(Consumer<ByteReader> recordReader) {
+    readRecords(recoveredFrames, truncatedPosition, recordReader);
+  }
+
+  /** Sets the size of the unsynced records from which {@link #hasSpace} is false. */
+  public void setMaxUnsyncedBytes(long maxUnsyncedBytes) {
+    this.maxUnsyncedBytes = maxUnsyncedBytes;
   }
 
   /**
@@ -204,6 +219,7 @@ public final class WriteAheadLog {
   /** Releases the segments that end at or before the durable {@code checkpointPosition}. */
   public void truncate(long checkpointPosition) {
     if (checkpointPosition > truncatedPosition) {
+      recoveredFrames = List.of();
       int neededCount = Math.max(MIN_FREE_SEGMENT_LIMIT, usedSegments.size() + 1);
       freeSegmentLimit = hasFreeSpace ? Math.max(neededCount, freeSegmentLimit - 1) : neededCount;
     }
@@ -266,7 +282,7 @@ public final class WriteAheadLog {
   public boolean hasSpace() {
     return hasFreeSpace
         && !(hasAllocationFailed && freeSegments.isEmpty())
-        && getEndPosition() - durablePosition < MAX_UNSYNCED_BYTES;
+        && getEndPosition() - durablePosition < maxUnsyncedBytes;
   }
 
   /**
@@ -287,10 +303,32 @@ public final class WriteAheadLog {
     return new EndMark(submittedPosition, highestCheckpointPosition, segmentId);
   }
 
+  private void readRecords(
+      List<FrameLocation> frames, long startPosition, Consumer<ByteReader> recordReader) {
+    Segment segment = null;
+    byte[] content = {};
+    for (FrameLocation location : frames) {
+      if (!location.segment().equals(segment)) {
+        segment = location.segment();
+        content = disk.readFile(segment.name);
+      }
+      Frame frame = Frame.read(content, location.offset(), location.segment().id);
+      if (frame == null) {
+        throw new IllegalStateException(
+            "log segment=" + location.segment().name + " was damaged during the recovery");
+      }
+      var reader = new ByteReader(frame.payload());
+      reader.skip((int) Math.max(0, startPosition - frame.position()));
+      while (reader.hasRemaining()) {
+        recordReader.accept(reader);
+      }
+    }
+  }
+
   /** Registers all segments as used and returns their frames that end after the checkpoint. */
-  private List<Frame> readSegments(long checkpointPosition) {
+  private List<FrameLocation> readSegments(long checkpointPosition) {
     List<Segment> segments = new ArrayList<>();
-    List<Frame> frames = new ArrayList<>();
+    List<FrameLocation> frames = new ArrayList<>();
     for (String name : disk.listFiles()) {
       if (!SEGMENT_NAME.matcher(name).matches()) {
         continue;
@@ -304,7 +342,9 @@ public final class WriteAheadLog {
         Frame frame = Frame.read(content, offset, segment.id);
         offset += frame == null ? Sectors.SECTOR_BYTES : frame.storedBytes();
         if (frame != null && frame.getEndPosition() > checkpointPosition) {
-          frames.add(frame);
+          frames.add(
+              new FrameLocation(
+                  segment, offset - frame.storedBytes(), frame.position(), frame.getEndPosition()));
           segment.endPosition = Math.max(segment.endPosition, frame.getEndPosition());
           tailOffset = offset;
         }
@@ -318,7 +358,7 @@ public final class WriteAheadLog {
         Comparator.<Segment>comparingLong(segment -> segment.endPosition)
             .thenComparing(this::isMarked));
     usedSegments.addAll(segments);
-    frames.sort(Comparator.comparingLong(Frame::position));
+    frames.sort(Comparator.comparingLong(FrameLocation::position));
     return frames;
   }
 

@@ -1,0 +1,153 @@
+package io.curie.partition.catchup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.Pin;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.CatchUpMessage.Position;
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.state.Command;
+import io.curie.partition.state.PartitionState;
+import io.curie.partition.stream.DeltaRun;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.Update;
+import io.curie.records.RecordStore;
+import io.curie.runtime.Tuning;
+import io.curie.storage.MemoryStorage;
+import io.curie.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Commands that a replica continues after a restart or an upgrade. */
+final class ResumedCommandTest implements PartitionState.Listener {
+  private static final int ACTOR = 16;
+  private static final int REMOTE_ACTOR = 17;
+  private static final long CATCH_UP_ID = 7;
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private final List<Long> sequencesAtPins = new ArrayList<>();
+  private Store store;
+  private PartitionState state = openState();
+
+  @Test
+  void admissionBeforePinIsMergedInPartsAcrossRestarts() {
+    for (int sequence = 1; sequence <= 40; sequence++) {
+      stageDelta(sequence, sequence <= 30 ? 1 : 2);
+    }
+    restart();
+
+    advance(2, 2, List.of(new Pin(11, 1, 1, createVector(1, 1))), null);
+    while (state.hasRemainingWork()) {
+      assertThat(store.getBufferedBytes()).isLessThan(2 << 20);
+      restart();
+      state.continueCommand(() -> false);
+    }
+
+    assertThat(sequencesAtPins).containsExactly(30L);
+    assertThat(state.getEpochNumber()).isEqualTo(2);
+    verifyRecords(40);
+  }
+
+  @Test
+  void deltaThatVersion1RowsCoverLeavesThemIntact() {
+    VersionVector empty = VersionVector.EMPTY;
+    var catchUp = new CatchUp(CATCH_UP_ID, 1, 0, empty, empty);
+    stageDelta(1, 1);
+    advance(1, 0, List.of(), catchUp);
+    List<Row> rows = new ArrayList<>();
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      rows.add(
+          new Row(getKey(sequence), CrdtRecord.EMPTY.apply(createDelta(sequence)).diff(empty)));
+    }
+    var end = new Position(3, getKey(3), false, true);
+    state.apply(
+        new Command.StageVersion1Rows(
+            new RowChunk(
+                0,
+                CATCH_UP_ID,
+                CATCH_UP_ID,
+                0,
+                empty.with(REMOTE_ACTOR, 3),
+                null,
+                end,
+                0,
+                Row.encodeAll(rows))));
+
+    advance(2, 1, List.of(), catchUp);
+    advance(
+        3, 2, List.of(), new CatchUp(CATCH_UP_ID, 1, 3, createVector(2, 1), createVector(3, 2)));
+    state.apply(new Command.ApplyRows(24, false));
+
+    assertThat(state.getRows().getPhase()).isEqualTo(StagedRows.Phase.IDLE);
+    verifyRecords(3);
+  }
+
+  @Override
+  public void onPinReached(long pinId, PinnedState pinnedState) {
+    long sequence = state.getDeltas().getAppliedSequences().get(REMOTE_ACTOR);
+    assertThat(RecordStore.read(store, 0, getKey(sequence)).isPresent()).isTrue();
+    sequencesAtPins.add(sequence);
+    pinnedState.close();
+  }
+
+  @Override
+  public void onPinsChanged(List<Pin> pins) {}
+
+  @Override
+  public void onErasedData() {}
+
+  private PartitionState openState() {
+    store = storage.openStore(Runnable::run);
+    return new PartitionState(new RecordStore(store, 1 << 16), 0, 1, Tuning.DEFAULT, this);
+  }
+
+  private void restart() {
+    state.save();
+    store.checkpoint(() -> {});
+    state = openState();
+  }
+
+  private void stageDelta(int sequence, long epoch) {
+    var entry = new ByteWriter().writeVarLong(epoch).writeVarLong(epoch);
+    getKey(sequence).encode(entry);
+    createDelta(sequence).encode(entry);
+    state.apply(
+        new Command.StageDeltas(
+            new DeltaRun(REMOTE_ACTOR, sequence, List.of(entry.toByteArray())), 0));
+  }
+
+  private void advance(long number, long remoteEpoch, List<Pin> pins, CatchUp catchUp) {
+    VersionVector vector = createVector(number, remoteEpoch);
+    state.apply(
+        new Command.Advance(
+            new Epoch(number, ACTOR, vector, pins, catchUp, List.of(), List.of()), false));
+  }
+
+  private void verifyRecords(int recordCount) {
+    for (int sequence = 1; sequence <= recordCount; sequence++) {
+      assertThat(state.getRecord(getKey(sequence)).getDigest())
+          .isEqualTo(CrdtRecord.EMPTY.apply(createDelta(sequence)).getDigest());
+    }
+  }
+
+  private static VersionVector createVector(long localEpoch, long remoteEpoch) {
+    return VersionVector.EMPTY.with(ACTOR, localEpoch).with(REMOTE_ACTOR, remoteEpoch);
+  }
+
+  private static RecordKey getKey(long sequence) {
+    return RecordKey.of("cases", "case-" + sequence);
+  }
+
+  private static Delta createDelta(int sequence) {
+    Update update = Update.builder().set("note", "x".repeat(100_000)).increment("count", 1).build();
+    return CrdtRecord.EMPTY.evaluate(Mutation.of(update), null, new Dot(REMOTE_ACTOR, sequence), 0);
+  }
+}

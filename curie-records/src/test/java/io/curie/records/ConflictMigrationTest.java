@@ -1,0 +1,83 @@
+package io.curie.records;
+
+import static io.curie.records.RecordWriter.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordKey;
+import io.curie.protocol.Update;
+import io.curie.protocol.Where;
+import io.curie.storage.MemoryStorage;
+import io.curie.storage.Store;
+import io.curie.storage.StoreTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens a store that lacks the list entries and 30 MB of postings of its conflicts. */
+final class ConflictMigrationTest {
+  private static final IndexDefinition INDEX = RecordWriter.defineIndex("codes");
+  private static final int RECORD_COUNT = 300;
+  private static final int CACHE_BYTES = 8 << 20;
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private final RecordWriter writer = new RecordWriter(4);
+
+  @ParameterizedTest(name = "termsVersion={0}")
+  @ValueSource(ints = {1, 2})
+  void migrationCheckpointsInStepsAndResumesAfterCrash(int termsVersion) {
+    createOldStore(termsVersion);
+    List<Long> checkpointSizes = new ArrayList<>();
+    storage.setCheckpointObserver(
+        sizeBytes -> {
+          checkpointSizes.add(sizeBytes);
+          if (checkpointSizes.size() == 3) {
+            throw new IllegalStateException("crash");
+          }
+        });
+
+    assertThatThrownBy(this::openRecords).hasMessage("crash");
+    RecordStore records = openRecords();
+
+    assertThat(checkpointSizes).allMatch(size -> size < 2L * ConflictMigration.CHECKPOINT_BYTES);
+    assertThat(IntStream.range(0, 4).map(records::countConflicts).sum()).isEqualTo(RECORD_COUNT);
+    Where where = Where.equal("codes", 7).includeConflicts();
+    IndexQuery query = records.getIndexes().createQuery(INDEX, where, writer.getAllPartitions());
+    assertThat(RecordWriter.runCount(query, List.of()).getTotal()).isEqualTo(RECORD_COUNT);
+    assertThat(RecordWriter.runCheck(records, INDEX, writer.getAllPartitions()).isConsistent())
+        .isTrue();
+  }
+
+  private RecordStore openRecords() {
+    return new RecordStore(storage.openStore(Runnable::run), CACHE_BYTES);
+  }
+
+  private void createOldStore(int termsVersion) {
+    RecordStore records = openRecords();
+    Store store = records.getStore();
+    RecordWriter.buildIndexes(records, INDEX);
+    Update hidden = Update.builder().set("codes", IntStream.range(0, 100).boxed().toList()).build();
+    for (int number = 0; number < RECORD_COUNT; number++) {
+      var key = RecordKey.of(TABLE, number + "-".repeat(1000));
+      var hiddenDelta = writer.evaluate(CrdtRecord.EMPTY, Mutation.of(hidden));
+      CrdtRecord record = writer.write(records, key, Update.builder().set("codes", -1));
+      store.put(
+          StoreTable.RECORDS,
+          RecordKeys.encode(writer.getPartition(key), key),
+          DeltaChain.encodeRow(record.apply(hiddenDelta)));
+    }
+    byte[] stateKey = {'i'};
+    byte[] state = store.get(StoreTable.METADATA, stateKey);
+    state[state.length - 1] = (byte) termsVersion;
+    store.put(
+        StoreTable.METADATA,
+        stateKey,
+        Arrays.copyOf(state, state.length - (termsVersion == 1 ? 1 : 0)));
+    store.checkpoint(() -> {});
+  }
+}
