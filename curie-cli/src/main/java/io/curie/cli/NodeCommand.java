@@ -47,8 +47,10 @@ final class NodeCommand {
         id++;
       }
       ClusterConfig.Node node = NodeSpecification.parse(id, nodeText);
+      // The file of a removed node lacks later sites and secrets.
+      int templateId = cluster.sites().get(siteIndex).nodes().getFirst().id();
       NodeConfig template =
-          NodeConfig.read(ClusterInitializer.getConfigFile(directory, siteName, 0));
+          NodeConfig.read(ClusterInitializer.getConfigFile(directory, siteName, templateId));
 
       register(new Membership(connect()), node);
       var nodeFile = ClusterInitializer.addNode(directory, template, siteIndex, node);

@@ -64,6 +64,18 @@ final class StatusCommand extends SiteCommand {
       sections.add(
           "This site has not had its first sync, so it refuses clients; see `curie site open --help`.");
     }
+    for (JsonNode peer : status.path("peers")) {
+      JsonNode stall = peer.path("stall");
+      if (stall.isObject()) {
+        sections.add(
+            "Replication from %s has stalled: cause %s, in %s partitions on the nodes %s."
+                .formatted(
+                    getText(peer, "site"),
+                    getText(stall, "cause"),
+                    getText(stall, "partition_count"),
+                    stall.path("nodes")));
+      }
+    }
     sections.add(tabulateNodes(status).toString());
     if (!status.path("peers").isEmpty()) {
       sections.add(tabulatePeers(status).toString());

@@ -12,6 +12,7 @@ import io.curie.server.ClusterInitializer;
 import io.curie.support.FreePorts;
 import io.curie.support.Polling;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -106,10 +107,17 @@ final class NodeCommandsTest {
     waitUntilSettled(1, 2, 3);
 
     processes.get(1).destroyForcibly().onExit().join();
+    execute("rotate secret add").assertSuccess();
     execute("node replace 1 " + describeNode(4)).assertSuccess();
+    assertThat(readSecretLines(4)).isEqualTo(readSecretLines(2)).isNotEqualTo(readSecretLines(0));
     startNode(4);
     execute("node remove 1").assertSuccess();
     waitUntilSettled(2, 3, 4);
+  }
+
+  private List<String> readSecretLines(int id) throws IOException {
+    Path configFile = ClusterInitializer.getConfigFile(directory, "east", id);
+    return Files.readAllLines(configFile).stream().filter(line -> line.contains("secret")).toList();
   }
 
   /** Returns the number of increments, each of which must be visible exactly once. */

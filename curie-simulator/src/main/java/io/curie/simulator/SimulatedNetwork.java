@@ -52,6 +52,7 @@ final class SimulatedNetwork {
 
   private final List<Observer> observers = new ArrayList<>();
   private long traceHash;
+  private long remoteNanosPerByte;
 
   SimulatedNetwork(
       EventQueue events, RandomSource random, ClusterSettings settings, Receiver receiver) {
@@ -71,6 +72,11 @@ final class SimulatedNetwork {
   /** Drops the messages that match {@code filter}; returns the action that heals the cut. */
   Runnable cut(BiPredicate<Address, Address> filter) {
     return addFault(new LinkFault(filter, Message.class, 1, 0, 0, 0));
+  }
+
+  /** Limits each connection between sites to {@code megabitsPerSecond}. */
+  void limitBandwidth(int megabitsPerSecond) {
+    remoteNanosPerByte = Byte.SIZE * 1000L / megabitsPerSecond;
   }
 
   void heal() {
@@ -139,18 +145,22 @@ final class SimulatedNetwork {
       }
     }
     var connection = new Connection(source, destination, message.isBulk());
-    deliver(drawDelayNanos(connection) + extraNanos, source, destination, bytes);
+    deliver(drawDelayNanos(connection, bytes.length) + extraNanos, source, destination, bytes);
   }
 
   /** Returns a delay that keeps the messages of {@code connection} in order. */
-  private long drawDelayNanos(Connection connection) {
+  private long drawDelayNanos(Connection connection, int byteCount) {
     boolean isLocal = connection.source().site() == connection.destination().site();
     long nowNanos = events.getNowNanos();
     long arrivalNanos =
         nowNanos
             + (isLocal ? settings.localDelayNanos() : settings.remoteDelayNanos())
             + random.nextLong(settings.localDelayNanos());
-    return lastArrivalNanos.merge(connection, arrivalNanos, Math::max) - nowNanos;
+    long transmissionNanos = isLocal ? 0 : byteCount * remoteNanosPerByte;
+    arrivalNanos =
+        Math.max(arrivalNanos, lastArrivalNanos.getOrDefault(connection, 0L)) + transmissionNanos;
+    lastArrivalNanos.put(connection, arrivalNanos);
+    return arrivalNanos - nowNanos;
   }
 
   private void deliver(long delayNanos, Address source, Address destination, byte[] bytes) {

@@ -52,6 +52,7 @@ public final class Coordinator {
   private final List<SiteLink> links = new ArrayList<>();
   private final InSyncSites inSyncSites;
   private final ProgressTable progress;
+  private final StallDetector stalls;
   private final NodeTracker nodes;
   private final WeightController weights;
   private final HistoryExchange exchange;
@@ -89,6 +90,7 @@ public final class Coordinator {
     inSyncSites = new InSyncSites(environment.clock(), links);
     var received = new ReceivedHistory();
     progress = new ProgressTable(environment.clock(), environment.cluster().partitionCount());
+    stalls = new StallDetector(environment.clock(), progress, links);
     nodes = new NodeTracker(environment, services.directory());
     weights =
         new WeightController(
@@ -202,6 +204,7 @@ public final class Coordinator {
     if (tickCount % TICKS_PER_REBALANCE == 0) {
       layoutManager.rebalance();
       sendLayoutToDownShards();
+      stalls.updateStalls(state.getEpoch());
       catchUpLogger.recordFullSyncs(FullSyncStatus.sum(progress.listCurrent()));
     }
     if (state.isRolledBack()) {
@@ -433,6 +436,7 @@ public final class Coordinator {
             weights.listReducedWeights(),
             progress.listCurrent(),
             links,
+            stalls.getStalls(),
             state.isRolledBack(),
             catchUpLogger.getStepNanos());
     return new StatusReport(

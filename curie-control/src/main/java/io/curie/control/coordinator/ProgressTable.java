@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The last report of each partition's leader. */
@@ -103,6 +104,14 @@ final class ProgressTable {
       }
     }
     return true;
+  }
+
+  /** Returns the partitions that have not reported, or whose last report does not match. */
+  List<Integer> listPartitionsWithout(Predicate<PartitionProgress> predicate) {
+    return IntStream.range(0, reports.length)
+        .filter(partition -> reports[partition] == null || !predicate.test(reports[partition]))
+        .boxed()
+        .toList();
   }
 
   /** Returns the last report of each partition whose leader is still reporting. */

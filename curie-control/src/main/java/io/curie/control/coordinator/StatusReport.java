@@ -8,6 +8,7 @@ import io.curie.control.api.ScrubStatus;
 import io.curie.control.api.ShardWeight;
 import io.curie.control.api.SiteLayout;
 import io.curie.control.api.TransferSize;
+import io.curie.control.coordinator.StallDetector.Stall;
 import io.curie.control.layout.Placement;
 import io.curie.protocol.Value;
 import io.curie.runtime.ClusterConfig.Node;
@@ -15,6 +16,7 @@ import io.curie.runtime.Environment;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -35,6 +37,7 @@ final class StatusReport {
       List<ShardWeight> reducedWeights,
       List<PartitionProgress> progress,
       List<SiteLink> links,
+      Map<Integer, Stall> stallsBySite,
       boolean isRolledBack,
       long catchUpNanos) {}
 
@@ -89,6 +92,7 @@ final class StatusReport {
     }
     boolean isHealthy =
         layout != null
+            && view.stallsBySite().isEmpty()
             && view.progress().size() == environment.cluster().partitionCount()
             && layout.drainedNodeIds().containsAll(view.nodes().listUnconfirmedNodes(layout))
             && layout.drainedNodeIds().containsAll(view.nodes().listRecoveringNodes(layout))
@@ -197,12 +201,28 @@ final class StatusReport {
     description.put(
         "down_nodes",
         link != null && link.isInboundLinkUp() && update != null ? update.downNodeIds() : null);
+    description.put("stall", view == null ? null : describeStall(view, site));
     description.put("sending_catch_up", epoch != null && PinPlanner.findPin(epoch, site) != null);
     CatchUp catchUp = epoch == null ? null : epoch.catchUp();
     description.put(
         "catch_up",
         catchUp == null || catchUp.sourceSite() != site ? null : describeCatchUp(catchUp));
     return description;
+  }
+
+  private static @Nullable Map<String, Object> describeStall(CoordinatorView view, int site) {
+    Stall stall = view.stallsBySite().get(site);
+    return stall == null
+        ? null
+        : Map.of(
+            "cause", stall.cause().name().toLowerCase(Locale.ROOT),
+            "partition_count", stall.partitions().size(),
+            "nodes",
+                stall.partitions().stream()
+                    .map(view.nodes()::getLeaderNode)
+                    .distinct()
+                    .sorted()
+                    .toList());
   }
 
   private static String getLinkState(SiteLink link) {

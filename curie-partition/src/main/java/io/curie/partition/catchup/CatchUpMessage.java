@@ -26,11 +26,16 @@ public sealed interface CatchUpMessage extends PartitionMessage {
   @Encoded
   record Position(long rowCount, @Nullable RecordKey lastKey, boolean isFullSync, boolean isEnd) {
     public static final Position START = new Position(0, null, false, false);
+
+    /** Returns a number that rises with each chunk, including an empty last one. */
+    long getSequence() {
+      return isEnd ? rowCount + 1 : rowCount;
+    }
   }
 
   /**
-   * Acknowledges {@code stagedRowCount} rows. With a new {@code generation}, it also restarts the
-   * transfer at {@code position}.
+   * Acknowledges the chunks up to {@code stagedSequence}, a {@link Position#getSequence}. With a
+   * new {@code generation}, it also restarts the transfer at {@code position}.
    *
    * @param sequences what the receiver has applied
    * @param coverage what the receiver has staged from earlier pins
@@ -44,7 +49,7 @@ public sealed interface CatchUpMessage extends PartitionMessage {
       VersionVector sequences,
       Coverage coverage,
       Position position,
-      long stagedRowCount)
+      long stagedSequence)
       implements CatchUpMessage {}
 
   /**
@@ -126,6 +131,19 @@ public sealed interface CatchUpMessage extends PartitionMessage {
           .writeNullable(afterKey, RecordKey::encode);
       CatchUpMessagePositionCodec.encode(end, writer);
       writer.writeSignedVarLong(remainingRowCount).writeBytes(rows);
+    }
+  }
+
+  /**
+   * Follows the chunks up to {@code sentPosition} on their connection, and asks for their
+   * acknowledgment. A receiver that lacks one of them has lost it, however slow the link is.
+   */
+  @Tag(4)
+  record RowProbe(int partition, @Fixed long pinId, long generation, Position sentPosition)
+      implements CatchUpMessage {
+    @Override
+    public boolean isBulk() {
+      return true;
     }
   }
 

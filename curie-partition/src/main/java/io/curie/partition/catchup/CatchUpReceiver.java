@@ -5,23 +5,19 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.PinLost;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.CatchUpMessage.RowProbe;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
 import io.curie.partition.stream.DeltaLogView;
 import io.curie.partition.stream.PeerLink;
 import io.curie.partition.stream.StreamMessage.Status;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkScheduler;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Drives one round of a catch-up on a partition's leader: requests its rows. */
 public final class CatchUpReceiver {
 
-  private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
-
   private static final int CHUNKS_PER_ACKNOWLEDGMENT = 2;
-
-  private final Environment environment;
 
   private final int partition;
   private final long catchUpId;
@@ -32,7 +28,6 @@ public final class CatchUpReceiver {
   private final ChunkProposer proposer;
   private long generation;
   private Position proposedPosition;
-  private long lastProgressNanos;
   private long remainingRowCount = -1;
 
   private int unacknowledgedChunkCount;
@@ -56,7 +51,6 @@ public final class CatchUpReceiver {
       StagedRowsView rows,
       @Nullable PeerLink source,
       ChunkProposer.Host host) {
-    this.environment = environment;
 
     this.partition = partition;
     this.deltas = deltas;
@@ -67,7 +61,6 @@ public final class CatchUpReceiver {
     pinId = rows.getTransfer().getPinId();
     generation = environment.random().nextInt(1 << 20);
     proposedPosition = rows.getTransfer().getPosition();
-    lastProgressNanos = environment.clock().getMonotonicNanos();
   }
 
   public long getCatchUpId() {
@@ -109,13 +102,18 @@ public final class CatchUpReceiver {
         Math.round(laterDeltaCount * deltas.estimateKeysPerEntry()));
   }
 
-  /** Repeats the request, and restarts a transfer that has stalled. */
+  /** Repeats the request. No timeout restarts a transfer: only the proof of a loss does. */
   public void sendHeartbeat() {
-    if (environment.clock().getMonotonicNanos() - lastProgressNanos > STALL_TIMEOUT_NANOS
-        && !proposer.hasPendingChunks()) {
-      restart();
-    }
     sendRequest();
+  }
+
+  public void receive(RowProbe probe) {
+    if (probe.pinId() == pinId && rows.getTransfer().getPinId() == pinId) {
+      if (probe.generation() == generation && !probe.sentPosition().equals(proposedPosition)) {
+        restart();
+      }
+      sendPosition();
+    }
   }
 
   public void receive(PinLost message) {
@@ -123,8 +121,6 @@ public final class CatchUpReceiver {
   }
 
   public void receive(RowChunk chunk) {
-    // On a slow link, the chunks of an old generation are what delays those of the current one.
-    lastProgressNanos = environment.clock().getMonotonicNanos();
     if (chunk.pinId() != pinId || chunk.generation() != generation) {
       return;
     }
@@ -144,7 +140,7 @@ public final class CatchUpReceiver {
 
     Transfer transfer = rows.getTransfer();
     if (transfer.getPinId() == pinId && transfer.isComplete()) {
-      // The source counts a large last chunk until it is acknowledged.
+      // The source counts the last chunk until it is acknowledged.
       sendPosition();
     } else if (++unacknowledgedChunkCount >= CHUNKS_PER_ACKNOWLEDGMENT
         || !proposer.hasPendingChunks()) {
@@ -155,7 +151,6 @@ public final class CatchUpReceiver {
   /** Resumes after the last proposed chunk, which is staged unless this leader is deposed. */
   private void restart() {
     generation++;
-    lastProgressNanos = environment.clock().getMonotonicNanos();
   }
 
   private void sendRequest() {
@@ -177,7 +172,7 @@ public final class CatchUpReceiver {
               deltas.getAppliedSequences(),
               rows.getTransfer().getCoverage(),
               proposedPosition,
-              rows.getTransfer().getPosition().rowCount()));
+              rows.getTransfer().getPosition().getSequence()));
     }
   }
 

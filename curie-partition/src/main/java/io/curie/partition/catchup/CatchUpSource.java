@@ -57,6 +57,11 @@ public final class CatchUpSource {
     senders.clear();
   }
 
+  /** Asks for the acknowledgments that are overdue. To be called several times a second. */
+  public void sendProbes() {
+    senders.values().forEach(RowSender::sendProbeIfDue);
+  }
+
   public boolean isListed(long pinId) {
     return pins.stream().anyMatch(pin -> pin.catchUpId() == pinId);
   }
@@ -71,12 +76,12 @@ public final class CatchUpSource {
       return;
     }
     RowSender sender = senders.get(pinId);
-    if (sender == null || sender.getGeneration() != request.generation()) {
+    if (sender == null || !sender.isServing(receiver, request)) {
       closeSender(pinId);
       sender = new RowSender(environment, work, state, windows, receiver, request);
       senders.put(pinId, sender);
     }
-    sender.acknowledge(request.stagedRowCount());
+    sender.acknowledge(request.stagedSequence());
   }
 
   /** Reads a page in a background step. {@code callback} gets null without that pinned state. */

@@ -28,6 +28,11 @@ public final class ChangeIndex {
   /** The backlog for connected sites, as a multiple of the bound for sites that are cut off. */
   private static final int CONNECTED_BACKLOG_FACTOR = 128;
 
+  /**
+   * Bounds the scan for one chunk of a catch-up, which occupies a thread that clients' reads need.
+   */
+  private static final int MAX_SKIPPED_ROW_COUNT = 1024;
+
   /** Stands where format version 1 has the number of writes, which it ends with. */
   private static final long VERSION_2_MARKER = Long.MAX_VALUE;
 
@@ -121,7 +126,11 @@ public final class ChangeIndex {
     deltas.truncate(sequences);
   }
 
-  /** Opens the keys after {@code after} with a change that {@code sequences} does not cover. */
+  /**
+   * Opens the keys after {@code after} with a change that {@code sequences} does not cover. After
+   * {@link #MAX_SKIPPED_ROW_COUNT} covered rows, it returns the next key in any case; that row of
+   * the catch-up changes nothing, and advances its position.
+   */
   static KeyCursor openKeys(
       StoreReader reader, int partition, @Nullable RecordKey after, VersionVector sequences) {
     byte[] prefix = StoreKeys.getPartitionPrefix(partition);
@@ -133,8 +142,9 @@ public final class ChangeIndex {
         reader.openCursor(StoreTable.CHANGES, start, StoreKeys.getPrefixEnd(prefix), false);
     return new KeyCursor(
         () -> {
-          while (rows.next()) {
-            if (!sequences.covers(VersionVector.decode(new ByteReader(rows.getValue())))) {
+          for (int skippedCount = 0; rows.next(); skippedCount++) {
+            if (skippedCount == MAX_SKIPPED_ROW_COUNT
+                || !sequences.covers(VersionVector.decode(new ByteReader(rows.getValue())))) {
               return readKey(rows.getKey());
             }
           }

@@ -1,25 +1,31 @@
 package io.curie.partition.catchup;
 
+import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.CatchUpMessage.RowProbe;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
 import io.curie.partition.stream.LargeMessageLimit;
-import io.curie.partition.stream.SendWindow;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one generation of a transfer from a pinned state. Other threads read and encode it. */
 final class RowSender {
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Environment environment;
   private final WorkScheduler work;
   private final PinnedState state;
   private final Address receiver;
+  private final int partition;
+  private final long pinId;
   private final long generation;
-  private final SendWindow.Flow flow;
+  private final RowWindow.Flow flow;
   private final LargeMessageLimit largeMessages;
   private final Supplier<ChunkReader> readerFactory;
 
@@ -29,10 +35,11 @@ final class RowSender {
   /** Chunks that were read while the flow became suspended. Each repeated request retries them. */
   private List<RowChunk> unsentChunks = List.of();
 
-  /** The rows that are acknowledged or abandoned. */
-  private long releasedRowCount;
+  /** The {@link Position#getSequence} up to which the chunks are acknowledged or abandoned. */
+  private long releasedSequence;
 
-  private boolean isQueued;
+  private Position sentPosition;
+  private long lastSendNanos;
   private boolean isReading;
   private boolean isClosed;
 
@@ -46,9 +53,15 @@ final class RowSender {
     this.environment = environment;
     this.work = work;
     this.state = state;
-    flow = windows.openFlow(receiver.site());
+    flow =
+        windows.openFlow(
+            receiver.site(), () -> work.submit(WorkClass.CATCH_UP_SEND, this::startRead));
+    sentPosition = request.position();
+    lastSendNanos = environment.clock().getMonotonicNanos();
     largeMessages = windows.getLargeMessageLimit();
     this.receiver = receiver;
+    partition = request.partition();
+    pinId = request.pinId();
     generation = request.generation();
     boolean isFullSync =
         request.position().isFullSync()
@@ -64,34 +77,43 @@ final class RowSender {
     }
   }
 
-  long getGeneration() {
-    return generation;
+  boolean isServing(Address requester, RowRequest request) {
+    // A receiver that still asks a finished sender for rows has followed another one's chunks.
+    return receiver.equals(requester)
+        && generation == request.generation()
+        && (!isClosed || request.position().isEnd());
   }
 
-  void acknowledge(long rowCount) {
-    releasedRowCount = Math.max(releasedRowCount, rowCount);
-    if (!isClosed) {
-      flow.acknowledge(rowCount);
-      if (unsentChunks.isEmpty()) {
-        queueRead();
-      } else {
-        sendChunks(unsentChunks);
-      }
+  void acknowledge(long sequence) {
+    releasedSequence = Math.max(releasedSequence, sequence);
+    if (isClosed) {
+      return;
+    }
+    flow.acknowledge(sequence);
+    if (!unsentChunks.isEmpty()) {
+      sendChunks(unsentChunks);
+    } else if (sentPosition.isEnd() && !hasUnacknowledgedChunks()) {
+      close();
+    } else {
+      queueRead();
     }
   }
 
+  void sendProbeIfDue() {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    if (hasUnacknowledgedChunks() && nowNanos - lastSendNanos >= PROBE_INTERVAL_NANOS) {
+      lastSendNanos = nowNanos;
+      environment
+          .network()
+          .send(receiver, new RowProbe(partition, pinId, generation, sentPosition));
+    }
+  }
+
+  /** Releases the window. A running read calls this again when it ends. */
   void close() {
-    releasedRowCount = Long.MAX_VALUE;
-    stopSending();
-  }
-
-  private boolean isSuspended() {
-    return largeMessages.isReached(receiver.site());
-  }
-
-  private void stopSending() {
     if (!isClosed) {
       isClosed = true;
+      releasedSequence = Long.MAX_VALUE;
       unsentChunks = List.of();
       flow.close();
     }
@@ -101,24 +123,35 @@ final class RowSender {
     }
   }
 
+  private boolean hasUnacknowledgedChunks() {
+    return releasedSequence < sentPosition.getSequence();
+  }
+
+  private boolean isSuspended() {
+    return largeMessages.isReached(receiver.site());
+  }
+
   private void queueRead() {
-    if (!isQueued && !isReading && flow.isOpen() && !isSuspended()) {
-      isQueued = true;
-      work.submit(WorkClass.CATCH_UP_SEND, this::startRead);
+    if (!sentPosition.isEnd() && !isSuspended()) {
+      flow.requestReservation();
     }
   }
 
   private void startRead() {
-    isQueued = false;
-    if (!isClosed && !isSuspended()) {
-      isReading = true;
-      long maxBytes = Math.min(flow.getAvailableBytes(), environment.tuning().chunkBytes());
-      work.runOffThread(
-          WorkClass.CATCH_UP_SEND,
-          state::readInBackground,
-          () -> readChunks(maxBytes),
-          this::sendChunks);
+    if (isClosed) {
+      return;
     }
+    if (isSuspended()) {
+      flow.releaseReservation();
+      return;
+    }
+    isReading = true;
+    long maxBytes = flow.getAvailableBytes();
+    work.runOffThread(
+        WorkClass.CATCH_UP_SEND,
+        state::readInBackground,
+        () -> readChunks(maxBytes),
+        this::sendChunks);
   }
 
   private List<RowChunk> readChunks(long maxBytes) {
@@ -130,23 +163,24 @@ final class RowSender {
 
   private void sendChunks(List<RowChunk> chunks) {
     isReading = false;
-    unsentChunks = !isClosed && isSuspended() ? chunks : List.of();
+    if (isClosed) {
+      close();
+      return;
+    }
+    unsentChunks = isSuspended() ? chunks : List.of();
     if (!unsentChunks.isEmpty()) {
       return;
     }
-    if (!isClosed) {
-      for (RowChunk chunk : chunks) {
-        long rowCount = chunk.end().rowCount();
-        flow.recordTransmission(rowCount, chunk.rows().length);
-        largeMessages.recordMessage(
-            receiver.site(), chunk.rows().length, () -> releasedRowCount >= rowCount);
-        environment.network().send(receiver, chunk);
-      }
+    for (RowChunk chunk : chunks) {
+      long sequence = chunk.end().getSequence();
+      flow.recordTransmission(sequence, chunk.rows().length);
+      largeMessages.recordMessage(
+          receiver.site(), chunk.rows().length, () -> releasedSequence >= sequence);
+      environment.network().send(receiver, chunk);
     }
-    if (isClosed || chunks.getLast().end().isEnd()) {
-      stopSending();
-    } else {
-      queueRead();
-    }
+    sentPosition = chunks.getLast().end();
+    lastSendNanos = environment.clock().getMonotonicNanos();
+    flow.releaseReservation();
+    queueRead();
   }
 }

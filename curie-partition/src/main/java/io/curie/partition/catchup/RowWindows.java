@@ -1,9 +1,7 @@
 package io.curie.partition.catchup;
 
 import io.curie.partition.stream.LargeMessageLimit;
-import io.curie.partition.stream.SendWindow;
 import io.curie.runtime.Environment;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,17 +10,8 @@ import java.util.Map;
  * the last one to finish gets the whole window, and a round starts with that of its predecessor.
  */
 public final class RowWindows {
-  /** Below that of the streams, which therefore have priority on the link. */
-  private static final Duration TARGET_DELAY = Duration.ofMillis(100);
-
-  /** 4 MiB by default: 400 Mbit/s at 80 ms, which is more than one shard can stage. */
-  private static final int MAX_CHUNK_COUNT = 64;
-
-  /** 2 KiB by default, which limits each partition to one chunk per round trip. */
-  private static final int MIN_WINDOWS_PER_CHUNK = 32;
-
   private final Environment environment;
-  private final Map<Integer, SendWindow> windowsBySite = new HashMap<>();
+  private final Map<Integer, RowWindow> windowsBySite = new HashMap<>();
   private final LargeMessageLimit largeMessages;
 
   public RowWindows(Environment environment) {
@@ -34,17 +23,11 @@ public final class RowWindows {
     return largeMessages;
   }
 
-  SendWindow.Flow openFlow(int site) {
-    long chunkBytes = environment.tuning().chunkBytes();
+  /** See {@link RowWindow#openFlow}. */
+  RowWindow.Flow openFlow(int site, Runnable onReserved) {
     return windowsBySite
         .computeIfAbsent(
-            site,
-            _ ->
-                new SendWindow(
-                    environment.clock(),
-                    TARGET_DELAY,
-                    Math.ceilDiv(chunkBytes, MIN_WINDOWS_PER_CHUNK),
-                    MAX_CHUNK_COUNT * chunkBytes))
-        .openFlow();
+            site, _ -> new RowWindow(environment.clock(), environment.tuning().chunkBytes()))
+        .openFlow(onReserved);
   }
 }

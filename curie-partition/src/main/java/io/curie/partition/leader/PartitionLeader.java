@@ -9,6 +9,7 @@ import io.curie.multiraft.Group;
 import io.curie.multiraft.ProposalListener;
 import io.curie.partition.catchup.CatchUpMessage.PinLost;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.CatchUpMessage.RowProbe;
 import io.curie.partition.catchup.CatchUpMessage.RowRequest;
 import io.curie.partition.catchup.CatchUpReceiver;
 import io.curie.partition.catchup.CatchUpSource;
@@ -183,6 +184,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
       case StreamMessage stream -> streams.receive(sender, stream);
       case RowRequest request -> catchUpSource.receive(sender, request);
       case RowChunk chunk when catchUp != null && group.hasDiskSpace() -> catchUp.receive(chunk);
+      case RowProbe probe when catchUp != null && group.hasDiskSpace() -> catchUp.receive(probe);
       case PinLost lost when catchUp != null -> catchUp.receive(lost);
       default -> {}
     }
@@ -208,6 +210,7 @@ public final class PartitionLeader implements ChunkProposer.Host {
     grant.readFirstEpoch();
     backpressure.releaseWrites();
     streams.sendHeartbeats();
+    catchUpSource.sendProbes();
     if (catchUp != null) {
       catchUp.sendHeartbeat();
     }

@@ -33,6 +33,10 @@ public final class SendWindow {
       return Math.ceilDiv(windowBytes, flowCount) - inFlightBytes;
     }
 
+    public long getInFlightBytes() {
+      return inFlightBytes;
+    }
+
     public void recordTransmission(long lastSequence, int byteCount) {
       transmissions.add(new Transmission(lastSequence, byteCount, clock.getMonotonicNanos()));
       inFlightBytes += byteCount;
@@ -85,6 +89,10 @@ public final class SendWindow {
     this.maxBytes = maxBytes;
     targetDelayNanos = targetDelay.toNanos();
     windowBytes = minBytes;
+  }
+
+  public long getWindowBytes() {
+    return windowBytes;
   }
 
   public Flow openFlow() {

@@ -91,6 +91,10 @@ public final class StreamExchange {
         PeerLink link = getLink(sender.site());
         link.recordMessage(sender);
         StreamReceiver receiver = receivers.get(batch.run().actor());
+        if (receiver != null && receiver.getSource() == null) {
+          // The batch counts although it has outlasted the link's timeout.
+          receiver.selectSource(links);
+        }
         if (receiver != null && link.equals(receiver.getSource()) && receiver.receiveBatch(batch)) {
           sendStatus(link);
         }

@@ -87,9 +87,21 @@ public sealed interface StreamMessage extends PartitionMessage {
       long sealedEpoch,
       long sealedSequence,
       @Signed long branchId)
-      implements StreamMessage {}
+      implements StreamMessage {
+    /** A status that waited behind megabytes of deltas would make the link count as down. */
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+  }
 
   /** Says that the sender has applied the delta at {@code sequence} but no longer holds it. */
   @Tag(2)
-  record Unavailable(int partition, @Fixed int actor, long sequence) implements StreamMessage {}
+  record Unavailable(int partition, @Fixed int actor, long sequence) implements StreamMessage {
+    /** It must not overtake the last {@link Batch}. */
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+  }
 }

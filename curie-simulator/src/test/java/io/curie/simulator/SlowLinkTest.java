@@ -1,0 +1,151 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.partition.catchup.CatchUpMessage.RowChunk;
+import io.curie.partition.catchup.CatchUpMessage.RowRequest;
+import io.curie.partition.stream.StreamMessage.Batch;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.runtime.Message;
+import io.curie.runtime.Tuning;
+import io.curie.simulator.SimulatedNetwork.LinkFault;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replication from site 0 to site 1 that is slow or stalled. */
+final class SlowLinkTest {
+  /** The default chunks, with a backlog so small that each split needs a catch-up. */
+  private static final Tuning SMALL_BACKLOG =
+      new Tuning(
+          32 << 20,
+          32 << 20,
+          512,
+          1 << 20,
+          64 << 10,
+          64 << 10,
+          2000,
+          128 << 20,
+          Duration.ofDays(1));
+
+  private ScriptedCluster sites;
+  private long sentBytes;
+
+  @ParameterizedTest(name = "{0} writes of {1} bytes")
+  @CsvSource({"1, 4000000", "60, 200000"})
+  void deltasThatOutlastTheLinkTimeoutAreSentOnce(int keyCount, int valueBytes) {
+    startSites(48, Tuning.DEFAULT);
+    sites.cluster.getNetwork().limitBandwidth(4);
+    writeKeys(keyCount, valueBytes);
+    sites.update(0, "later", Update.builder().set("status", "open"));
+    sites.runSeconds(20);
+    assertThat(sites.get(1, "later")).isNotNull();
+    assertThat(sentBytes).isLessThan(keyCount * valueBytes * 11L / 10);
+  }
+
+  @Test
+  void catchUpOfManyPartitionsRespectsTheWindowAndSendsEachRowOnce() {
+    startSites(48, SMALL_BACKLOG);
+    writeInSplit(300, 32_000);
+    var rows = new RowObserver(sites, 1);
+    sites.cluster.getNetwork().limitBandwidth(1);
+    sites.heal();
+    rows.awaitRows(1);
+    sites.runSeconds(1);
+    // Each of the three connections has carried 125 KB.
+    assertThat(sentBytes).isLessThan(2 << 20);
+    sites.runSeconds(18);
+    assertThat(new SiteOperator(sites, 1).getStatus("state")).isEqualTo(Value.from("healthy"));
+    rows.awaitAdmission();
+    assertThat(rows.keys).hasSize(300);
+  }
+
+  @Test
+  void catchUpWhoseFirstChunkTakesSecondsIsNotRestarted() {
+    startSites(2, SMALL_BACKLOG);
+    writeInSplit(1, 1_000_000);
+    var rows = new RowObserver(sites, 1);
+    sites.cluster.getNetwork().limitBandwidth(1);
+    sites.heal();
+    rows.awaitAdmission();
+    assertThat(rows.keys).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {RowChunk.class, RowRequest.class})
+  void lostChunksAndAcknowledgmentsDoNotBlockTheWindow(Class<? extends Message> type) {
+    startSites(48, SMALL_BACKLOG);
+    writeInSplit(60, 100_000);
+    sites.heal();
+    loseMessages(type, 0.5);
+    new RowObserver(sites, 1).awaitAdmission();
+    for (int index = 0; index < 60; index++) {
+      assertThat(sites.get(1, "case-" + index)).isNotNull();
+    }
+  }
+
+  @Test
+  void statusNamesAStalledStream() {
+    startSites(3, Tuning.DEFAULT);
+    loseMessages(Batch.class, 1);
+    verifyStall("stream");
+  }
+
+  @Test
+  void statusNamesAStalledCatchUp() {
+    startSites(3, SMALL_BACKLOG);
+    writeInSplit(10, 100_000);
+    sites.heal();
+    loseMessages(RowChunk.class, 1);
+    verifyStall("catch_up");
+  }
+
+  private void verifyStall(String expectedCause) {
+    var site = new SiteOperator(sites, 1);
+    sites.runSeconds(20);
+    assertThat(site.getStatus("state")).isEqualTo(Value.from("degraded"));
+    assertThat(site.getStatus("peers", 0, "stall", "cause")).isEqualTo(Value.from(expectedCause));
+    assertThat(site.getStatus("peers", 0, "stall", "nodes"))
+        .isEqualTo(Value.from(sites.listLeaders(1).stream().distinct().sorted().toList()));
+    sites.heal();
+    sites.runSeconds(5);
+    assertThat(site.getStatus("state")).isEqualTo(Value.from("healthy"));
+  }
+
+  private void startSites(int partitionCount, Tuning tuning) {
+    sites = new ScriptedCluster(1, ClusterSettings.of(2, 3, partitionCount, 1, tuning));
+    sites
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (_, _, message) -> {
+              if (message instanceof RowChunk chunk) {
+                sentBytes += chunk.rows().length;
+              } else if (message instanceof Batch batch) {
+                batch.run().entries().forEach(entry -> sentBytes += entry.length);
+              }
+            });
+  }
+
+  private void loseMessages(Class<? extends Message> type, double probability) {
+    sites.cluster.getNetwork().addFault(new LinkFault((_, _) -> true, type, probability, 0, 0, 0));
+  }
+
+  private void writeInSplit(int keyCount, int valueBytes) {
+    sites.isolate(0);
+    sites.runSeconds(4);
+    // A backlog always keeps its last chunk.
+    writeKeys(keyCount, valueBytes);
+    writeKeys(keyCount, valueBytes);
+    sites.runSeconds(1);
+  }
+
+  private void writeKeys(int keyCount, int valueBytes) {
+    for (int index = 0; index < keyCount; index++) {
+      sites.update(0, "case-" + index, Update.builder().set("note", "x".repeat(valueBytes)));
+    }
+  }
+}
