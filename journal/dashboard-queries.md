@@ -46,7 +46,7 @@ minimum group size: a grouping by day would list birth dates.
 
 ## Groups
 
-A bucket depends on 11 characters, so all timestamps of a day under one prefix are summed from the leaves' summaries. The postings' flags
+Equal dates under one prefix are summed from the leaves' summaries; each distinct timestamp is [validated](bug-date-bucket-free-text.md). The postings' flags
 tell whether a record has an earlier value, but not whether that is in the same week. So a record with several dates is read once, and
 adds its distinct groups. The pairs of one record are a new product of sizes, limited to 100,000 and 16 MiB.
 

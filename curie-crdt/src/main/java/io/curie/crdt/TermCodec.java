@@ -110,15 +110,6 @@ final class TermCodec {
     }
   }
 
-  /** Returns up to {@code maxLength} leading bytes of an encoded string, each as a character. */
-  static String decodeAsciiPrefix(byte[] term, int maxLength) {
-    char[] text = new char[Math.min(maxLength, term.length - 2)];
-    for (int index = 0; index < text.length; index++) {
-      text[index] = (char) ((term[index + 1] - 1) & 0xFF);
-    }
-    return new String(text);
-  }
-
   /** Returns the scalar that {@code term} encodes; MISSING decodes as null. */
   static Value decode(byte[] term) {
     var reader = new ByteReader(term);

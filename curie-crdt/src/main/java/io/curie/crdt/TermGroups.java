@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * Grouping}; groups are equal and ordered by their bytes. Thread-safe.
  */
 public final class TermGroups {
-  /** The tag of a string, and the characters that determine its bucket. */
-  private static final int DATE_PREFIX_BYTES = 1 + DateBucket.SIGNIFICANT_LENGTH;
-
   /** A {@link Grouping} by the index's field at {@code fieldIndex}. */
   public record Dimension(int fieldIndex, @Nullable DateBucket bucket) {
     private byte[] applyBucket(byte[] value) {
@@ -31,7 +28,7 @@ public final class TermGroups {
       }
       String label =
           value[0] == TermCodec.STRING
-              ? bucket.findLabel(TermCodec.decodeAsciiPrefix(value, DateBucket.SIGNIFICANT_LENGTH))
+              ? bucket.findLabel(TermCodec.decode(value).asString())
               : null;
       return TermCodec.encode(Value.from(label));
     }
@@ -73,13 +70,7 @@ public final class TermGroups {
   public int getPrefixLength(byte[] term) {
     int length = 0;
     for (Dimension dimension : dimensions) {
-      int end = IndexTerms.getPrefixLength(term, dimension.fieldIndex + 1);
-      if (dimension.bucket != null) {
-        end =
-            Math.min(
-                end, IndexTerms.getPrefixLength(term, dimension.fieldIndex) + DATE_PREFIX_BYTES);
-      }
-      length = Math.max(length, end);
+      length = Math.max(length, IndexTerms.getPrefixLength(term, dimension.fieldIndex + 1));
     }
     return length;
   }

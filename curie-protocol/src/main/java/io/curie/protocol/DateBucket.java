@@ -3,6 +3,7 @@ package io.curie.protocol;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +16,15 @@ public enum DateBucket {
   /** Labeled like {@code 2027-01}. */
   MONTH;
 
-  /** The label of a text depends only on this many leading characters: a date and a separator. */
-  public static final int SIGNIFICANT_LENGTH = 11;
+  private static final String TIME =
+      "([01]\\d|2[0-3])(:?[0-5]\\d(:?([0-5]\\d|60))?)?([.,]\\d+)?|24(:?00){1,2}";
 
-  private static final Pattern DATE_START = Pattern.compile("\\d{4}-\\d\\d-\\d\\d([Tt ]|\\z)");
+  /** An offset, and a zone's name as in RFC 9557. */
+  private static final String ZONE =
+      " ?([Zz]|UTC|[+-]([01]\\d|2[0-3])(:?[0-5]\\d)?)(\\[[\\w/+-]+])?";
+
+  private static final Pattern TIMESTAMP =
+      Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)([Tt ](" + TIME + ")(" + ZONE + ")?)?");
 
   /** Parses the {@code bucket} member of a grouping. */
   public static DateBucket parse(String name) {
@@ -35,10 +41,11 @@ public enum DateBucket {
    * the date that it is written with, whatever its offset.
    */
   public @Nullable String findLabel(String text) {
-    if (!DATE_START.matcher(text).lookingAt()) {
+    Matcher timestamp = TIMESTAMP.matcher(text);
+    if (!timestamp.matches()) {
       return null;
     }
-    String day = text.substring(0, SIGNIFICANT_LENGTH - 1);
+    String day = timestamp.group(1);
     try {
       LocalDate date = LocalDate.parse(day);
       return switch (this) {
