@@ -11,7 +11,9 @@ import io.curie.server.http.HttpConnection;
 import io.curie.server.http.InputQuota;
 import io.curie.server.http.PublicPages;
 import io.curie.server.net.ConnectionQuota;
+import io.curie.server.net.StallDetector;
 import io.curie.server.net.TlsContexts;
+import io.curie.shard.rpc.CallServer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,6 +25,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves HTTP and the binary protocol on one port, told apart by the first byte. Thread-safe. */
@@ -42,6 +45,7 @@ final class ClientListener {
   private final PublicPages pages;
   private final @Nullable TlsContexts tls;
   private final ConnectionQuota quota;
+  private final StallDetector stalls;
   private final List<InputQuota> inputQuotas;
 
   ClientListener(
@@ -49,7 +53,11 @@ final class ClientListener {
       PublicPages pages,
       @Nullable TlsContexts tls,
       PrometheusRegistry registry,
-      MemoryBudget memory) {
+      MemoryBudget memory,
+      LongSupplier nanoClock) {
+    stalls =
+        new StallDetector(
+            gateways.stream().map(Gateway::getLoop).toList(), CallServer.MAX_WRITE_AGE, nanoClock);
     this.gateways = gateways;
     this.pages = pages;
     this.tls = tls;
@@ -71,6 +79,7 @@ final class ClientListener {
     if (!quota.admit(channel)) {
       return;
     }
+    stalls.trackChannel(channel);
     Future<?> helloTimer =
         channel.eventLoop().schedule(() -> channel.close(), HELLO_TIMEOUT_SECONDS, SECONDS);
     channel.closeFuture().addListener(_ -> helloTimer.cancel(false));

@@ -132,7 +132,13 @@ public final class Server implements AutoCloseable {
     listen(
         "node.client_endpoint",
         clientEndpoint,
-        new ClientListener(gateways, pages, tls, registry, MemoryBudget.forShard(loops.size()))
+        new ClientListener(
+                gateways,
+                pages,
+                tls,
+                registry,
+                MemoryBudget.forShard(loops.size()),
+                loops.getFirst()::getMonotonicNanos)
             ::accept);
     ShardLoop firstLoop = loops.getFirst();
     firstLoop

@@ -24,8 +24,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -47,6 +50,7 @@ final class FakeNode implements AutoCloseable {
 
   volatile boolean isReady = true;
 
+  private final AtomicLong pausedNanos = new AtomicLong();
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final List<ShardLoop> loops =
       List.of(new ShardLoop(0, fatalErrors::add), new ShardLoop(1, fatalErrors::add));
@@ -79,7 +83,8 @@ final class FakeNode implements AutoCloseable {
             new PublicPages(() -> isReady, scraper::scrape),
             null,
             registry,
-            new MemoryBudget(64 << 20));
+            new MemoryBudget(64 << 20),
+            () -> loops.getFirst().getMonotonicNanos() + pausedNanos.get());
     Sockets.listen(endpoint, loops, listener::accept);
   }
 
@@ -88,6 +93,25 @@ final class FakeNode implements AutoCloseable {
     socket.setSoTimeout(60_000);
     socket.setTcpNoDelay(true);
     return socket;
+  }
+
+  /** Runs {@code action} while all loops are blocked, and advances the listener's clock. */
+  void runDuringPause(Duration duration, Callable<?> action) throws Exception {
+    var barrier = new Phaser(loops.size() + 1);
+    for (ShardLoop loop : loops) {
+      loop.execute(
+          () -> {
+            barrier.arriveAndAwaitAdvance();
+            barrier.arriveAndAwaitAdvance();
+          });
+    }
+    barrier.arriveAndAwaitAdvance();
+    try {
+      action.call();
+      pausedNanos.addAndGet(duration.toNanos());
+    } finally {
+      barrier.arrive();
+    }
   }
 
   Call takeCall() throws InterruptedException {

@@ -82,6 +82,39 @@ final class HttpConnectionTest {
         .startsWith("HTTP/1.1 200");
   }
 
+  @Test
+  void dropsRequestsThatWaitedThroughLongPause() throws Exception {
+    String request = HEAD_START + "Connection: close\r\n\r\n{}";
+    Socket established = sendText(HEAD_START + "\r\n{}");
+    node.takeCall();
+    node.runDuringPause(
+        Duration.ofMinutes(11),
+        () -> {
+          established.getOutputStream().write(request.getBytes(ISO_8859_1));
+          for (int count = 0; count < 100; count++) {
+            sendText(request);
+          }
+          return null;
+        });
+    for (Socket socket : sockets) {
+      readUntilClosed(socket);
+    }
+    assertThat(node.calls).isEmpty();
+
+    for (int attempt = 0; attempt < 600 && node.calls.isEmpty(); attempt++) {
+      Thread.sleep(100);
+      readUntilClosed(sendText(request));
+    }
+    assertThat(node.calls).hasSize(1);
+  }
+
+  @Test
+  void servesRequestsThatWaitedThroughShortPause() throws Exception {
+    node.runDuringPause(
+        Duration.ofSeconds(20), () -> sendText(HEAD_START + "Connection: close\r\n\r\n{}"));
+    assertThat(readUntilClosed(sockets.getFirst())).startsWith("HTTP/1.1 200");
+  }
+
   private Socket sendText(String text) throws IOException {
     sockets.add(node.connect());
     sockets.getLast().getOutputStream().write(text.getBytes(ISO_8859_1));

@@ -24,6 +24,7 @@ import io.curie.shard.record.MultiGet;
 import io.curie.shard.record.WriteService;
 import io.curie.shard.replica.RecordRenderer;
 import io.curie.shard.replica.Tokens;
+import io.curie.shard.rpc.CallServer;
 import io.curie.shard.rpc.SiteClient;
 import java.util.List;
 import java.util.function.Consumer;
@@ -65,9 +66,15 @@ final class RequestDispatcher {
     maintenance = new MaintenanceService(siteClient, directory);
   }
 
-  /** A query or count may miss the last second's changes if it {@code allowsStaleness}. */
-  void dispatch(Request request, boolean allowsStaleness, Consumer<Response> callback) {
+  /**
+   * A query or count may miss the last second's changes if it {@code allowsStaleness}.
+   *
+   * @param deadlineNanos the time after which the request must not start
+   */
+  void dispatch(
+      Request request, boolean allowsStaleness, long deadlineNanos, Consumer<Response> callback) {
     try {
+      checkDeadline(deadlineNanos);
       switch (request) {
         case Request.PutTable put ->
             drops.withResolvedDrops(
@@ -75,7 +82,7 @@ final class RequestDispatcher {
                 callback,
                 catalog -> catalogService.putTable(catalog, put, callback));
         case Request.TableRequest tableRequest ->
-            resolveTable(tableRequest, allowsStaleness, callback);
+            resolveTable(tableRequest, allowsStaleness, deadlineNanos, callback);
         case Request.ListTables _ ->
             drops.withResolvedDrops(
                 _ -> true, callback, catalog -> callback.accept(describeTables(catalog)));
@@ -107,8 +114,17 @@ final class RequestDispatcher {
     credentials.confirmSuspendedTokens(catalogs.get().getCredentials());
   }
 
+  private void checkDeadline(long deadlineNanos) {
+    if (siteClient.hasPassed(deadlineNanos)) {
+      throw CallServer.EXPIRED.toException();
+    }
+  }
+
   private void resolveTable(
-      Request.TableRequest request, boolean allowsStaleness, Consumer<Response> callback) {
+      Request.TableRequest request,
+      boolean allowsStaleness,
+      long deadlineNanos,
+      Consumer<Response> callback) {
     if (request.table().equals(Limits.SYSTEM_TABLE)) {
       throw CurieException.invalidRequest("table " + Limits.SYSTEM_TABLE + " is reserved");
     }
@@ -119,7 +135,10 @@ final class RequestDispatcher {
       drops.withResolvedDrops(
           request.table()::equals,
           callback,
-          catalog -> execute(catalog, request, allowsStaleness, callback));
+          catalog -> {
+            checkDeadline(deadlineNanos);
+            execute(catalog, request, allowsStaleness, callback);
+          });
     }
   }
 

@@ -274,12 +274,16 @@ public final class RequestRouter {
   }
 
   private void dispatch(Request request, Consumer<Response> callback) {
+    dispatch(request, siteClient.getDeadlineNanos(CallServer.MAX_WRITE_AGE), callback);
+  }
+
+  private void dispatch(Request request, long deadlineNanos, Consumer<Response> callback) {
     if (!directory.getLayout().isOpen() && !isRestoreStep(request.unwrap())) {
-      firstSyncGate.awaitOpening(() -> dispatch(request, callback), callback);
+      firstSyncGate.awaitOpening(() -> dispatch(request, deadlineNanos, callback), callback);
       return;
     }
     if (!(request instanceof Request.After(List<byte[]> versions, Request operation))) {
-      dispatcher.dispatch(request, /* allowsStaleness= */ true, callback);
+      dispatcher.dispatch(request, /* allowsStaleness= */ true, deadlineNanos, callback);
       return;
     }
     List<Version> required;
@@ -291,7 +295,7 @@ public final class RequestRouter {
     }
     versionWaiter.awaitVersions(
         required,
-        () -> dispatcher.dispatch(operation, /* allowsStaleness= */ false, callback),
+        () -> dispatcher.dispatch(operation, /* allowsStaleness= */ false, deadlineNanos, callback),
         callback);
   }
 

@@ -103,6 +103,7 @@ final class FakeGroup {
 
     @Override
     public void write(WriteCommand command, Consumer<ApplyResult> callback) {
+      site.proposalCount++;
       if (!isLeader()) {
         callback.accept(new ApplyResult.NotLeader());
         return;

@@ -69,6 +69,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   int callCount;
 
   int holdAccessCount;
+  int proposalCount;
 
   private final SiteLayout layout;
   private final Map<Address, RequestRouter> routers = new HashMap<>();
@@ -218,6 +219,11 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   void runFor(Duration duration) {
     long endNanos = nowNanos + duration.toNanos();
     runUntil(() -> nowNanos >= endNanos);
+  }
+
+  /** Advances the clock without running any task. */
+  void pauseFor(Duration duration) {
+    nowNanos += duration.toNanos();
   }
 
   void runAfterLatency(Runnable task) {

@@ -106,6 +106,24 @@ final class WriteTest {
         .isEqualTo(ErrorCode.NO_QUORUM);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeThatWaitedThroughLongPauseIsNeverProposed(boolean hasVersion) {
+    for (int step = 0; step < 100; step++) {
+      byte[] version = site.update("other", Update.builder().set("step", step)).version();
+      Request write = increment("key" + step, 1, "paused");
+      List<Response> responses =
+          site.submit(0, hasVersion ? new Request.After(List.of(version), write) : write);
+      site.runFor(Duration.ofNanos(50_000L * step));
+      int proposalCount = site.proposalCount;
+      site.pauseFor(Duration.ofMinutes(11));
+      site.runFor(Duration.ofSeconds(5));
+
+      assertThat(responses).hasSize(1);
+      assertThat(site.proposalCount).as("step=%d", step).isEqualTo(proposalCount);
+    }
+  }
+
   @Test
   void serialKeyOfBulkGivesEachOperationItsOwnNumber() {
     var source = new UUID(1, 2);

@@ -8,8 +8,10 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.server.audit.AuditBuffer;
 import io.curie.server.net.ShardLoop;
+import io.curie.server.net.StallDetector;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
+import io.curie.shard.rpc.CallServer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +115,12 @@ public final class Gateway {
 
   private void startCall(
       Session session, Credential credential, Request request, Consumer<Response> callback) {
+    if (StallDetector.isStale(session.getChannel())) {
+      // The client may have retried the request elsewhere so long ago that no partition knows.
+      session.getChannel().close();
+      callback.accept(CallServer.EXPIRED);
+      return;
+    }
     var call = new Call(session, credential, request.unwrap(), callback);
     activeRequestCount++;
     Failure refusal = call.findRefusal();

@@ -7,11 +7,13 @@ import java.net.InetSocketAddress;
 /** A token presented on one connection. */
 public final class Session {
   private final String token;
+  private final Channel channel;
   private final String clientAddress;
   private final String tokenHash;
 
   public Session(String token, Channel channel) {
     this.token = token;
+    this.channel = channel;
     tokenHash = Credential.hashToken(token);
     clientAddress =
         channel.remoteAddress() instanceof InetSocketAddress address
@@ -26,6 +28,10 @@ public final class Session {
       difference |= token.charAt(i) ^ otherToken.charAt(i);
     }
     return difference == 0;
+  }
+
+  Channel getChannel() {
+    return channel;
   }
 
   String getClientAddress() {

@@ -37,11 +37,16 @@ public final class CallClient {
   /** A write first confirms a channel that was idle for longer, since its server may be down. */
   private static final long MAX_IDLE_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** A write also confirms a busy channel after this time, to renew its {@code openSeconds}. */
+  private static final long RENEWAL_NANOS = CallServer.MAX_WRITE_AGE.toNanos() / 3;
+
   private static final long NO_CHANNEL = 0;
 
   private static final class Peer {
     final Address address;
     long channelId = NO_CHANNEL;
+    long openSeconds;
+    long lastOpenedNanos;
     long nextOpenNanos;
     long lastReceiveNanos;
     boolean isSuspected;
@@ -140,12 +145,17 @@ public final class CallClient {
       call.isSent = true;
       localHandler.accept(request, reply -> complete(call.id, reply));
     } else if (peer.channelId == NO_CHANNEL
-        || (request instanceof ReplicaRequest.WriteRecord
-            && getNowNanos() - peer.lastReceiveNanos > MAX_IDLE_NANOS)) {
+        || (request instanceof ReplicaRequest.WriteRecord && needsConfirmation(peer))) {
       openChannel(peer);
     } else {
       send(call);
     }
+  }
+
+  private boolean needsConfirmation(Peer peer) {
+    long nowNanos = getNowNanos();
+    return nowNanos - peer.lastReceiveNanos > MAX_IDLE_NANOS
+        || nowNanos - peer.lastOpenedNanos > RENEWAL_NANOS;
   }
 
   /** Returns whether {@code address} has been silent since a timeout, and probes it if so. */
@@ -167,6 +177,8 @@ public final class CallClient {
         peer.channelId != NO_CHANNEL && peer.channelId != opened.channelId();
     recordActivity(peer);
     peer.channelId = opened.channelId();
+    peer.openSeconds = opened.openSeconds();
+    peer.lastOpenedNanos = getNowNanos();
     peer.isSuspected = false;
     for (PendingCall call : new ArrayList<>(pendingCalls.values())) {
       if (call.peer == peer && !call.isSent) {
@@ -224,9 +236,14 @@ public final class CallClient {
   }
 
   private void send(PendingCall call) {
+    if (call.request instanceof ReplicaRequest.WriteRecord && getNowNanos() >= call.deadlineNanos) {
+      return; // The next tick ends the call.
+    }
     call.isSent = true;
     call.silentTickCount = 0;
-    var message = new RequestMessage.Call(call.id, clientId, call.peer.channelId, call.request);
+    var message =
+        new RequestMessage.Call(
+            call.id, clientId, call.peer.channelId, call.peer.openSeconds, call.request);
     environment.network().send(call.peer.address, message);
   }
 

@@ -1,6 +1,7 @@
 package io.curie.shard.rpc;
 
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response.Failure;
 import io.curie.runtime.Address;
 import io.curie.runtime.Environment;
 import io.curie.runtime.memory.MemoryLimit;
@@ -8,14 +9,28 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Executes the calls of other shards at most once each, and sends heartbeats for slow ones.
  *
  * <p>A channel remembers the call ids that it has seen. Its id is random, so a duplicate that
  * arrives after a restart or an eviction names a channel that no longer exists, and is not run.
+ *
+ * <p>A write is not run either if it may be older than {@link #MAX_WRITE_AGE}, as after a pause of
+ * either process or a cut link.
  */
 public final class CallServer {
+  /**
+   * The time for which a write may wait at each step on its way to the log. Their sum must stay
+   * below the lifetime of an idempotency record, or a write whose retry was applied would repeat.
+   */
+  public static final Duration MAX_WRITE_AGE = Duration.ofSeconds(60);
+
+  public static final Failure EXPIRED =
+      new Failure(
+          ErrorCode.OVERLOADED, "the request waited for over " + MAX_WRITE_AGE.toSeconds() + " s");
+
   private static final int MAX_CHANNEL_COUNT = 2048;
   private static final int MAX_RUNNING_CALL_COUNT = 1 << 16;
 
@@ -50,7 +65,13 @@ public final class CallServer {
         channelsByClientId.pollFirstEntry();
       }
     }
-    environment.network().send(client, new RequestMessage.Opened(clientId, channel.id()));
+    environment
+        .network()
+        .send(client, new RequestMessage.Opened(clientId, channel.id(), getNowSeconds()));
+  }
+
+  private long getNowSeconds() {
+    return TimeUnit.NANOSECONDS.toSeconds(environment.clock().getMonotonicNanos());
   }
 
   public void onCall(Address client, RequestMessage.Call call) {
@@ -58,7 +79,14 @@ public final class CallServer {
     if (channel == null || channel.id() != call.channelId()) {
       onOpen(client, call.clientId());
     } else if (channel.seenCallIds().add(call.callId())) {
-      execute(new RunningCall(client, call.callId()), call.request());
+      var runningCall = new RunningCall(client, call.callId());
+      if (call.request() instanceof ReplicaRequest.WriteRecord
+          && getNowSeconds() - call.openSeconds() > MAX_WRITE_AGE.toSeconds()) {
+        sendReply(runningCall, new ReplicaReply.Failed(EXPIRED));
+        onOpen(client, call.clientId());
+      } else {
+        execute(runningCall, call.request());
+      }
     }
   }
 

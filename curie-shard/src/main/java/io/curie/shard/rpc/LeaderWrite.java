@@ -41,6 +41,10 @@ public final class LeaderWrite {
   }
 
   public void startAttempt() {
+    if (siteClient.hasPassed(callDeadlineNanos)) {
+      fail(deadline.createFailure(request.partition()));
+      return;
+    }
     attemptCount++;
     Address leader = siteClient.selector().selectLeader(request.partition());
 

@@ -16,14 +16,27 @@ public sealed interface RequestMessage extends Message {
   @Tag(0)
   record Open(@Fixed long clientId) implements RequestMessage {}
 
-  /** Names the only channel on which the server accepts calls from {@code clientId}. */
+  /**
+   * Names the only channel on which the server accepts calls from {@code clientId}.
+   *
+   * @param openSeconds the server's monotonic time
+   */
   @Tag(1)
-  record Opened(@Fixed long clientId, @Fixed long channelId) implements RequestMessage {}
+  record Opened(@Fixed long clientId, @Fixed long channelId, long openSeconds)
+      implements RequestMessage {}
 
-  /** Starts a call. A client's call ids rise from its {@code clientId}. */
+  /**
+   * Starts a call. A client's call ids rise from its {@code clientId}.
+   *
+   * @param openSeconds from the last {@link Opened}, so the server can bound the call's age
+   */
   @Tag(2)
   record Call(
-      @Fixed long callId, @Fixed long clientId, @Fixed long channelId, ReplicaRequest request)
+      @Fixed long callId,
+      @Fixed long clientId,
+      @Fixed long channelId,
+      long openSeconds,
+      ReplicaRequest request)
       implements RequestMessage {}
 
   /** The heartbeat of a slow call. */
