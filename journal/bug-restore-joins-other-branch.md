@@ -1,0 +1,10 @@
+# Restoring a backup of a lost branch deleted replicated writes
+
+- **Found by:** An independent tester of the backups and rejoins.
+- **Symptom:** Exit code 0; most records of both branches vanished, and the sites differed.
+- **Cause:** A restore compared only epoch numbers, and both branches use the same dots.
+- **Fix:** `backup.compare` returns the site's branch at the last shared delta of each actor. The command checks it against the history in the backup
+  before the transfer, before the last chunk, and afterwards. Old backups have that history too. A branch that another site brings between the second
+  check and the admission is still joined.
+- **Cost:** A restore hashes the files once more; not measured. The lost branch needs `restore-table`.
+- **Test:** `RecoveryTest.rolledBackSiteRejoinsWithItsAcknowledgedWrites`
