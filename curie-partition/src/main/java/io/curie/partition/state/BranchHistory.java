@@ -45,10 +45,6 @@ public record BranchHistory(List<Branch> branches) {
     return RECORDS.findKey(prefix, partition, partitionCount);
   }
 
-  static RecordKey getKey(int actor, int partition, int partitionCount) {
-    return getKey(actor, 0, partition, partitionCount);
-  }
-
   static int getActor(RecordKey key) {
     return Integer.parseInt(key.getKey().substring(0, key.getKey().indexOf('/')));
   }

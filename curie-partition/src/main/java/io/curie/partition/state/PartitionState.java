@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  * of its parts, in the order of {@link #save}.
  */
 public final class PartitionState implements PartitionView {
-  private static final int MAX_RESTART_COUNT = 256;
+  private static final int MIN_RETAINED_RESTART_COUNT = 256;
 
   /** Receives the effects of commands on what is local to one replica. */
   public interface Listener {
@@ -432,7 +432,7 @@ public final class PartitionState implements PartitionView {
       case Command.StageRows stage -> rows.stage(stage.chunk());
       case Command.StageVersion1Rows stage -> rows.stageVersion1(stage.chunk());
       case Command.ApplyRows step -> rows.runStep(step.keyCount());
-      case Command.PruneBacklog prune -> changes.prune(prune.acknowledged(), prune.delivered());
+      case Command.PruneBacklog prune -> pruneBacklog(prune);
       case Command.PruneFloors prune -> pruneFloors(prune);
       case Command.RotateIdempotency _ -> idempotency.rotate();
       case Command.Scrub _, Command.Discard _ -> {}
@@ -479,17 +479,26 @@ public final class PartitionState implements PartitionView {
 
   private void startBranch(Command.StartBranch start) {
     var branch = new BranchHistory.Branch(getLocalSequence() + 1, start.id());
+    int actor = Objects.requireNonNull(epoch).actor();
     RecordKey key =
-        BranchHistory.getKey(Objects.requireNonNull(epoch).actor(), partition, partitionCount);
+        start.isSinglePage()
+            ? BranchHistory.getKey(actor, 0, partition, partitionCount)
+            : branches.findNextPageKey(actor);
     admittedDeltas.mergeKey(key);
     CrdtRecord before = rows.readForUpdate(key);
     evaluate(key, before, BranchHistory.fromRecord(before).append(branch), null, 0);
     if (start.mayFollowRollback()) {
       restartSequence = branch.firstSequence();
       restartEpochs.put(restartSequence, getEpochNumber());
-      if (restartEpochs.size() > MAX_RESTART_COUNT) {
-        restartEpochs.pollFirstEntry();
-      }
+    }
+  }
+
+  private void pruneBacklog(Command.PruneBacklog prune) {
+    changes.prune(prune.acknowledged(), prune.delivered());
+    long acknowledgedSequence = epoch == null ? 0 : prune.acknowledged().get(epoch.actor());
+    while (restartEpochs.size() > MIN_RETAINED_RESTART_COUNT
+        && restartEpochs.firstKey() <= acknowledgedSequence) {
+      restartEpochs.pollFirstEntry();
     }
   }
 
