@@ -22,7 +22,7 @@ public final class IndexTerms {
   @SuppressWarnings("MutablePublicArray")
   public static final byte[] OVERFLOW_TERM = {(byte) 0xF0};
 
-  static final int MAX_TERM_COUNT = 1024;
+  public static final int MAX_TERM_COUNT = 1024;
   static final int MAX_TERM_BYTES = 8 << 10;
   static final int MAX_TOTAL_BYTES = 256 << 10;
 
@@ -50,6 +50,11 @@ public final class IndexTerms {
   }
 
   public RecordTerms extract(CrdtRecord record) {
+    return extract(record, MAX_TERM_COUNT);
+  }
+
+  /** Like {@link #extract(CrdtRecord)}, but a list also overflows beyond {@code maxTermCount}. */
+  public RecordTerms extract(CrdtRecord record, int maxTermCount) {
     if (!record.isPresent()) {
       return new RecordTerms(List.of(), List.of());
     }
@@ -62,12 +67,14 @@ public final class IndexTerms {
       displayedValues.add(values.displayed());
       concurrentValues.add(values.concurrent());
     }
-    List<byte[]> displayed = combineValues(displayedValues);
+    List<byte[]> displayed = combineValues(displayedValues, maxTermCount);
     if (!record.hasConflicts()) {
       return new RecordTerms(displayed, List.of());
     }
     List<byte[]> concurrent =
-        concurrentValues.equals(displayedValues) ? displayed : combineValues(concurrentValues);
+        concurrentValues.equals(displayedValues)
+            ? displayed
+            : combineValues(concurrentValues, maxTermCount);
     boolean addsTerms =
         (!concurrent.isEmpty() && Arrays.equals(concurrent.getFirst(), OVERFLOW_TERM))
             || concurrent.size() != displayed.size()
@@ -76,7 +83,7 @@ public final class IndexTerms {
   }
 
   /** Returns the product of the fields' values. */
-  private static List<byte[]> combineValues(List<List<byte[]>> valuesByField) {
+  private static List<byte[]> combineValues(List<List<byte[]>> valuesByField, int maxTermCount) {
     List<byte[]> terms = List.of(new byte[0]);
     for (int index = 0; index < valuesByField.size(); index++) {
       List<byte[]> values = valuesByField.get(index);
@@ -92,7 +99,7 @@ public final class IndexTerms {
           totalBytes += length;
           if (length > MAX_TERM_BYTES
               || totalBytes > MAX_TOTAL_BYTES
-              || extended.size() == MAX_TERM_COUNT) {
+              || extended.size() == Math.min(maxTermCount, MAX_TERM_COUNT)) {
             return List.of(OVERFLOW_TERM);
           }
           extended.add(index == 0 ? suffix : EntryKey.concatenate(prefix, suffix));

@@ -66,7 +66,7 @@ final class SnapshotReceiver {
     boolean isNew =
         acceptsChunks()
             && chunk.sequence() >= nextSequence
-            && pendingChunks.put(chunk.sequence(), chunk) == null;
+            && pendingChunks.putIfAbsent(chunk.sequence(), chunk) == null;
     // The reply to a retransmission replaces a lost one, or shows that a stalled receiver is alive.
     if (!isNew) {
       acknowledge();
@@ -96,8 +96,12 @@ final class SnapshotReceiver {
       return;
     }
     if (data != null) {
-      stateMachine.installChunk(data);
-      advance(Phase.RECEIVING);
+      byte[] remainder = stateMachine.installChunk(data);
+      if (remainder == null) {
+        advance(Phase.RECEIVING);
+      } else {
+        pendingChunks.put(nextSequence, new SnapshotChunk(offer.id(), nextSequence, remainder));
+      }
       return;
     }
     phase = Phase.CHECKPOINTING;

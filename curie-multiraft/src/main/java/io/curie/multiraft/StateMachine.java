@@ -2,6 +2,7 @@ package io.curie.multiraft;
 
 import io.curie.runtime.work.WorkClass;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one group, constructed from what the store holds for it. That is nothing
@@ -74,8 +75,12 @@ public interface StateMachine<R> {
   /** Deletes a bounded part of the state, and returns true when nothing is left. */
   boolean clearStep();
 
-  /** Adds the next chunk of a snapshot to the cleared state. Clearing may start again instead. */
-  void installChunk(byte[] chunk);
+  /**
+   * Adds the next chunk of a snapshot to the cleared state. Clearing may start again instead.
+   *
+   * @return null, or a chunk with the part that this step has left
+   */
+  byte @Nullable [] installChunk(byte[] chunk);
 
   /** Reloads the in-memory state after the last chunk. */
   void finishInstall();

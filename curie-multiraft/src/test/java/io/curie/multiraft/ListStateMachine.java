@@ -97,8 +97,9 @@ final class ListStateMachine implements StateMachine<Integer> {
   }
 
   @Override
-  public void installChunk(byte[] chunk) {
+  public byte[] installChunk(byte[] chunk) {
     new ByteReader(chunk).readList(ByteReader::readLong).forEach(this::appendRow);
+    return null;
   }
 
   @Override

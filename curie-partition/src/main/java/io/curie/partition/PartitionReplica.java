@@ -260,8 +260,8 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   @Override
-  public void installChunk(byte[] chunk) {
-    PartitionSnapshot.installChunk(services.records(), partition, chunk, this::requestPurge);
+  public byte @Nullable [] installChunk(byte[] chunk) {
+    return PartitionSnapshot.installChunk(services.records(), partition, chunk, this::requestPurge);
   }
 
   @Override

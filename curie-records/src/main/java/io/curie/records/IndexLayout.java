@@ -13,16 +13,35 @@ import java.util.List;
 
 /** Converts between the records of one index, their postings and the hits of queries. */
 final class IndexLayout {
+  /** Each posting repeats its record's key. Beyond this size of the copies, a record overflows. */
+  private static final int MAX_REPEATED_KEY_BYTES = 128 << 10;
+
   private final IndexDefinition definition;
   private final int id;
   private final byte[] tablePrefix;
   private final IndexTerms terms;
+  private final int maxRepeatedKeyBytes;
 
   IndexLayout(IndexDefinition definition, int id) {
+    this(definition, id, MAX_REPEATED_KEY_BYTES);
+  }
+
+  private IndexLayout(IndexDefinition definition, int id, int maxRepeatedKeyBytes) {
+    this.maxRepeatedKeyBytes = maxRepeatedKeyBytes;
     this.definition = definition;
     this.id = id;
     tablePrefix = RecordKey.of(definition.table(), "").toBytes();
     terms = new IndexTerms(definition.fields());
+  }
+
+  /** Returns this layout as it was before {@link IndexStore#TERMS_VERSION} 3. */
+  IndexLayout withoutKeyLimit() {
+    return new IndexLayout(definition, id, Integer.MAX_VALUE);
+  }
+
+  /** Returns whether the postings of {@code storeKey} may differ {@link #withoutKeyLimit}. */
+  boolean isLongKey(byte[] storeKey) {
+    return getMaxTermCount(storeKey) < IndexTerms.MAX_TERM_COUNT;
   }
 
   IndexDefinition getDefinition() {
@@ -43,7 +62,7 @@ final class IndexLayout {
 
   /** Returns the postings of the record with {@code storeKey}, in ascending order. */
   List<Posting> listPostings(byte[] storeKey, CrdtRecord record) {
-    IndexTerms.RecordTerms recordTerms = terms.extract(record);
+    IndexTerms.RecordTerms recordTerms = terms.extract(record, getMaxTermCount(storeKey));
     List<byte[]> displayed = recordTerms.displayed();
     List<Posting> postings = new ArrayList<>(displayed.size() + recordTerms.conflicting().size());
     for (byte[] term : displayed) {
@@ -92,6 +111,10 @@ final class IndexLayout {
     CrdtRecord record = RecordStore.read(store, posting.getPartition(), decodeRecordKey(posting));
     budget.chargeRow(record.getSizeBytes());
     return record;
+  }
+
+  private int getMaxTermCount(byte[] storeKey) {
+    return maxRepeatedKeyBytes / (storeKey.length - tablePrefix.length);
   }
 
   private Posting createConflictPosting(byte[] term, byte[] storeKey) {

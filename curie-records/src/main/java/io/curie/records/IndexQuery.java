@@ -18,6 +18,9 @@ public final class IndexQuery {
 
   private static final int MAX_PRELOADED_RANGE_COUNT = 32;
 
+  /** Stands for the replaced leaves that a snapshot retains. */
+  private static final int SNAPSHOT_OVERHEAD_BYTES = 32 << 10;
+
   private final PostingTree tree;
   private final IndexReader reader;
 
@@ -51,6 +54,11 @@ public final class IndexQuery {
   /** Returns false if the started task is already complete. */
   public boolean hasSnapshot() {
     return reader.getView().isSnapshot();
+  }
+
+  /** Returns the heap that the started task's snapshot occupies, or 0 if it has none. */
+  public long getSnapshotBytes() {
+    return hasSnapshot() ? SNAPSHOT_OVERHEAD_BYTES + reader.getView().leaves().getSizeBytes() : 0;
   }
 
   /**

@@ -29,7 +29,8 @@ public final class IndexStore {
 
   /**
    * Version 1, which the state does not name, had no terms for the objects in an array, and no
-   * {@link ConflictPostings}. Version 2 missed some conflicts between objects.
+   * {@link ConflictPostings}. Version 2 missed some conflicts between objects, and did not bound
+   * the copies of a key.
    */
   static final int TERMS_VERSION = 3;
 
@@ -67,7 +68,7 @@ public final class IndexStore {
         getDefinitions().stream().filter(IndexDefinition::hasNestedField).forEach(this::reset);
       }
       if (termsVersion < TERMS_VERSION) {
-        ConflictMigration.schedule(store);
+        IndexMigration.schedule(store);
         saveState();
       }
     }

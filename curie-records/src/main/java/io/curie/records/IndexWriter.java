@@ -89,7 +89,7 @@ final class IndexWriter {
           return;
         }
         byte[] row = cursor.getValue();
-        listPostings(storeKey, DeltaChain.decodeVersions(store, storeKey, row))
+        listPostings(layout, storeKey, DeltaChain.decodeVersions(store, storeKey, row))
             .forEach(tree::applyChange);
         buildPosition = StoreKeys.getSuccessor(storeKey);
         budget.chargeRow(row.length);
@@ -146,12 +146,25 @@ final class IndexWriter {
 
   /** Adds the {@link ConflictPostings} of a record that has only its other postings. */
   void addConflictPostings(byte[] storeKey, RecordVersions versions) {
-    listPostings(storeKey, versions).stream()
+    listPostings(layout, storeKey, versions).stream()
         .filter(ConflictPostings::isConflictPosting)
         .forEach(tree::applyChange);
   }
 
-  private List<Posting> listPostings(byte[] storeKey, RecordVersions versions) {
+  /**
+   * Replaces the other postings of a record that was indexed {@link IndexLayout#withoutKeyLimit}.
+   */
+  void applyKeyLimit(byte[] storeKey, RecordVersions versions) {
+    if (layout.isLongKey(storeKey)) {
+      List<Posting> stored = listPostings(layout.withoutKeyLimit(), storeKey, versions);
+      PostingChanges.between(stored, listPostings(layout, storeKey, versions)).changes().stream()
+          .filter(change -> !ConflictPostings.isConflictPosting(change))
+          .forEach(tree::applyChange);
+    }
+  }
+
+  private static List<Posting> listPostings(
+      IndexLayout layout, byte[] storeKey, RecordVersions versions) {
     return PostingChanges.compute(layout, storeKey, RecordVersions.of(CrdtRecord.EMPTY), versions)
         .changes();
   }

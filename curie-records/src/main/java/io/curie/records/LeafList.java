@@ -37,6 +37,11 @@ final class LeafList {
         new ArrayList<>(leaves), (BitSet) partitions.clone(), bounds.clone(), offsets.clone());
   }
 
+  /** Returns the heap that a {@link #copy} occupies. */
+  long getSizeBytes() {
+    return bounds.length + (long) Integer.BYTES * offsets.length + (long) Long.BYTES * size();
+  }
+
   int size() {
     return leaves.size();
   }

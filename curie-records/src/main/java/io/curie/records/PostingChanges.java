@@ -31,6 +31,11 @@ record PostingChanges(List<Posting> changes) {
             : currentBefore;
     List<Posting> stored = addPendingChanges(layout, storeKey, before, currentBefore);
     List<Posting> next = addPendingChanges(layout, storeKey, after, currentAfter);
+    return between(stored, next);
+  }
+
+  /** Returns the changes that turn {@code stored} into {@code next}. Both are sorted. */
+  static PostingChanges between(List<Posting> stored, List<Posting> next) {
     List<Posting> changes = new ArrayList<>();
     forEachMissing(stored, next, posting -> changes.add(posting.toRemoval()));
     forEachMissing(next, stored, changes::add);

@@ -59,7 +59,7 @@ public final class RecordStore {
     tagSweep = new TagSweep(derived.indexes());
     prepared = new PreparedRecords(rows, derived, tagSweep);
     writeBack = new WriteBack(rows, derived, tagSweep);
-    new ConflictMigration(rows, derived, writeBack).run();
+    new IndexMigration(rows, derived, writeBack).run();
   }
 
   /** Reads a record without the cache, for example from a snapshot. */

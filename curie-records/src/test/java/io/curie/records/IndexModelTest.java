@@ -96,7 +96,7 @@ final class IndexModelTest {
       } else if (choice < 1998) {
         store = storage.openStore(Runnable::run);
         if (choice == 1997) {
-          ConflictMigration.schedule(store);
+          IndexMigration.schedule(store);
         }
         records = new RecordStore(store, 5000 << random.nextInt(8));
         model = new TreeMap<>(durableModel);

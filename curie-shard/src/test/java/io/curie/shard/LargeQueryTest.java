@@ -44,7 +44,7 @@ final class LargeQueryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"8000, 900, 700", "300000, 40, 25"})
+  @CsvSource({"8000, 900, 700", "300000, 40, 25", "1000000, 72, 70"})
   void pagesOfLongTermsAreComplete(int termLength, int recordCount, int limit) {
     List<String> keys = writeTerms(termLength, recordCount);
 
@@ -65,6 +65,33 @@ final class LargeQueryTest {
       assertThat(((Response.Failure) site.execute(0, all)).code()).isEqualTo(ErrorCode.TOO_LARGE);
       assertThat(((Response.Counts) site.execute(0, some)).groups().size()).isEqualTo(60);
     }
+  }
+
+  @Test
+  void burstOfLongCountsWaitsOrIsRefused() {
+    List<Integer> codes = IntStream.range(0, 1000).boxed().toList();
+    for (int index = 0; index < 24; index++) {
+      site.update(
+          "k" + index,
+          Update.builder()
+              .set("a", codes)
+              .set("b", List.of(1, 2))
+              .set("note", "x".repeat(500_000)));
+    }
+    var count = new Request.Count(TABLE, "ab", Where.equal("a", 7), null);
+
+    List<List<Response>> calls =
+        IntStream.range(0, 2000).mapToObj(_ -> site.submit(0, count)).toList();
+    site.runUntil(() -> calls.stream().noneMatch(List::isEmpty));
+
+    assertThat(calls)
+        .extracting(
+            call ->
+                call.getFirst() instanceof Response.Counts counts
+                    ? (Object) counts.count()
+                    : ((Response.Failure) call.getFirst()).code())
+        .containsOnly(24L, ErrorCode.OVERLOADED);
+    assertThat(site.execute(count, Response.Counts.class).count()).isEqualTo(24);
   }
 
   private List<String> writeTerms(int termLength, int recordCount) {

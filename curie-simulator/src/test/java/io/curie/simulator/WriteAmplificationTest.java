@@ -2,11 +2,14 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Request;
 import io.curie.protocol.Update;
 import io.curie.runtime.Tuning;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,6 +50,41 @@ final class WriteAmplificationTest {
 
     assertThat(sites.awaitTotalCount()).isEqualTo(KEY_COUNT);
     verifyCheckpointSizes();
+  }
+
+  @Test
+  void refillInstallsManyPostingsInBoundedSteps() {
+    var tuning =
+        new Tuning(
+            CHECKPOINT_BYTES,
+            1 << 10,
+            64,
+            1 << 20,
+            64 << 10,
+            64 << 10,
+            2000,
+            128 << 20,
+            Duration.ofDays(1));
+    sites = new ScriptedCluster(1, ClusterSettings.of(1, 3, 1, 1, tuning));
+    sites.call(
+        0,
+        new Request.PutIndex(Schema.TABLE, "product", FieldPath.parseAll(List.of("a", "b", "c"))));
+    List<Integer> codes = IntStream.range(0, 32).boxed().toList();
+    for (int index = 0; index < 24; index++) {
+      sites.update(
+          0,
+          "case-" + index,
+          Update.builder().set("a", codes).set("b", codes).set("c", index + "x".repeat(200)));
+    }
+    SimulatedNode node = sites.cluster.getNodes(0).getLast();
+    node.wipe();
+    node.setCheckpointObserver(
+        sizeBytes -> maxCheckpointBytes = Math.max(maxCheckpointBytes, sizeBytes));
+
+    node.start();
+
+    sites.awaitQuiescence();
+    assertThat(maxCheckpointBytes).isBetween(1L, 4L << 20);
   }
 
   private void startSites(int siteCount, int backlogBytes) {

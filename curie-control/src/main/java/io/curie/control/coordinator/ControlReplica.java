@@ -118,9 +118,10 @@ public final class ControlReplica implements StateMachine<Boolean> {
   }
 
   @Override
-  public void installChunk(byte[] chunk) {
+  public byte @Nullable [] installChunk(byte[] chunk) {
     var reader = new ByteReader(chunk);
     services.store().put(StoreTable.STREAMS, reader.readBytes(), reader.readBytes());
+    return null;
   }
 
   @Override

@@ -10,7 +10,9 @@ import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreSnapshot;
 import io.curie.storage.StoreTable;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +47,10 @@ public final class PartitionSnapshot implements SnapshotSource {
 
   private static final List<Section> SECTIONS = List.of(Section.values());
 
-  /** A chunk is installed in one step, and this many records take about one slice. */
+  /** The postings of a few small records can have megabytes. */
+  private static final int INSTALL_STEP_BYTES = 1 << 20;
+
+  /** Installing this many ordinary records takes about one slice. */
   private static final int MAX_CHUNK_RECORD_COUNT = 24;
 
   private final StoreSnapshot snapshot;
@@ -71,12 +76,22 @@ public final class PartitionSnapshot implements SnapshotSource {
     return true;
   }
 
-  /** Adds {@code chunk} to the cleared partition; runs {@code onErasure} for each erased record. */
-  public static void installChunk(
+  /**
+   * Adds {@code chunk} to the cleared partition; runs {@code onErasure} for each erased record.
+   *
+   * @return null, or a chunk with the rows that this step has left
+   */
+  public static byte @Nullable [] installChunk(
       RecordStore records, int partition, byte[] chunk, Runnable onErasure) {
     var reader = new ByteReader(chunk);
     Section section = SECTIONS.get(reader.readByte());
+    BooleanSupplier hasBudget = records.getStore().createWriteBudget(INSTALL_STEP_BYTES);
     while (reader.hasRemaining()) {
+      if (!hasBudget.getAsBoolean()) {
+        byte[] remainder = Arrays.copyOfRange(chunk, reader.position() - 1, chunk.length);
+        remainder[0] = chunk[0];
+        return remainder;
+      }
       byte[] key = reader.readBytes();
       byte[] value = reader.readBytes();
       switch (section) {
@@ -91,6 +106,7 @@ public final class PartitionSnapshot implements SnapshotSource {
         default -> records.getStore().put(section.table, key, value);
       }
     }
+    return null;
   }
 
   @Override

@@ -93,6 +93,11 @@ public record MemoryBudget(long heapBytes) {
     return MemoryLimit.of(getMaxResponseBytes() / 2, 2 * SMALL_BYTES).withCappedCharges();
   }
 
+  /** Bounds the snapshots of the index reads that take more than one step. */
+  public MemoryLimit getIndexSnapshotLimit() {
+    return MemoryLimit.of(getShare(128, 4 * MIB, Long.MAX_VALUE), 0).withCappedCharges();
+  }
+
   /**
    * Bounds the replies that a replica sends in one iteration. They are a part of the peer and
    * sibling output, and at most half of either, so that a burst is refused instead of dropped.

@@ -24,6 +24,7 @@ final class MemoryBudgetTest {
                   memory.getRequestLimit(),
                   memory.getGatewayReadLimit(),
                   memory.getIndexReadLimit(),
+                  memory.getIndexSnapshotLimit(),
                   memory.getUnappliedLimit(),
                   memory.getSiblingOutputLimit())
               .mapToLong(MemoryLimit::capacityBytes)

@@ -62,6 +62,7 @@ final class PageRead {
   private static final int MAX_FILTER_ROUND_COUNT = 16;
 
   private static final int SPARE_DEVIATION_COUNT = 3;
+  private static final byte[] NO_TERM = {};
 
   private final SiteClient siteClient;
   private final Reservation reservation;
@@ -210,13 +211,16 @@ final class PageRead {
       if (end != null && order.compare(row.hit(), end) > 0) {
         break; // Another shard may have rows before this one.
       }
+      // A response has no terms, so they do not count toward its size.
+      var keptRow =
+          new Row(new IndexHit(NO_TERM, row.hit().partition(), row.hit().key()), row.record());
       if (rows.size() == parameters.limit()
-          || (!rows.isEmpty() && sizeBytes + row.getSizeBytes() > maxBytes)) {
+          || (!rows.isEmpty() && sizeBytes + keptRow.getSizeBytes() > maxBytes)) {
         finishPage(new PageCursor(unvisited, current, position));
         return;
       }
-      rows.add(row);
-      sizeBytes += row.getSizeBytes();
+      rows.add(keptRow);
+      sizeBytes += keptRow.getSizeBytes();
       position = row.hit();
     }
     position = end;

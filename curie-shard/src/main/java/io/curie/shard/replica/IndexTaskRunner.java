@@ -9,6 +9,7 @@ import io.curie.records.IndexQuery;
 import io.curie.records.IndexStore;
 import io.curie.records.IndexTask;
 import io.curie.records.RecordStore;
+import io.curie.runtime.memory.MemoryPool;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.cache.CatalogCache;
@@ -19,18 +20,23 @@ import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.ReplyLimits;
 import io.curie.storage.NonBlockingReader;
 import io.curie.storage.Store;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the index reads of requests. The first step reads the live index, and starts again after
- * each load from the disk. All further steps read a snapshot, on other threads.
+ * each load from the disk. All further steps read a snapshot, on other threads. While snapshots
+ * occupy their share of the heap, a read that needs another one waits, and then starts again.
  */
 final class IndexTaskRunner {
   /** A first step that needs more loads than this costs more than a snapshot. */
   private static final int MAX_ABORT_COUNT = 8;
+
+  private static final int MAX_WAITING_COUNT = 256;
 
   /** What a request reads; see {@link ReadBatcher#await} for {@code minEpoch}. */
   record Selection(IndexDefinition index, Where where, BitSet partitions, long minEpoch) {}
@@ -49,6 +55,8 @@ final class IndexTaskRunner {
   private final IndexStore indexes;
   private final CatalogCache catalogs;
   private final ReplyBudget taskMemory;
+  private final MemoryPool snapshotMemory;
+  private final Queue<Run<?>> waitingRuns = new ArrayDeque<>();
 
   IndexTaskRunner(
       WorkScheduler work,
@@ -62,6 +70,7 @@ final class IndexTaskRunner {
     store = records.getStore();
     indexes = records.getIndexes();
     taskMemory = new ReplyBudget(limits, limits.memory().getIndexReadLimit());
+    snapshotMemory = new MemoryPool(limits.memory().getIndexSnapshotLimit());
   }
 
   /** Calls either {@code onFailure} or {@code onComplete}, once. */
@@ -85,6 +94,14 @@ final class IndexTaskRunner {
         });
   }
 
+  private void resumeWaitingRuns() {
+    while (!waitingRuns.isEmpty() && !snapshotMemory.isFull()) {
+      Run<?> run = waitingRuns.remove();
+      run.snapshotAccount.add(run.snapshotBytes);
+      work.submit(WorkClass.LONG_REQUEST, run::awaitReplicas);
+    }
+  }
+
   private boolean isDefined(IndexDefinition index) {
     return index.equals(catalogs.get().findIndex(index.table(), index.name()));
   }
@@ -96,6 +113,8 @@ final class IndexTaskRunner {
     final Consumer<Result<T>> onComplete;
     final NonBlockingReader reader = NonBlockingReader.forRequest(store);
     final Reservation reservation = taskMemory.createBoundedReservation();
+    final MemoryPool.Account snapshotAccount = snapshotMemory.openAccount();
+    long snapshotBytes;
 
     /** Set by the step that has failed, before the shard's thread receives its result. */
     Response.@Nullable Failure failure;
@@ -107,7 +126,11 @@ final class IndexTaskRunner {
         Consumer<Result<T>> onComplete) {
       this.selection = selection;
       this.starter = starter;
-      this.onFailure = onFailure;
+      this.onFailure =
+          reply -> {
+            releaseSnapshotMemory();
+            onFailure.accept(reply);
+          };
       this.onComplete = onComplete;
     }
 
@@ -122,9 +145,25 @@ final class IndexTaskRunner {
         return;
       }
       Result<T> result = reader.tryRead(() -> runFirstStep(replicas), () -> start(replicas));
-      if (result != null) {
-        continueTask(result, !result.isDelayed());
+      if (result == null) {
+        return;
       }
+      snapshotBytes = result.query().getSnapshotBytes();
+      if (snapshotAccount.getHeldBytes() > 0 || snapshotAccount.tryAdd(snapshotBytes)) {
+        continueTask(result, !result.isDelayed());
+        return;
+      }
+      result.task().close();
+      if (waitingRuns.size() < MAX_WAITING_COUNT) {
+        waitingRuns.add(this);
+      } else {
+        onFailure.accept(new ReplicaReply.Failed(ReplyBudget.OVERLOADED));
+      }
+    }
+
+    void releaseSnapshotMemory() {
+      snapshotAccount.shrinkTo(0);
+      resumeWaitingRuns();
     }
 
     @Nullable ReplicaReply findRefusal(Replicas replicas) {
@@ -136,10 +175,11 @@ final class IndexTaskRunner {
       if (indexes.isReady(index)) {
         return null;
       }
-      return isDefined(index)
+      // The gateway may not know yet that the index was replaced.
+      return catalogs.get().findIndex(index.table(), index.name()) != null
           ? new ReplicaReply.IndexBuilding()
           : new ReplicaReply.Failed(
-              ErrorCode.UNKNOWN_INDEX, "index " + index.name() + " was dropped or replaced");
+              ErrorCode.UNKNOWN_INDEX, "index " + index.name() + " was dropped");
     }
 
     /** Returns null after it has reported a failure. */
@@ -174,6 +214,7 @@ final class IndexTaskRunner {
       }
       task.close();
       reservation.release();
+      releaseSnapshotMemory();
       if (failure == null) {
         onComplete.accept(result);
       } else {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Charges the partial results of reads to a pool, and names the failure if one does not fit. */
 public final class ReplyBudget {
-  static final Failure OVERLOADED =
+  public static final Failure OVERLOADED =
       new Failure(ErrorCode.OVERLOADED, "the node has too many large reads in progress");
 
   private final ReplyLimits limits;

@@ -12,17 +12,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Derives the {@link ConflictPostings} and the list of conflicts again, for a store with an earlier
- * {@link IndexStore#TERMS_VERSION}. It runs before the log's replay, so no record changes
- * meanwhile. It checkpoints as it proceeds, and resumes after a crash.
+ * Derives the {@link ConflictPostings} and the list of conflicts again, and bounds the postings of
+ * long keys, for a store with an earlier {@link IndexStore#TERMS_VERSION}. It runs before the log's
+ * replay, so no record changes meanwhile. It checkpoints as it proceeds, and resumes after a crash.
  *
  * <p>Row {@code 'u'} in {@link StoreTable#METADATA} exists until the end. It holds the next store
  * key, or null while the old postings are being removed.
  */
-final class ConflictMigration {
+final class IndexMigration {
   static final int CHECKPOINT_BYTES = 8 << 20;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(ConflictMigration.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(IndexMigration.class);
   private static final byte[] POSITION_KEY = {'u'};
 
   private final Store store;
@@ -30,7 +30,7 @@ final class ConflictMigration {
   private final DerivedData derived;
   private final WriteBack writeBack;
 
-  ConflictMigration(RecordRows rows, DerivedData derived, WriteBack writeBack) {
+  IndexMigration(RecordRows rows, DerivedData derived, WriteBack writeBack) {
     this.rows = rows;
     this.derived = derived;
     this.writeBack = writeBack;
@@ -89,9 +89,20 @@ final class ConflictMigration {
     int partition = StoreKeys.readPartition(storeKey, 0);
     RecordVersions versions = DeltaChain.decodeVersions(store, storeKey, row);
     Visibility visibility = derived.conflicts().getVisibility(versions);
-    if (visibility == Visibility.NEITHER) {
-      return;
+    if (visibility != Visibility.NEITHER) {
+      updateListEntry(partition, storeKey, visibility);
     }
+    for (IndexWriter writer : derived.indexes().getWriters()) {
+      if (writer.covers(storeKey)) {
+        writer.applyKeyLimit(storeKey, versions);
+        if (visibility != Visibility.NEITHER) {
+          writer.addConflictPostings(storeKey, versions);
+        }
+      }
+    }
+  }
+
+  private void updateListEntry(int partition, byte[] storeKey, Visibility visibility) {
     writeBack.removeListTags(partition, storeKey);
     derived
         .conflicts()
@@ -104,11 +115,6 @@ final class ConflictMigration {
       WriteBackEntry entry = WriteBackEntry.fromBytes(stagingRow);
       var updated = new WriteBackEntry(entry.needsRewrite(), visibility, entry.orphanFloor());
       store.put(StoreTable.STAGING, storeKey, updated.toBytes());
-    }
-    for (IndexWriter writer : derived.indexes().getWriters()) {
-      if (writer.covers(storeKey)) {
-        writer.addConflictPostings(storeKey, versions);
-      }
     }
   }
 

@@ -16,14 +16,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens a store that lacks the list entries and 30 MB of postings of its conflicts. */
-final class ConflictMigrationTest {
+/** Opens stores whose postings follow an earlier version of the terms. */
+final class IndexMigrationTest {
   private static final IndexDefinition INDEX = RecordWriter.defineIndex("codes");
   private static final int RECORD_COUNT = 300;
   private static final int CACHE_BYTES = 8 << 20;
+  private static final RecordKey LONG_KEY = RecordKey.of(TABLE, "k".repeat(1024));
+  private static final Mutation MANY_TERMS =
+      Mutation.of(Update.builder().set("codes", IntStream.range(0, 1024).boxed().toList()).build());
 
   private final MemoryStorage storage = new MemoryStorage();
   private final RecordWriter writer = new RecordWriter(4);
@@ -44,11 +48,47 @@ final class ConflictMigrationTest {
     assertThatThrownBy(this::openRecords).hasMessage("crash");
     RecordStore records = openRecords();
 
-    assertThat(checkpointSizes).allMatch(size -> size < 2L * ConflictMigration.CHECKPOINT_BYTES);
+    assertThat(checkpointSizes).allMatch(size -> size < 2L * IndexMigration.CHECKPOINT_BYTES);
     assertThat(IntStream.range(0, 4).map(records::countConflicts).sum()).isEqualTo(RECORD_COUNT);
-    Where where = Where.equal("codes", 7).includeConflicts();
+    verifyCount(records, Where.equal("codes", 7).includeConflicts(), RECORD_COUNT);
+  }
+
+  @Test
+  void longKeyWithManyTermsHasOnePosting() {
+    RecordStore records = openRecords();
+    RecordWriter.buildIndexes(records, INDEX);
+
+    writer.write(records, LONG_KEY, MANY_TERMS);
+
+    assertThat(records.getStore().getBufferedBytes()).isLessThan(64 << 10);
+    verifyCount(records, Where.equal("codes", 7), 1);
+  }
+
+  @Test
+  void storedPostingsOfLongKeyAreReplaced() {
+    RecordStore records = openRecords();
+    RecordWriter.buildIndexes(records, INDEX);
+    CrdtRecord record = writer.mutate(CrdtRecord.EMPTY, CrdtRecord.EMPTY, MANY_TERMS);
+    byte[] storeKey = RecordKeys.encode(writer.getPartition(LONG_KEY), LONG_KEY);
+    records.getStore().put(StoreTable.RECORDS, storeKey, DeltaChain.encodeRow(record));
+    IndexWriter index = records.getIndexes().getWriters().getFirst();
+    index
+        .getLayout()
+        .withoutKeyLimit()
+        .listPostings(storeKey, record)
+        .forEach(index.getTree()::applyChange);
+    saveWithVersion(records.getStore(), 2);
+
+    RecordStore upgraded = openRecords();
+
+    verifyCount(upgraded, Where.equal("codes", 7), 1);
+    writer.write(upgraded, LONG_KEY, Mutation.DELETE);
+    verifyCount(upgraded, Where.equal("codes", 7), 0);
+  }
+
+  private void verifyCount(RecordStore records, Where where, int expectedCount) {
     IndexQuery query = records.getIndexes().createQuery(INDEX, where, writer.getAllPartitions());
-    assertThat(RecordWriter.runCount(query, List.of()).getTotal()).isEqualTo(RECORD_COUNT);
+    assertThat(RecordWriter.runCount(query, List.of()).getTotal()).isEqualTo(expectedCount);
     assertThat(RecordWriter.runCheck(records, INDEX, writer.getAllPartitions()).isConsistent())
         .isTrue();
   }
@@ -71,6 +111,10 @@ final class ConflictMigrationTest {
           RecordKeys.encode(writer.getPartition(key), key),
           DeltaChain.encodeRow(record.apply(hiddenDelta)));
     }
+    saveWithVersion(store, termsVersion);
+  }
+
+  private static void saveWithVersion(Store store, int termsVersion) {
     byte[] stateKey = {'i'};
     byte[] state = store.get(StoreTable.METADATA, stateKey);
     state[state.length - 1] = (byte) termsVersion;
