@@ -201,6 +201,8 @@ final class RecoveryTest {
     }
     execute("get repair filler7").assertFailure(3, "does not exist");
     execute("update repair case --increment count=1 --add symptoms=cough").assertSuccess();
+    execute("backup restore-table " + backups + " cases repair")
+        .assertFailure(2, "has 1 records that differ");
     JsonNode record = execute("get repair case").parseJson();
     assertThat(record.at("/fields/count").asInt()).isEqualTo(3);
     assertThat(record.at("/fields/symptoms")).hasToString("[\"cough\",\"fever\"]");
@@ -268,6 +270,23 @@ final class RecoveryTest {
     assertThat(new BackupDirectory(scheduled).readManifest(null).parent())
         .isNotEqualTo(otherBranch);
     CommandResult.execute("backup verify " + scheduled).assertSuccess();
+  }
+
+  @Test
+  void rejoinMergesEverySalvageInItsDirectory() throws IOException {
+    assertConvergence();
+    cluster.cutGroups(List.of(List.of(0), List.of(1), List.of(2)));
+    for (int site = 1; site < 3; site++) {
+      update(site, "case" + site, "{'set':{'status':'open'}}");
+      execute("site salvage --yes -s " + site + " " + backups).assertSuccess();
+      cluster.wipe(cluster.listNodes(site));
+    }
+    cluster.start(RunOptions.SMALL);
+    cluster.heal();
+
+    execute("site rejoin -s 1 " + backups).assertSuccess();
+
+    assertThat(scanFields(0)).hasSize(2);
   }
 
   @Test

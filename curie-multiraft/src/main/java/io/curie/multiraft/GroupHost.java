@@ -94,10 +94,10 @@ public final class GroupHost {
   /**
    * Recovers the log and the replicas, creates their state machines and starts the timers.
    *
-   * @param peerEndpoint where this process listens. If that has changed, the disk may be a copy,
-   *     and another process may act as this node.
+   * @param location the peer endpoint, then any lines that identify the machine and the files. If
+   *     that has changed, the disk may be a copy, and another process may act as this node.
    */
-  public void start(String peerEndpoint) {
+  public void start(String location) {
     var replay = new LogReplay(log, environment.tuning().retainedLogBytes());
     boolean isIntact = log.recover(replay::trimRecord, driver::onDurable);
     log.startGeneration(false, 0);
@@ -117,13 +117,13 @@ public final class GroupHost {
       // Until a checkpoint passes the gap, a restart would lose the records after it.
       requestCheckpoint(() -> {});
     }
-    boolean hasMoved = log.updateEndpoint(peerEndpoint);
+    boolean hasMoved = log.updateLocation(location);
     if (hasMoved || log.hasUncertainTail()) {
       LOGGER.warn(
           "The replicas of {} wait for their peers to confirm them: {}",
           environment.address(),
           hasMoved
-              ? "peer_endpoint has changed"
+              ? "peer_endpoint has changed, or the files are a copy or on another machine"
               : "the log has an invalid sector after its last frame");
       for (GroupReplica<?> replica : replicas) {
         replica.raft.requireConfirmation();

@@ -76,18 +76,19 @@ final class ShardLog {
   }
 
   /**
-   * Stores {@code endpoint} with the next checkpoint, and returns whether the previous process had
-   * another one.
+   * Stores {@code location} with the next checkpoint, and returns whether the previous process had
+   * another one. Before format version 3, only its first line was stored.
    */
-  boolean updateEndpoint(String endpoint) {
+  boolean updateLocation(String location) {
     byte[] previous = store.get(StoreTable.METADATA, ENDPOINT_KEY);
-    byte[] current = endpoint.getBytes(StandardCharsets.UTF_8);
+    byte[] current = location.getBytes(StandardCharsets.UTF_8);
     if (Arrays.equals(previous, current)) {
       return false;
     }
     store.put(StoreTable.METADATA, ENDPOINT_KEY, current);
     requestCheckpoint(() -> {});
-    return previous != null;
+    return previous != null
+        && !location.startsWith(new String(previous, StandardCharsets.UTF_8) + "\n");
   }
 
   boolean hasUncertainTail() {

@@ -291,6 +291,19 @@ final class GroupHostTest {
   }
 
   @Test
+  void changedFileIdentityNeedsConfirmationButTheFirstOneDoesNot() {
+    first.crash();
+    for (int inode = 1; inode <= 2; inode++) {
+      List.of(second, third).forEach(node -> node.crash(/* mayGarble= */ false));
+      second.endpoint = "original\ninode=" + inode;
+      List.of(second, third).forEach(TestNode::start);
+      cluster.runFor(3_000);
+      assertThat(cluster.findLeader(GROUP) != null).isEqualTo(inode == 1);
+    }
+    first.start();
+  }
+
+  @Test
   void groupRestartsWhenAllItsReplicasAreUnconfirmed() {
     for (TestNode node : List.of(first, second, third)) {
       node.crash();

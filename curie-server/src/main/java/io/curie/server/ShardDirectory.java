@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardDirectory {
   private static final String OWNER_FILE = "owner";
+  private static final Path MACHINE_ID_FILE = Path.of("/etc/machine-id");
   private static final String CORRUPTION_MARKER = "corrupt";
 
   private final Path path;
@@ -40,6 +41,21 @@ final class ShardDirectory {
   void checkOwner() throws IOException {
     readOwner(getStorePath()).checkOwner(ownerLines);
     readOwner(getLogPath()).checkOwner(ownerLines);
+  }
+
+  /**
+   * Returns text that differs for a file-level copy of the shard, and on another machine. It omits
+   * the device number, which a reboot may change.
+   */
+  String readFileIdentity() throws IOException {
+    Path owner = getLogPath().resolve(OWNER_FILE);
+    String machineId =
+        Files.isReadable(MACHINE_ID_FILE) ? Files.readString(MACHINE_ID_FILE).strip() : "";
+    return "machine_id=%s inode=%s created=%s"
+        .formatted(
+            machineId,
+            Files.getAttribute(owner, "unix:ino"),
+            Files.getAttribute(owner, "creationTime"));
   }
 
   boolean isEmpty() {

@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The open files of one shard. */
-record ShardStorage(Store store, FileDisk logDisk) implements AutoCloseable {
+record ShardStorage(Store store, FileDisk logDisk, String fileIdentity) implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardStorage.class);
 
   /** Opens the shard's files. If they are corrupt it starts empty, and its peers then refill it. */
@@ -40,10 +40,13 @@ record ShardStorage(Store store, FileDisk logDisk) implements AutoCloseable {
     if (directory.isEmpty()) {
       directory.writeOwner();
     }
+    String fileIdentity = directory.readFileIdentity();
     Store store = rocks.openStore(directory.getStorePath(), executor);
     try {
       return new ShardStorage(
-          store, new FileDisk(directory.getLogPath(), FileDisk.DEFAULT_RESERVE_BYTES, executor));
+          store,
+          new FileDisk(directory.getLogPath(), FileDisk.DEFAULT_RESERVE_BYTES, executor),
+          fileIdentity);
     } catch (IOException e) {
       store.close();
       throw e;

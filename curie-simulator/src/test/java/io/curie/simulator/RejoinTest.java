@@ -129,6 +129,17 @@ final class RejoinTest {
   }
 
   @Test
+  void siteThatAConnectedSiteHearsIsNotRetired() {
+    var operator = new SiteOperator(sites, 0);
+    cluster.getNetwork().cut((from, to) -> Math.abs(from.site() - to.site()) == 2);
+    sites.runSeconds(10);
+    Value actors = operator.execute("site.describe", Map.of("name", "site2")).get("actors");
+
+    assertThat(operator.call("site.retire", Map.of("actors", actors)))
+        .isInstanceOf(Response.Failure.class);
+  }
+
+  @Test
   void retirementWaitsForASiteThatWasRebuiltBehindACut() {
     increment(1, "counted", 100);
     sites.awaitQuiescence();

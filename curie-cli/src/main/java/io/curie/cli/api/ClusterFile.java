@@ -94,7 +94,7 @@ public record ClusterFile(String token, @Nullable String caCertificate, List<Sit
     }
     List<String> names = sites.stream().map(Site::name).toList();
     int index =
-        nameOrIndex.matches("[0-9]{1,9}")
+        !names.contains(nameOrIndex) && nameOrIndex.matches("[0-9]{1,9}")
             ? Integer.parseInt(nameOrIndex)
             : names.indexOf(nameOrIndex);
     if (index < 0 || index >= sites.size()) {

@@ -1,6 +1,7 @@
 package io.curie.cli.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Comparators;
 import io.curie.protocol.AdminOperation;
 import java.io.IOException;
 import java.time.Instant;
@@ -19,7 +20,8 @@ import java.util.function.Consumer;
  * @param survivingActors the incarnations of {@code survivors}
  * @param actors the incarnations that no reachable site hears from
  * @param isRebuilt whether another incarnation is running, so that the site itself stays
- * @param lagMillis the least age of the site's writes in another site, or {@link Long#MAX_VALUE}
+ * @param replicatedUntil the time up to which another site has the site's writes, or {@link
+ *     Instant#MIN}
  */
 public record SiteRetirement(
     String name,
@@ -27,7 +29,7 @@ public record SiteRetirement(
     Set<Integer> survivingActors,
     Set<Integer> actors,
     boolean isRebuilt,
-    long lagMillis) {
+    Instant replicatedUntil) {
   /** Asks {@code sites}, by name, about the site {@code name}. It changes nothing. */
   public static SiteRetirement plan(
       Map<String, ApiClient> sites, String name, Consumer<String> warnings) throws IOException {
@@ -36,7 +38,7 @@ public record SiteRetirement(
     Set<Integer> runningActors = new TreeSet<>();
     Set<Integer> survivingActors = new TreeSet<>();
     String reportingSite = "";
-    long lagMillis = Long.MAX_VALUE;
+    Instant replicatedUntil = Instant.MIN;
     for (Map.Entry<String, ApiClient> site : sites.entrySet()) {
       if (site.getKey().equals(name)) {
         continue;
@@ -50,7 +52,8 @@ public record SiteRetirement(
           runningActors.add(actor.asInt());
           reportingSite = site.getKey();
         }
-        lagMillis = Math.min(lagMillis, readLagMillis(site.getValue(), name));
+        replicatedUntil =
+            Comparators.max(replicatedUntil, readReplicationTime(site.getValue(), name));
         survivors.add(site.getValue());
         survivingActors.add(description.path("local_actor").asInt());
       } catch (ApiException e) {
@@ -70,7 +73,7 @@ public record SiteRetirement(
           "%s still hears from %s; stop that site first".formatted(reportingSite, name));
     }
     return new SiteRetirement(
-        name, survivors, survivingActors, actors, !runningActors.isEmpty(), lagMillis);
+        name, survivors, survivingActors, actors, !runningActors.isEmpty(), replicatedUntil);
   }
 
   /** Returns which acknowledged writes no survivor has. */
@@ -79,10 +82,10 @@ public record SiteRetirement(
       return "The last writes that %s acknowledged before it was rebuilt may exist only in its salvages and backups."
           .formatted(name);
     }
-    return lagMillis == Long.MAX_VALUE
+    return replicatedUntil.equals(Instant.MIN)
         ? "Any write that %s acknowledged may exist only there.".formatted(name)
         : "Writes that %s acknowledged after %s may exist only there."
-            .formatted(name, Instant.now().minusMillis(lagMillis).truncatedTo(ChronoUnit.SECONDS));
+            .formatted(name, replicatedUntil.truncatedTo(ChronoUnit.SECONDS));
   }
 
   public void commit() throws IOException {
@@ -96,12 +99,13 @@ public record SiteRetirement(
     }
   }
 
-  private static long readLagMillis(ApiClient site, String name) throws IOException {
+  private static Instant readReplicationTime(ApiClient site, String name) throws IOException {
+    Instant requestTime = Instant.now();
     for (JsonNode peer : site.send(ApiRequest.getStatus()).path("peers")) {
-      if (peer.path("site").asText().equals(name)) {
-        return peer.path("lag_ms").asLong(Long.MAX_VALUE);
+      if (peer.path("site").asText().equals(name) && peer.path("lag_ms").isNumber()) {
+        return requestTime.minusMillis(peer.path("lag_ms").asLong());
       }
     }
-    return Long.MAX_VALUE;
+    return Instant.MIN;
   }
 }

@@ -26,12 +26,14 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +76,8 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
   public static List<Manifest> createSalvages(
       List<ApiClient> nodes, BackupDirectory directory, Consumer<String> warnings)
       throws IOException {
-    Map<Integer, ApiClient> gatewaysByActor = new ConcurrentSkipListMap<>();
+    record Gateway(ApiClient client, long layoutVersion) {}
+    Map<Integer, Gateway> gatewaysByActor = new ConcurrentSkipListMap<>();
     Queue<ApiException> failures = new ConcurrentLinkedQueue<>();
     Parallel.runForEachIndex(
         nodes,
@@ -84,7 +87,11 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
                 nodes
                     .get(index)
                     .send(ApiRequest.administer(AdminOperation.SALVAGE_IDENTIFY, Map.of()));
-            gatewaysByActor.putIfAbsent(node.path("actor").asInt(), nodes.get(index));
+            // A node that was down may not know the nodes that were added since.
+            gatewaysByActor.merge(
+                node.path("actor").asInt(),
+                new Gateway(nodes.get(index), node.path("layout_version").asLong()),
+                BinaryOperator.maxBy(Comparator.comparingLong(Gateway::layoutVersion)));
           } catch (ApiException e) {
             if (e.getStatus() != ApiException.UNREACHABLE && !e.isTransient()) {
               throw e;
@@ -97,8 +104,8 @@ public record BackupWriter(ApiClient site, BackupDirectory directory, Consumer<S
     }
     failures.forEach(failure -> warnings.accept("Skipping a node: " + failure.getMessage()));
     List<Manifest> salvages = new ArrayList<>();
-    for (ApiClient gateway : gatewaysByActor.values()) {
-      salvages.add(new BackupWriter(gateway, directory, warnings).createSalvage());
+    for (Gateway gateway : gatewaysByActor.values()) {
+      salvages.add(new BackupWriter(gateway.client(), directory, warnings).createSalvage());
     }
     return salvages;
   }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
@@ -60,13 +61,60 @@ public final class TableRestore {
   public Counts copyTable(Manifest manifest, String sourceTable, String targetTable)
       throws IOException {
     var writer = new ContentWriter(client, targetTable, WritePolicy.RESTORE, /* isDryRun= */ false);
+    checkTarget(manifest, sourceTable, targetTable, writer);
     directory.forEachPartition(
-        manifest, reader -> copyPartition(reader, sourceTable, targetTable, writer));
+        manifest,
+        reader ->
+            forEachBatch(reader, sourceTable, batch -> writeBatch(batch, targetTable, writer)));
     return Objects.requireNonNull(counts.get());
   }
 
-  private void copyPartition(
-      PartitionReader reader, String sourceTable, String targetTable, ContentWriter writer)
+  /**
+   * Throws if {@code targetTable} holds anything that an earlier run of this copy cannot have
+   * written.
+   */
+  private void checkTarget(
+      Manifest manifest, String sourceTable, String targetTable, ContentWriter writer)
+      throws IOException {
+    var foreignCount = new LongAdder();
+    if (site.send(ApiRequest.listTables())
+        .path("tables")
+        .findValuesAsText("name")
+        .contains(targetTable)) {
+      site.forEachPage(
+          ApiRequest.scanRecords(targetTable),
+          page -> foreignCount.add(page.path("records").size()));
+    }
+    if (foreignCount.sum() > 0) {
+      directory.forEachPartition(
+          manifest,
+          reader ->
+              forEachBatch(
+                  reader,
+                  sourceTable,
+                  batch ->
+                      foreignCount.add(
+                          -writer.countCopies(
+                              batch.stream().map(TableRestore::toContent).toList()))));
+    }
+    if (foreignCount.sum() > 0) {
+      throw new IllegalArgumentException(
+          "NEW_TABLE %s has %d records that differ from this backup; choose an unused name"
+              .formatted(targetTable, foreignCount.sum()));
+    }
+  }
+
+  private static KeyedContent toContent(KeyedRecord keyed) {
+    return new KeyedContent(
+        keyed.key().getKey(), RecordContent.fromBody(keyed.record().render(null, List.of())));
+  }
+
+  @FunctionalInterface
+  private interface BatchTask {
+    void run(List<KeyedRecord> batch) throws IOException;
+  }
+
+  private static void forEachBatch(PartitionReader reader, String sourceTable, BatchTask task)
       throws IOException {
     List<KeyedRecord> batch = new ArrayList<>();
 
@@ -76,21 +124,21 @@ public final class TableRestore {
         continue;
       }
       if (batch.size() == BATCH_RECORD_COUNT || batchBytes >= BATCH_BYTES) {
-        writeBatch(batch, targetTable, writer);
+        task.run(batch);
         batch.clear();
         batchBytes = 0;
       }
       batch.add(next);
       batchBytes += next.record().getSizeBytes();
     }
-    writeBatch(batch, targetTable, writer);
+    if (!batch.isEmpty()) {
+      task.run(batch);
+    }
   }
 
   private void writeBatch(List<KeyedRecord> batch, String targetTable, ContentWriter writer)
       throws IOException {
-    if (batch.isEmpty()) {
-      return;
-    }
+
     if (!isTableDeclared) {
       site.send(ApiRequest.createTable(targetTable, /* requireContext= */ null));
       isTableDeclared = true;
@@ -99,11 +147,7 @@ public final class TableRestore {
     List<KeyedContent> contents =
         batch.stream()
             .filter(keyed -> !erasedKeys.contains(keyed.key().getKey()))
-            .map(
-                keyed ->
-                    new KeyedContent(
-                        keyed.key().getKey(),
-                        RecordContent.fromBody(keyed.record().render(null, List.of()))))
+            .map(TableRestore::toContent)
             .toList();
     long rejectedCount = 0;
     for (ContentWriter.Outcome outcome : writer.write(contents, /* uncertainKeys= */ Set.of())) {

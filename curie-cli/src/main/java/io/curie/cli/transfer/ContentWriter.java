@@ -22,6 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -260,26 +263,53 @@ public final class ContentWriter {
     }
   }
 
-  private void planMerges(List<Task> tasks) throws IOException {
-    List<String> keys = tasks.stream().map(task -> task.record.key()).toList();
+  /**
+   * Returns how many of {@code records} the table holds, whole or as an interrupted restore left
+   * them.
+   */
+  public long countCopies(List<KeyedContent> records) throws IOException {
+    var copyCount = new LongAdder();
+    readRecords(
+        records,
+        KeyedContent::key,
+        (record, stored) ->
+            copyCount.add(
+                stored != null && RowMerge.isPartOf(stored.decodeContent(), record.content())
+                    ? 1
+                    : 0));
+    return copyCount.sum();
+  }
+
+  /** Passes each of {@code items} to {@code action} with its stored record. */
+  private <T> void readRecords(
+      List<T> items, Function<T, String> keyGetter, BiConsumer<T, @Nullable RecordData> action)
+      throws IOException {
+    List<String> keys = items.stream().map(keyGetter).toList();
     Response response = client.execute(new Request.MultiGet(table, keys, null));
-    if (Responses.isTooLarge(response) && tasks.size() > 1) {
-      planMerges(tasks.subList(0, tasks.size() / 2));
-      planMerges(tasks.subList(tasks.size() / 2, tasks.size()));
+    if (Responses.isTooLarge(response) && items.size() > 1) {
+      readRecords(items.subList(0, items.size() / 2), keyGetter, action);
+      readRecords(items.subList(items.size() / 2, items.size()), keyGetter, action);
       return;
     }
     List<@Nullable RecordData> records = Responses.cast(response, Response.Records.class).records();
-    for (int index = 0; index < tasks.size(); index++) {
-      Task task = tasks.get(index);
-      RecordData stored = records.get(index);
-      RecordContent simulated = simulatedRecords.get(task.record.key());
-      task.needsRead = false;
-      if (stored == null || simulated != null) {
-        planMerge(task, simulated, null);
-      } else {
-        planMerge(task, stored.decodeContent(), stored.context());
-      }
+    for (int index = 0; index < items.size(); index++) {
+      action.accept(items.get(index), records.get(index));
     }
+  }
+
+  private void planMerges(List<Task> tasks) throws IOException {
+    readRecords(
+        tasks,
+        task -> task.record.key(),
+        (task, stored) -> {
+          RecordContent simulated = simulatedRecords.get(task.record.key());
+          task.needsRead = false;
+          if (stored == null || simulated != null) {
+            planMerge(task, simulated, null);
+          } else {
+            planMerge(task, stored.decodeContent(), stored.context());
+          }
+        });
   }
 
   private void planMerge(Task task, @Nullable RecordContent stored, byte @Nullable [] context) {

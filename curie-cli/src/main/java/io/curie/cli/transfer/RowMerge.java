@@ -250,6 +250,28 @@ final class RowMerge {
     writtenFields.putAll(field);
   }
 
+  /** Returns whether {@code stored} has no value that {@code whole} lacks. */
+  static boolean isPartOf(RecordContent stored, RecordContent whole) {
+    Set<Map.Entry<FieldPath, Value>> leaves = listLeaves(whole.fields());
+    return listLeaves(stored.fields()).stream()
+        .allMatch(
+            leaf ->
+                leaves.contains(leaf)
+                    || leaves.stream().anyMatch(other -> isIncompleteLeaf(leaf, other)));
+  }
+
+  /** A restore writes a large set in parts, and an object before its members. */
+  private static boolean isIncompleteLeaf(
+      Map.Entry<FieldPath, Value> part, Map.Entry<FieldPath, Value> whole) {
+    if (part.getValue() instanceof Value.ObjectValue) {
+      return whole.getKey().startsWith(part.getKey());
+    }
+    return part.getKey().equals(whole.getKey())
+        && part.getValue() instanceof Value.ArrayValue written
+        && whole.getValue() instanceof Value.ArrayValue all
+        && new HashSet<>(all.elements()).containsAll(written.elements());
+  }
+
   /** The displayed value is written last, so by itself it is a resolution of the conflict. */
   private static boolean isPartlyWritten(
       FieldPath path,

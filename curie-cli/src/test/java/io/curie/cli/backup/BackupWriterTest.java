@@ -26,20 +26,31 @@ final class BackupWriterTest {
   }
 
   @Test
-  void eachIncarnationOfASiteIsSalvaged(@TempDir Path root) throws IOException {
+  void eachIncarnationIsSalvagedThroughItsNewestLayout(@TempDir Path root) throws IOException {
     var directory = new BackupDirectory(root);
 
     BackupWriter.createSalvages(
-        List.of(startNode(2), startNode(2), startNode(4)), directory, _ -> {});
+        List.of(startNode(2, 1), startNode(2, 7), startNode(2, 3), startNode(4, 1)),
+        directory,
+        _ -> {});
 
     assertThat(directory.listSalvages())
-        .map(manifest -> manifest.salvage().actor())
-        .containsExactlyInAnyOrder(2, 4);
+        .map(Manifest::site)
+        .containsExactlyInAnyOrder("actor2-layout7", "actor4-layout1");
   }
 
   /** Starts a mock node of the incarnation {@code actor}, which holds no replica. */
-  private ApiClient startNode(int actor) throws IOException {
-    Map<String, ?> response = Map.of("actor", actor, "site", "east", "source_nodes", List.of(-1));
+  private ApiClient startNode(int actor, int layoutVersion) throws IOException {
+    Map<String, ?> response =
+        Map.of(
+            "actor",
+            actor,
+            "layout_version",
+            layoutVersion,
+            "site",
+            "actor%d-layout%d".formatted(actor, layoutVersion),
+            "source_nodes",
+            List.of(-1));
     byte[] body = Json.toTree(response).toString().getBytes(UTF_8);
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(

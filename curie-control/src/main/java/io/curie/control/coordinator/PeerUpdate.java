@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param isOpen whether the sender serves clients
  * @param vector the vector of the sender's last committed epoch
  * @param closedActors the actors whose epoch in {@code vector} is final
+ * @param heardActors the incarnations from which the sender has recently received an update
  * @param knownNodesHash the hash of the recipient's node list as the sender knows it
  * @param nodes the sender's nodes, or empty if the recipient knows them
  * @param downNodeIds the sender's nodes that are down and not drained; only the status uses them
@@ -42,6 +43,7 @@ public record PeerUpdate(
     CatchUpState catchUp,
     EndedActors endedActors,
     List<@Signed Integer> closedActors,
+    List<@Signed Integer> heardActors,
     @Fixed int knownNodesHash,
     List<Node> nodes,
     List<Integer> downNodeIds)

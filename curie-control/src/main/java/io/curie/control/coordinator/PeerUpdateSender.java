@@ -91,6 +91,7 @@ final class PeerUpdateSender {
                   pin == null ? TermHistory.EMPTY : state.getTerms()),
               retirements.getAnnounced(),
               epoch.closedActors(),
+              retirements.listHeardUpdates().stream().map(PeerUpdate::actor).toList(),
               layout.siteNodes().get(site).hashCode(),
               knowsNodes ? List.of() : layout.nodes(),
               downNodeIds);

@@ -223,10 +223,17 @@ final class Retirements {
 
   private boolean isRunning(int actor) {
     return actor == state.getEpoch().actor()
-        || links.stream()
-            .filter(SiteLink::isInboundLinkUp)
-            .map(SiteLink::findLastUpdate)
-            .anyMatch(update -> update != null && update.actor() == actor);
+        || listHeardUpdates().stream()
+            .anyMatch(update -> update.actor() == actor || update.heardActors().contains(actor));
+  }
+
+  /** Returns the last update of each site that this one hears. */
+  List<PeerUpdate> listHeardUpdates() {
+    return links.stream()
+        .filter(SiteLink::isInboundLinkUp)
+        .map(SiteLink::findLastUpdate)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private boolean isTransferring() {

@@ -138,6 +138,7 @@ final class InSyncSitesTest implements Clock {
         catchUp,
         EndedActors.EMPTY,
         List.of(),
+        List.of(),
         0,
         List.of(),
         List.of());

@@ -90,6 +90,7 @@ final class ReplacedPeerTest implements Clock {
             null,
             EndedActors.EMPTY,
             List.of(),
+            List.of(),
             0,
             List.of(),
             List.of()),

@@ -41,7 +41,14 @@ public record MaintenanceService(SiteClient siteClient, SiteDirectory directory)
           stageRestoredChunk(arguments, callback);
         }
       }
-      case SALVAGE_IDENTIFY -> respond(Map.of("actor", directory.getLayout().actor()), callback);
+      case SALVAGE_IDENTIFY ->
+          respond(
+              Map.of(
+                  "actor",
+                  directory.getLayout().actor(),
+                  "layout_version",
+                  directory.getLayout().version()),
+              callback);
       case SALVAGE_STOP -> new SalvageService(siteClient, directory).stopSite(callback);
       case SALVAGE_READ -> new SalvageService(siteClient, directory).readPage(arguments, callback);
       case ERASURE_FILTER ->

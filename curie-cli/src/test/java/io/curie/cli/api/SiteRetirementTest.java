@@ -1,0 +1,47 @@
+package io.curie.cli.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.curie.support.Polling;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+final class SiteRetirementTest {
+  @Test
+  void lossTimeDoesNotIncludeTheWaitForLaterSites() throws IOException {
+    byte[] body =
+        "{\"actors\": [2], \"peers\": [{\"site\": \"north\", \"lag_ms\": 5000}]}".getBytes(UTF_8);
+    var responseTime = new AtomicReference<Instant>();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          responseTime.set(Instant.now());
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    try {
+      String url = "http://127.0.0.1:" + server.getAddress().getPort();
+      var client = new ApiClient(List.of(url), "token", null, ApiClient.DEFAULT_TIMEOUT);
+      var retirement = SiteRetirement.plan(Map.of("east", client), "north", _ -> {});
+      Polling.sleep(Duration.ofMillis(1100));
+
+      Instant reported = Instant.parse(retirement.describeLoss().replaceAll(".*after | may.*", ""));
+
+      assertThat(reported).isBeforeOrEqualTo(responseTime.get().minusSeconds(5));
+    } finally {
+      server.stop(0);
+    }
+  }
+}
