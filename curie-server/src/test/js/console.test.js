@@ -49,6 +49,12 @@ const waitForHeader = (text) => page.locator("#site-summary").filter({ hasText: 
 /** @type {(key: string) => Promise<import("../../main/resources/console/api.js").CurieRecord>} */
 const readRecord = async (key) => JSON.parse(await getRecord(0, key)).records[0];
 
+/** @param {string} key */
+async function searchKey(key) {
+  await page.getByRole("textbox", { name: "Key" }).fill(key);
+  await clickButton("Search");
+}
+
 /** @param {string} token */
 async function signIn(token) {
   await page.getByLabel("Token").fill(token);
@@ -173,6 +179,9 @@ test("reload and Back restore the search and the selected record", async () => {
   await waitForText("Matches: 3");
   await waitForRow(/^age 58$/);
   assert.equal(await page.getByLabel("postcode").inputValue(), "02134");
+  await page.goBack();
+  await waitForText("Select a key.");
+  await waitForText("Matches: 3");
   await page.goBack();
   await page.goBack();
   await waitForRow(/^age 7$/);
@@ -379,12 +388,112 @@ test("the list shows a new conflict, and a value that was replaced cannot be kep
     JSON.stringify({ discard: { lab: discardedIds }, context: record.context }),
   );
   await keepValue("lab", "site1");
-  await waitForText(/^That value was changed meanwhile/);
+  await waitForText(/^The record was changed meanwhile/);
   await waitForRow(/^lab "negative"$/);
   await waitForText("0 keys");
 });
 
+test("a choice on an outdated page discards nothing", async () => {
+  const { context } = await readRecord("case-5");
+  await updateRecord(0, "case-5", JSON.stringify({ set: { lab: "negative" }, context }));
+  const earlier = await readRecord("case-5");
+  await updateRecord(1, "case-5", JSON.stringify({ set: { lab: "positive" }, context }));
+  await clickButton("case-5");
+  await waitForText("Conflict in lab");
+  await updateRecord(
+    0,
+    "case-5",
+    JSON.stringify({ set: { lab: "void" }, context: earlier.context }),
+  );
+  await clickButton("Keep the lab from site0");
+  await waitForText(/changed meanwhile/);
+  assert.equal((await readRecord("case-5")).conflicts.lab?.length, 2);
+});
+
+test("a delete on an outdated page removes nothing", async () => {
+  const { context } = await readRecord("case-6");
+  await cluster.send(0, "DELETE", `${TABLE}/records/case-6?overwrite=true`);
+  await updateRecord(0, "case-6", JSON.stringify({ set: { lab: "positive" }, context }));
+  await clickButton("case-6");
+  await clickButton("Delete the record");
+  await updateRecord(0, "case-6", '{"keep": true, "set": {"name": "Ann"}}');
+  await clickButton("Delete");
+  await waitForRow(/^name "Ann"$/);
+  assert.deepEqual((await readRecord("case-6")).fields, { lab: "positive", name: "Ann" });
+  await waitForText(/changed meanwhile/);
+});
+
+test("a double click on the last Load more ends the list", async () => {
+  await openPage("Records");
+  await waitForText("50 keys so far");
+  await page.getByRole("button", { name: "Load more" }).evaluate((button) => {
+    button.dispatchEvent(new Event("click"));
+    button.dispatchEvent(new Event("click"));
+  });
+  await waitForText(/^\d+ keys$/);
+  await clickButton("case-8");
+  await waitForRow(/^age 8$/);
+  assert.equal(await page.getByRole("button", { name: "Load more" }).count(), 0);
+});
+
+test("an erased record leaves the page", async () => {
+  await searchKey("case-8");
+  await waitForRow(/^age 8$/);
+  await cluster.send(0, "POST", `${TABLE}/records/case-8/erase`);
+  await waitForText("This record does not exist.");
+});
+
+test("keys with control characters are shown and found as themselves", async () => {
+  for (const [number, key] of ["a b", "a\nb", "\u202eba"].entries()) {
+    await updateRecord(0, key, JSON.stringify({ set: { number } }));
+  }
+  await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  await page.evaluate(() => navigator.clipboard.writeText("a\nb"));
+  await page.getByRole("textbox", { name: "Key" }).clear();
+  await page.keyboard.press("Control+V");
+  await clickButton("Search");
+  await waitForRow(/^number 1$/);
+  await searchKey("\u202eba");
+  await page.getByRole("heading", { name: '="\\u202eba"' }).waitFor();
+});
+
+test("a result list follows the user's own choice", async () => {
+  const { context } = await readRecord("case-9");
+  for (const postcode of ["30019", "30020"]) {
+    await updateRecord(0, "case-9", JSON.stringify({ set: { postcode }, context }));
+  }
+  await page.getByLabel("Find by").selectOption("by_area");
+  await page.getByLabel("postcode").fill("30020");
+  await clickButton("Search");
+  await waitForText("Matches: 1");
+  await clickButton("case-9");
+  await page
+    .getByRole("row", { name: /^"30019"/ })
+    .getByRole("button")
+    .click();
+  await waitForText("0 keys");
+  await waitForText("Matches: 0");
+});
+
+test("the header shows a cut between two other sites", {
+  todo: "the status has only this site's links",
+}, async () => {
+  await cluster.run("dev cut 1 2");
+  try {
+    await waitUntil(async () =>
+      assert.match(await cluster.send(1, "GET", "/v1/status"), /"link":"down"/),
+    );
+    await page
+      .locator("#site-summary")
+      .filter({ hasNotText: "healthy" })
+      .waitFor({ timeout: 3000 });
+  } finally {
+    await cluster.run("dev heal");
+  }
+});
+
 test("a limited token gets a clear error, and its revocation signs the user out", async () => {
+  await openPage("Conflicts");
   const token = await cluster.run("token create dashboard --role count");
   await clickButton("Sign out");
   await signIn(token);

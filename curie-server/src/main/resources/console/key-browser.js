@@ -1,8 +1,9 @@
 /** A paged list of keys beside the selected record. */
 
-import { createButton, createCode, createElement, setContent } from "./dom.js";
+import { createButton, createElement, setContent } from "./dom.js";
+import { createKey } from "./key-text.js";
 import { RecordView } from "./record-view.js";
-import { getViewState, replaceViewState } from "./view-state.js";
+import { getViewState, pushViewState, replaceViewState } from "./view-state.js";
 
 /** @typedef {(cursor: string | null) => Promise<import("./api.js").KeyPage>} PageLoader */
 
@@ -19,53 +20,60 @@ export class KeyBrowser {
   #pageCount = 0;
   #selectedKey = getViewState().key;
   #lastLoad = Promise.resolve();
+  #heading = createElement("h2");
+  #titleLoader;
   #pageLoader;
   #recordView;
 
   /**
    * @param {string} table
-   * @param {string} title
+   * @param {() => Promise<string>} titleLoader
    * @param {PageLoader} pageLoader
-   * @param {{isLive?: boolean}} options a live list is read again periodically and after a write
+   * @param {{isLive?: boolean}} options a live list is read again periodically, and any list after a write
    */
-  constructor(table, title, pageLoader, { isLive = false } = {}) {
+  constructor(table, titleLoader, pageLoader, { isLive = false } = {}) {
+    this.#titleLoader = titleLoader;
     this.#pageLoader = pageLoader;
-    this.#recordView = new RecordView(table, async () => (isLive ? this.#refresh() : undefined));
+    this.#recordView = new RecordView(table, () => this.#refresh());
     this.#moreButton.hidden = true;
-    const heading = createElement("h2", {}, title);
     this.element = createElement(
       "div",
       { class: "browser" },
       createElement(
         "section",
         { class: "card" },
-        heading,
+        this.#heading,
         this.#summary,
         this.#list,
         this.#moreButton,
       ),
       this.#recordView.element,
     );
-    if (isLive) {
-      this.#scheduleRefresh();
-    }
+    this.#scheduleRefresh(isLive);
   }
 
   /** Loads the first page, and the record that this history entry had selected. */
   async load() {
     await Promise.all([
+      this.#loadTitle(),
       this.#enqueueLoad(() => this.#loadNextPage()),
       this.#selectedKey && this.#recordView.show(this.#selectedKey),
     ]);
   }
 
-  #scheduleRefresh() {
+  async #loadTitle() {
+    setContent(this.#heading, new Text(await this.#titleLoader()));
+  }
+
+  /** @param {boolean} isLive */
+  #scheduleRefresh(isLive) {
     setTimeout(async () => {
       if (this.element.isConnected) {
         if (!document.hidden) {
-          await this.#refresh();
+          // The header reports a node that does not answer.
+          await Promise.allSettled([this.#recordView.hideIfAbsent(), isLive && this.#refresh()]);
         }
-        this.#scheduleRefresh();
+        this.#scheduleRefresh(isLive);
       }
     }, REFRESH_INTERVAL_MILLIS);
   }
@@ -86,6 +94,9 @@ export class KeyBrowser {
   }
 
   async #loadNextPage() {
+    if (this.#pageCount > 0 && this.#cursor === null) {
+      return;
+    }
     this.#appendPage(await this.#pageLoader(this.#cursor));
     this.#pageCount++;
   }
@@ -106,12 +117,13 @@ export class KeyBrowser {
       }
     }
     this.#appendPage({ ...page, keys });
+    await this.#loadTitle();
   }
 
   /** @param {import("./api.js").KeyPage} page */
   #appendPage({ keys, cursor }) {
     for (const key of new Set(keys.filter((key) => !this.#buttonsByKey.has(key)))) {
-      const button = createButton(createCode(key), () => this.#selectKey(key));
+      const button = createButton(createKey(key), () => this.#selectKey(key));
       button.ariaCurrent = key === this.#selectedKey ? "true" : null;
       this.#buttonsByKey.set(key, button);
       this.#list.append(createElement("li", {}, button));
@@ -125,8 +137,10 @@ export class KeyBrowser {
 
   /** @param {string} key */
   async #selectKey(key) {
+    // Back from a record returns to its list.
+    const saveViewState = this.#selectedKey ? replaceViewState : pushViewState;
     this.#selectedKey = key;
-    replaceViewState({ ...getViewState(), key });
+    saveViewState({ ...getViewState(), key });
     for (const [otherKey, button] of this.#buttonsByKey) {
       button.ariaCurrent = otherKey === key ? "true" : null;
     }

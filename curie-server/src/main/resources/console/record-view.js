@@ -9,6 +9,7 @@ import {
   createTable,
   ignoreRepeatedClicks,
 } from "./dom.js";
+import { createKey } from "./key-text.js";
 import { createValue } from "./value-view.js";
 
 /** @typedef {import("./api.js").CurieRecord} CurieRecord */
@@ -16,13 +17,18 @@ import { createValue } from "./value-view.js";
 /** After a write, the next conflict's buttons move under the pointer. */
 const DOUBLE_CLICK_MILLIS = 600;
 
-const CHANGED_MESSAGE = "That value was changed meanwhile. The record is shown as it is now.";
+const CHANGED_MESSAGE =
+  "The record was changed meanwhile, so nothing was written. It is shown as it is now.";
+
+const ABSENT_MESSAGE = "This record does not exist.";
 
 export class RecordView {
   element = createElement("section", { class: "card record", "aria-label": "Record" });
   #table;
   #onWritten;
   #requestCount = 0;
+  /** @type {string | undefined} */
+  #shownKey;
 
   /**
    * @param {string} table
@@ -40,8 +46,9 @@ export class RecordView {
    * @param {number} disabledMillis how long the buttons ignore clicks
    */
   async show(key, disabledMillis = 0) {
-    this.#requestCount++;
-    const heading = createElement("h2", { tabindex: -1 }, createCode(key));
+    const requestCount = ++this.#requestCount;
+    this.#shownKey = undefined;
+    const heading = createElement("h2", { tabindex: -1 }, createKey(key));
     const content = createElement("fieldset", { disabled: "" }, "Loading…");
     ignoreRepeatedClicks(content);
     this.element.replaceChildren(heading, content);
@@ -49,13 +56,24 @@ export class RecordView {
     try {
       const [record, isWritable] = await Promise.all([fetchRecord(this.#table, key), canWrite()]);
       content.replaceChildren(
-        ...(record ? this.#createSections(record, isWritable) : ["This record does not exist."]),
+        ...(record ? this.#createSections(record, isWritable) : [ABSENT_MESSAGE]),
       );
       setTimeout(() => content.removeAttribute("disabled"), disabledMillis);
-      return record;
+      if (requestCount === this.#requestCount) {
+        this.#shownKey = record?.key;
+      }
     } catch (error) {
       content.replaceChildren("This record could not be read.");
       throw error;
+    }
+  }
+
+  /** Removes the record from the page if it has been deleted or erased. */
+  async hideIfAbsent() {
+    const [key, requestCount] = [this.#shownKey, this.#requestCount];
+    if (key && !(await fetchRecord(this.#table, key)) && requestCount === this.#requestCount) {
+      this.#shownKey = undefined;
+      this.element.querySelector("fieldset")?.replaceChildren(ABSENT_MESSAGE);
     }
   }
 
@@ -97,17 +115,21 @@ export class RecordView {
         await confirmAction(
           "Delete",
           "Delete ",
-          createCode(record.key),
+          createKey(record.key),
           ` in all sites, with ${edit}?`,
         )
       ) {
-        await this.#applyOperation(record, { delete: true });
+        await this.#applyOperation(record, () =>
+          writeRecord(this.#table, record, { delete: true, require: "unchanged" }),
+        );
       }
     };
     const controls = createElement(
       "p",
       { class: "controls" },
-      createButton("Keep the record", () => this.#applyOperation(record, { keep: true })),
+      createButton("Keep the record", () =>
+        this.#applyOperation(record, () => writeRecord(this.#table, record, { keep: true })),
+      ),
       createButton("Delete the record", deleteRecord),
     );
     return createElement(
@@ -126,13 +148,9 @@ export class RecordView {
   #createValueChoice(record, path, isWritable) {
     const candidates = record.conflicts[path];
     const rows = candidates.map(({ value, site, time, id }) => {
-      const button = createButton("Keep", async () => {
-        const otherIds = candidates.map((other) => other.id).filter((otherId) => otherId !== id);
-        const result = await this.#applyOperation(record, { discard: { [path]: otherIds } });
-        if (result && !hasValue(result, path, value)) {
-          throw new Error(CHANGED_MESSAGE);
-        }
-      });
+      const button = createButton("Keep", () =>
+        this.#applyOperation(record, () => this.#keepValue(record, path, id)),
+      );
       button.ariaLabel = `Keep the ${path} from ${site}`;
       return [createValue(value), site, time, ...(isWritable ? [button] : [])];
     });
@@ -145,42 +163,67 @@ export class RecordView {
   }
 
   /**
-   * Returns the record after the write, if it exists and is still selected.
+   * Discards the other values of `path`, unless it now has other values than those shown.
    * @param {CurieRecord} record the one that is shown
-   * @param {object} operation
+   * @param {string} path
+   * @param {string} keptId
    */
-  async #applyOperation(record, operation) {
+  async #keepValue(record, path, keptId) {
+    const current = await fetchRecord(this.#table, record.key);
+    const ids = listValueIds(record, path);
+    if (!current || listValueIds(current, path).join() !== ids.join()) {
+      throw new Error(CHANGED_MESSAGE);
+    }
+    // A value keeps its id when it is edited. Objects share their edits, so a kept one has them too.
+    const keepsObject = isObject(record.conflicts[path].find(({ id }) => id === keptId)?.value);
+    const listOthers = (/** @type {CurieRecord} */ { conflicts }) =>
+      JSON.stringify(
+        conflicts[path].filter(
+          ({ id, value }) => id !== keptId && !(keepsObject && isObject(value)),
+        ),
+      );
+    if (listOthers(current) !== listOthers(record)) {
+      throw new Error(CHANGED_MESSAGE);
+    }
+    const discard = { [path]: ids.filter((id) => id !== keptId) };
+    await writeRecord(this.#table, current, { discard, require: "unchanged" });
+  }
+
+  /**
+   * Runs `write`, and shows the record again if it is still selected.
+   * @param {CurieRecord} record the one that is shown
+   * @param {() => Promise<void>} write
+   */
+  async #applyOperation(record, write) {
     const requestCount = this.#requestCount;
     this.element.querySelector("fieldset")?.setAttribute("disabled", "");
-    let result = null;
     try {
-      await writeRecord(this.#table, record, operation);
+      await write();
     } catch (error) {
       throw error instanceof ApiError && error.code === "precondition_failed"
         ? new Error(CHANGED_MESSAGE)
         : error;
     } finally {
       if (requestCount === this.#requestCount) {
-        result = await this.show(record.key, DOUBLE_CLICK_MILLIS);
+        await this.show(record.key, DOUBLE_CLICK_MILLIS);
       }
     }
     await this.#onWritten();
-    return result;
   }
 }
 
 /**
- * Returns whether `value` is one of the values of the field with the dotted name `path`.
- * @param {CurieRecord} record
- * @param {string} path
+ * An exact number is an object without a prototype.
  * @param {unknown} value
  */
-function hasValue({ fields, conflicts }, path, value) {
-  /** @type {any} */
-  let displayed = fields;
-  for (const [, name] of `${path}.`.matchAll(/((?:\\[.\\]|[^.])*)\./g)) {
-    displayed = displayed?.[name.replace(/\\([.\\])/g, "$1")];
-  }
-  const candidates = Object.hasOwn(conflicts, path) ? conflicts[path] : [{ value: displayed }];
-  return candidates.some((other) => JSON.stringify(other.value) === JSON.stringify(value));
+function isObject(value) {
+  return value instanceof Object && !Array.isArray(value);
+}
+
+/**
+ * @param {CurieRecord} record
+ * @param {string} path
+ */
+function listValueIds({ conflicts }, path) {
+  return Object.hasOwn(conflicts, path) ? conflicts[path].map(({ id }) => id).sort() : [];
 }

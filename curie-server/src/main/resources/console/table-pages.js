@@ -11,6 +11,7 @@ import {
 import { createCard, createElement, createLabel, runAction } from "./dom.js";
 import { parseExactJson } from "./exact-json.js";
 import { KeyBrowser } from "./key-browser.js";
+import { parseKey, quoteText } from "./key-text.js";
 import { getViewState, pushViewState, replaceViewState } from "./view-state.js";
 
 /** @typedef {import("./api.js").Index} Index */
@@ -19,7 +20,7 @@ export function createConflictsPage() {
   return createTablePage(async (table, _controls, results) => {
     const browser = new KeyBrowser(
       table,
-      "Unresolved conflicts",
+      async () => "Unresolved conflicts",
       (cursor) => listConflicts(table, cursor),
       { isLive: true },
     );
@@ -64,7 +65,7 @@ export function createRecordsPage() {
     form.addEventListener("submit", (event) => {
       event.preventDefault();
       const [index, texts] = [getIndex()?.name, getTexts()];
-      pushViewState({ table, index, texts, key: index ? undefined : texts[0] });
+      pushViewState({ table, index, texts, key: index ? undefined : parseKey(texts[0]) });
       runAction(search);
     });
     controls.replaceChildren(form);
@@ -116,7 +117,18 @@ async function createTablePage(showTable) {
  */
 function createFilter(name, index, value) {
   const placeholder = index ? "text, or =JSON" : "all records";
-  return createLabel(name, createElement("input", { placeholder, value, autocomplete: "off" }));
+  const input = createElement("input", { placeholder, value, autocomplete: "off" });
+  // The browser would replace each line break by a space.
+  const keepLineBreaks = (/** @type {Event} */ event, /** @type {DataTransfer | null} */ data) => {
+    const text = data?.getData("text") ?? "";
+    if (/[\r\n]./.test(text) && !(index && `${input.value}${text}`.startsWith("="))) {
+      event.preventDefault();
+      input.value = quoteText(text);
+    }
+  };
+  input.addEventListener("paste", (event) => keepLineBreaks(event, event.clipboardData));
+  input.addEventListener("drop", (event) => keepLineBreaks(event, event.dataTransfer));
+  return createLabel(name, input);
 }
 
 /**
@@ -124,7 +136,11 @@ function createFilter(name, index, value) {
  * @param {Element} results
  */
 async function listRecords(table, results) {
-  const browser = new KeyBrowser(table, "All records", (cursor) => scanKeys(table, cursor));
+  const browser = new KeyBrowser(
+    table,
+    async () => "All records",
+    (cursor) => scanKeys(table, cursor),
+  );
   results.replaceChildren(browser.element);
   await browser.load();
 }
@@ -136,18 +152,17 @@ async function listRecords(table, results) {
  * @param {Element} results
  */
 async function searchIndex(table, index, texts, results) {
-  const placeholder = createElement("div");
-  results.replaceChildren(placeholder);
+  results.replaceChildren();
   const where = Object.fromEntries(
     index.fields.flatMap((field, position) =>
       texts[position] === "" ? [] : [[field, parseCondition(field, texts[position])]],
     ),
   );
-  const matchCount = await countMatches(table, index.name, where);
-  const browser = new KeyBrowser(table, `Matches: ${matchCount}`, (cursor) =>
+  const loadTitle = async () => `Matches: ${await countMatches(table, index.name, where)}`;
+  const browser = new KeyBrowser(table, loadTitle, (cursor) =>
     queryKeys(table, index.name, where, cursor),
   );
-  placeholder.replaceWith(browser.element);
+  results.replaceChildren(browser.element);
   await browser.load();
 }
 
