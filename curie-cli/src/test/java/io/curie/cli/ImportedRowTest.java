@@ -3,6 +3,7 @@ package io.curie.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.cli.api.Json;
 import io.curie.client.CurieRecord;
 import io.curie.client.Table;
 import io.curie.protocol.RecordContent;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -102,6 +104,44 @@ final class ImportedRowTest extends TransferFixture {
     CurieRecord resolved = table.get("k").orElseThrow();
     assertThat(resolved.getField("address")).contains(Value.from(Map.of("city", "Dacula")));
     assertThat(resolved.getConflicts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void randomReplaceMatchesItsDryRunAndKeepsUnselectedFields(String format) {
+    String name = "selection-" + format;
+    var random = new Random(format.length());
+    execute("table create --no-require-context " + name).assertSuccess();
+    RandomEdits.editRecords(client, name, random);
+    Path file = directory.resolve(name + "." + format);
+    execute("export %s %s --fields a.x,b".formatted(name, file)).assertSuccess();
+    RandomEdits.editRecords(client, name, random);
+    execute("table create --require-context " + name).assertSuccess();
+    String readOthers = "export " + name + " - --format jsonl --fields a.y,c";
+    List<String> expected = listValues(execute(readOthers));
+    String command = "import %s %s --replace".formatted(name, file);
+
+    String dryRunCounts = execute(command + " --dry-run").output();
+
+    assertThat("dry run: " + execute(command).output())
+        .isEqualTo(dryRunCounts)
+        .doesNotContain(" 0 updated");
+    assertThat(listValues(execute(readOthers))).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(execute(command).output()).contains(" 0 updated");
+  }
+
+  private static List<String> listValues(CommandResult export) {
+    return export.getLines().stream()
+        .map(Json::parse)
+        .map(
+            row ->
+                List.of(
+                        row.path("key"),
+                        row.at("/fields/a/y"),
+                        row.at("/fields/c"),
+                        row.path("conflicts"))
+                    .toString())
+        .toList();
   }
 
   @Test

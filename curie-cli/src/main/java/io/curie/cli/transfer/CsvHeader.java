@@ -2,6 +2,7 @@ package io.curie.cli.transfer;
 
 import static io.curie.cli.transfer.ColumnNames.getMatchKey;
 
+import com.google.common.collect.Maps;
 import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
@@ -96,6 +97,11 @@ final class CsvHeader {
 
   List<Column> getFieldColumns() {
     return fieldColumns;
+  }
+
+  /** Returns a view of the row {@code cells} by field. */
+  Map<FieldPath, String> mapCells(List<String> cells) {
+    return Maps.transformValues(columnsByPath, column -> cells.get(column.index()));
   }
 
   @Nullable Column findColumn(FieldPath path) {

@@ -77,7 +77,7 @@ final class CsvRowParser {
         key,
         new RecordContent(fields, isDeletedConcurrently),
         baseline,
-        path -> getFieldCell(path, cells),
+        header.mapCells(cells),
         header::explainAbsence);
   }
 
@@ -145,11 +145,6 @@ final class CsvRowParser {
     }
     String cell = getReservedCell(RowBaseline.NAME, cells);
     return cell.isEmpty() ? RowBaseline.MISSING : RowBaseline.parse(cell);
-  }
-
-  private String getFieldCell(FieldPath path, List<String> cells) {
-    Column column = header.findColumn(path);
-    return column == null ? "" : cells.get(column.index());
   }
 
   private String getReservedCell(String name, List<String> cells) {

@@ -1,6 +1,5 @@
 package io.curie.cli.transfer;
 
-import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordContent;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,18 +32,18 @@ final class EditedCells {
    */
   static KeyedContent interpretRow(
       KeyedContent row, RowBaseline.Ancestor export, @Nullable RecordContent stored) {
-    Function<FieldPath, String> cells = row.cells();
+    Map<FieldPath, String> cells = row.cells();
     if (cells == null) {
       return row;
     }
     Map<FieldPath, List<TypedValue>> storedFields = stored == null ? Map.of() : stored.fields();
     SortedMap<FieldPath, List<TypedValue>> fields = new TreeMap<>(row.content().fields());
-    storedFields.forEach(
-        (path, values) -> {
-          if (!fields.containsKey(path)
-              && isPadding(values.getFirst())
-              && row.absences().apply(path) == Absence.EMPTY
-              && export.hasValues(path, values)) {
+    cells.forEach(
+        (path, cell) -> {
+          List<TypedValue> storedValues = storedFields.getOrDefault(path, List.of());
+          if (cell.isEmpty()
+              && !fields.containsKey(path)
+              && mayBeConverted(path, cell, storedValues, export)) {
             throw createConversionError(path);
           }
         });
@@ -58,7 +56,7 @@ final class EditedCells {
               if (values.size() == 1
                   && !storedValues.contains(values.getFirst())
                   && !export.hasValues(path, values)
-                  && !export.hasValues(path, toValues(Value.of(cells.apply(path))))) {
+                  && !export.hasValues(path, toValues(Value.of(cells.getOrDefault(path, ""))))) {
                 fields.compute(
                     path, (_, _) -> interpretCell(path, values.getFirst(), storedValues, export));
               }
@@ -83,27 +81,27 @@ final class EditedCells {
         }
       }
     }
+    if (mayBeConverted(path, text, stored, export)) {
+      throw createConversionError(path);
+    }
+    return text.isEmpty() ? null : values;
+  }
+
+  private static boolean mayBeConverted(
+      FieldPath path, String text, List<TypedValue> stored, RowBaseline.Ancestor export) {
     String exported =
         !stored.isEmpty() && export.hasValues(path, stored) ? formatText(stored.getFirst()) : null;
     Predicate<String> hasTrait =
         exported == null
             ? trait -> export.hasTrait(path, trait)
             : SpreadsheetConversions.listTraits(exported)::contains;
-    if (!text.equals(exported) && SpreadsheetConversions.mayBeConverted(text, hasTrait, exported)) {
-      throw createConversionError(path);
-    }
-    return text.isEmpty() ? null : values;
+    return !text.equals(exported)
+        && SpreadsheetConversions.mayBeConverted(text, hasTrait, exported);
   }
 
   /** Returns the text of {@code value} in a column of its own type. */
   static String formatText(TypedValue value) {
     return CsvLayout.formatCell(List.of(value), ColumnType.getName(value));
-  }
-
-  private static boolean isPadding(TypedValue value) {
-    return value.value() instanceof Value.StringValue(String text)
-        && !text.isEmpty()
-        && CsvText.stripPadding(text).isEmpty();
   }
 
   private static List<TypedValue> toValues(Value value) {

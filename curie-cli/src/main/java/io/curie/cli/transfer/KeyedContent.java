@@ -3,6 +3,7 @@ package io.curie.cli.transfer;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordContent;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +11,14 @@ import org.jspecify.annotations.Nullable;
  * A record to write.
  *
  * @param baseline null unless the row was exported
- * @param cells gives the text of each field's cell; null unless the row is from a CSV file
+ * @param cells the text of each field's cell; null unless the row is from a CSV file
  * @param absences tells why {@code content} has no value at a path
  */
 public record KeyedContent(
     String key,
     RecordContent content,
     @Nullable RowBaseline baseline,
-    @Nullable Function<FieldPath, String> cells,
+    @Nullable Map<FieldPath, String> cells,
     Function<FieldPath, Absence> absences) {
 
   /** The reason why a row has no value for a field. */

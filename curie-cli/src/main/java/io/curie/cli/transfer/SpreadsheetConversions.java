@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.text.DateFormatSymbols;
 import java.text.DecimalFormatSymbols;
 import java.util.ArrayList;
@@ -36,6 +37,8 @@ final class SpreadsheetConversions {
 
   /** The default format of a column rounds only what exceeds this width. */
   private static final int MIN_ROUNDED_LENGTH = 10;
+
+  private static final MathContext MIN_ROUNDED_PRECISION = new MathContext(MIN_ROUNDED_LENGTH - 2);
 
   private static final CharMatcher DIGITS = CharMatcher.forPredicate(Character::isDigit);
   private static final CharMatcher PRINTABLE = CharMatcher.inRange(' ', '~');
@@ -220,7 +223,11 @@ final class SpreadsheetConversions {
         boolean mayBeRounded =
             (cell.contains("E") || cell.length() >= MIN_ROUNDED_LENGTH)
                 && rounded.subtract(expected).abs().compareTo(rounded.ulp()) < 0;
-        if (mayBeRounded || actual.compareTo(expected) == 0) {
+        // Rounding can also leave a short number, as it does of 0.30000000000000004.
+        boolean lacksOnlyLateDigits =
+            expected.scale() > Math.max(0, actual.scale())
+                && expected.round(MIN_ROUNDED_PRECISION).compareTo(actual) == 0;
+        if (mayBeRounded || lacksOnlyLateDigits || actual.compareTo(expected) == 0) {
           return true;
         }
       }
@@ -234,7 +241,7 @@ final class SpreadsheetConversions {
       return List.of();
     }
     return Stream.of(",", "\\.")
-        .map(separator -> text.replaceAll("(?<!^[+-]?0?)" + separator + "(?=[0-9]{3})", ""))
+        .map(separator -> text.replaceAll("(?<=[0-9])" + separator + "(?=[0-9]{3})", ""))
         .map(ungrouped -> ungrouped.replace(',', '.'))
         .filter(number -> number.indexOf('.') == number.lastIndexOf('.'))
         .map(BigDecimal::new)

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class EditedCellsTest {
   private static final FieldPath PATH = FieldPath.of("field");
@@ -35,6 +36,9 @@ final class EditedCellsTest {
           22.857142857142858   | 22.8571428571429
           22.857142857142858   | 22.85714286
           3.125                | 3125
+          0.125                | 125
+          0.30000000000000004  | 0.3
+          " "                  | ''
           "2026-03-04"         | 3/4/2026
           "2026-03-04 10:15"   | 04.03.26 10:15
           "2026-03"            | Mar-26
@@ -83,6 +87,13 @@ final class EditedCellsTest {
     if (needsOnlyTraits) {
       assertThat(interpretCell(exported, cell, NEWER_RECORD)).isEqualTo(value);
     }
+  }
+
+  @Test
+  @ExpectedToFail("the cells of another cluster's export are not checked")
+  void exportOfAnotherClusterCanBeChecked() {
+    RowBaseline baseline = parseRow("k", "\"02134\"", "k", "2134").record().baseline();
+    assertThat(baseline.findExport(new RowBaseline.Origin("other", "cases"), "k")).isNotNull();
   }
 
   @Test
