@@ -42,9 +42,7 @@ final class CommandLoader {
     switch (Command.fromBytes(command)) {
       case Command.Write(WriteCommand write, _) ->
           records.load(
-              partition,
-              List.of(write.key()),
-              () -> idempotency.loadGroup(write.id().group(), onLoaded));
+              partition, List.of(write.key()), () -> idempotency.loadOutcome(write.id(), onLoaded));
       case Command.StageDeltas(DeltaRun run, _) -> {
         loadAhead(run);
         onLoaded.run();

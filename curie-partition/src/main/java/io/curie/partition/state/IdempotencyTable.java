@@ -1,7 +1,10 @@
 package io.curie.partition.state;
 
+import io.curie.partition.state.OutcomeGroup.Outcome;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response.Failure;
 import io.curie.storage.Store;
 import io.curie.storage.StoreTable;
 import java.util.LinkedHashMap;
@@ -19,6 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdempotencyTable {
   private static final int MAX_OPEN_GROUP_COUNT = 256;
+  private static final Outcome KEY_REUSED =
+      new Outcome(
+          0,
+          new Failure(
+              ErrorCode.IDEMPOTENCY_KEY_REUSED,
+              "Idempotency-Key was used for a different request"));
 
   private final Store store;
   private final int partition;
@@ -70,8 +79,31 @@ final class IdempotencyTable {
     return outcomes;
   }
 
-  /** Prepares an {@link #openGroup}; see {@link Store#load}. */
-  void loadGroup(WriteId.Group group, Runnable onLoaded) {
+  /**
+   * Returns the outcome of an earlier attempt of the write {@code id}, a refusal if another write
+   * has used its key, or null if it must be evaluated.
+   */
+  @Nullable Outcome findOutcome(WriteId id) {
+    WriteId version2Id = id.version2Id();
+    if (version2Id != null) {
+      Outcome outcome = openGroup(version2Id.group()).find(version2Id.slot());
+      if (outcome != null && outcome.bodyDigest() == version2Id.bodyDigest()) {
+        return outcome;
+      } else if (outcome != null && !version2Id.group().equals(id.group())) {
+        return KEY_REUSED;
+      }
+    }
+    OutcomeGroup outcomes = openGroup(id.group());
+    return outcomes.hasOtherDigest(id.bodyDigest()) ? KEY_REUSED : outcomes.find(id.slot());
+  }
+
+  /** Prepares a {@link #findOutcome}; see {@link Store#load}. */
+  void loadOutcome(WriteId id, Runnable onLoaded) {
+    WriteId version2Id = id.version2Id();
+    loadGroup(id.group(), version2Id == null ? onLoaded : () -> loadOutcome(version2Id, onLoaded));
+  }
+
+  private void loadGroup(WriteId.Group group, Runnable onLoaded) {
     if (openGroups.containsKey(group) || !store.isReadSlow(StoreTable.IDEMPOTENCY)) {
       onLoaded.run();
       return;

@@ -7,6 +7,7 @@ import io.curie.protocol.Response.Failure;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ final class OutcomeGroup {
     }
   }
 
-  private final Map<Outcome, BitSet> slotsByOutcome = new LinkedHashMap<>(2);
+  private final SequencedMap<Outcome, BitSet> slotsByOutcome = new LinkedHashMap<>(2);
 
   boolean isEmpty() {
     return slotsByOutcome.isEmpty();
@@ -41,6 +42,11 @@ final class OutcomeGroup {
       }
     }
     return null;
+  }
+
+  /** Returns whether a write with another digest than {@code bodyDigest} has an outcome. */
+  boolean hasOtherDigest(long bodyDigest) {
+    return !isEmpty() && slotsByOutcome.firstEntry().getKey().bodyDigest() != bodyDigest;
   }
 
   void add(int slot, Outcome outcome) {

@@ -443,8 +443,7 @@ public final class PartitionState implements PartitionView {
   private ApplyResult applyWrite(WriteCommand write, long timestampMillis) {
     admittedDeltas.mergeKey(write.key());
     WriteId id = write.id();
-    OutcomeGroup outcomes = idempotency.openGroup(id.group());
-    Outcome outcome = outcomes.find(id.slot());
+    Outcome outcome = idempotency.findOutcome(id);
     if (outcome == null) {
       ReadContext context = write.context();
       CrdtRecord before = rows.readForUpdate(write.key());
@@ -465,13 +464,9 @@ public final class PartitionState implements PartitionView {
           Outcome.of(
               id.bodyDigest(),
               evaluate(write.key(), before, write.mutation(), context, timestampMillis));
-      outcomes.add(id.slot(), outcome);
+      idempotency.openGroup(id.group()).add(id.slot(), outcome);
     } else {
       purgeIfErased(records.get(partition, write.key()));
-      if (outcome.bodyDigest() != id.bodyDigest()) {
-        return ApplyResult.reject(
-            ErrorCode.IDEMPOTENCY_KEY_REUSED, "Idempotency-Key was used for a different request");
-      }
     }
     CurieException error = outcome.getError();
     return error == null ? new ApplyResult.Applied() : new ApplyResult.Rejected(error);

@@ -2,6 +2,7 @@ package io.curie.partition.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.RecordKey;
 import io.curie.partition.state.OutcomeGroup.Outcome;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -65,6 +66,18 @@ final class IdempotencyTableTest {
     }
     reopenTable();
     assertThat(countStoredBytes()).isBetween(10_000, 20_000);
+  }
+
+  @Test
+  void bulkRetriedAfterUpgradeFindsItsVersion2Outcome() {
+    var key = new IdempotencyKey.Named("bulk");
+    var recordKey = RecordKey.of("cases", "case");
+    WriteId id = WriteId.of(key, 0, recordKey, 1);
+    WriteId retryId = id.withVersion2Id(key, 5, recordKey, 77);
+    table.openGroup(retryId.version2Id().group()).add(0, Outcome.of(77, null));
+
+    assertThat(table.findOutcome(retryId)).isEqualTo(Outcome.of(77, null));
+    assertThat(table.findOutcome(id.withVersion2Id(key, 5, recordKey, 78)).failure()).isNotNull();
   }
 
   private static WriteId createId(int source, int number) {

@@ -1,5 +1,6 @@
 package io.curie.shard.record;
 
+import com.google.common.hash.Hashing;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.state.WriteCommand;
@@ -13,6 +14,9 @@ import io.curie.shard.catalog.Catalog;
 import io.curie.shard.rpc.LeaderWrite;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.SiteClient;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -41,6 +45,15 @@ public final class WriteService {
       Request.RecordWrite request,
       Consumer<? super Response.WriteResult> callback) {
     writeOperation(table, request, assignWriteIds(request, 1), 0, callback);
+  }
+
+  /** Writes {@code request} under {@code id} instead of an idempotency key of its own. */
+  public void write(
+      Catalog.Table table,
+      Request.RecordWrite request,
+      WriteId id,
+      Consumer<? super Response.WriteResult> callback) {
+    writeOperation(table, request, (_, _) -> id, 0, callback);
   }
 
   public void writeBulk(Catalog.Table table, Request.Bulk bulk, Consumer<Response> callback) {
@@ -73,10 +86,10 @@ public final class WriteService {
   /** A request without a key gets one here, because this service retries it too. */
   private WriteIds assignWriteIds(Request.Write request, int operationCount) {
     return switch (request.idempotencyKey()) {
-      case IdempotencyKey.Named named -> {
-        long bodyDigest = new ByteReader(request.computeDigest()).readLong();
-        yield (index, key) -> WriteId.of(named, index, key, bodyDigest);
-      }
+      case IdempotencyKey.Named named when request instanceof Request.Bulk bulk ->
+          assignBulkIds(named, bulk);
+      case IdempotencyKey.Named named ->
+          (_, key) -> WriteId.of(named, 0, key, computeDigest(request));
       case IdempotencyKey.Serial serial -> (index, _) -> WriteId.of(serial, index);
       case null -> {
         var serial = new IdempotencyKey.Serial(keySource, nextKeyNumber);
@@ -84,5 +97,41 @@ public final class WriteService {
         yield (index, _) -> WriteId.of(serial, index);
       }
     };
+  }
+
+  /**
+   * An id depends only on the operations on its own record, so these may be resent in any request.
+   * Their digests are combined: a part of them could not be told from equal operations before it.
+   */
+  private static WriteIds assignBulkIds(IdempotencyKey.Named named, Request.Bulk bulk) {
+    record RecordOperations(int lastOrdinal, long digest) {}
+    Map<String, RecordOperations> operationsByKey = new HashMap<>();
+    int[] ordinals = new int[bulk.operations().size()];
+    for (int index = 0; index < ordinals.length; index++) {
+      Request.RecordWrite operation = bulk.operations().get(index);
+      RecordOperations operations =
+          operationsByKey.merge(
+              operation.key(),
+              new RecordOperations(0, computeDigest(operation)),
+              (earlier, next) ->
+                  new RecordOperations(
+                      earlier.lastOrdinal() + 1, combineDigests(earlier.digest(), next.digest())));
+      ordinals[index] = operations.lastOrdinal();
+    }
+    long bulkDigest = computeDigest(bulk);
+    return (index, key) -> {
+      String keyText = bulk.operations().get(index).key();
+      long digest = Objects.requireNonNull(operationsByKey.get(keyText)).digest();
+      return WriteId.of(named, ordinals[index], key, digest)
+          .withVersion2Id(named, index, key, bulkDigest);
+    };
+  }
+
+  private static long computeDigest(Request.Write write) {
+    return new ByteReader(write.computeDigest()).readLong();
+  }
+
+  private static long combineDigests(long first, long second) {
+    return Hashing.sha256().newHasher().putLong(first).putLong(second).hash().asLong();
   }
 }
