@@ -54,17 +54,20 @@ final class TableCommand {
     @Override
     void run() throws IOException {
       ApiClient client = connect();
-      var drop = ApiRequest.administer(AdminOperation.TABLE_DROP, Map.of("table", table));
       try {
         // The first attempt proves that the token may drop the table, before anything is deleted.
-        client.send(drop);
+        dropTable(client);
       } catch (ApiException e) {
         if (!deletesRecords || !e.getCode().equals("precondition_failed")) {
           throw e;
         }
         deleteRecords(client);
-        client.send(drop);
+        dropTable(client);
       }
+    }
+
+    private void dropTable(ApiClient client) throws IOException {
+      client.send(ApiRequest.administer(AdminOperation.TABLE_DROP, Map.of("table", table)));
     }
 
     private void deleteRecords(ApiClient client) throws IOException {

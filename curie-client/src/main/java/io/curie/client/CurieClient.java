@@ -160,7 +160,10 @@ public final class CurieClient implements AutoCloseable {
       throw new IllegalStateException("client is closed");
     }
     Request operation = request.unwrap();
-    if (operation instanceof Request.Write write && write.idempotencyKey() == null) {
+    boolean isDefinition =
+        Request.Keyed.acceptsRequest(operation) && !(operation instanceof Request.Admin);
+    if (isDefinition
+        || (operation instanceof Request.Write write && write.idempotencyKey() == null)) {
       dispatcher.submit(idempotencyKeys.assignKey(request), timeoutNanos, false, callback);
       return;
     }

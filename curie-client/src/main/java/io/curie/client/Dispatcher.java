@@ -228,11 +228,12 @@ final class Dispatcher implements EventLoop.Handler {
 
     private Call createCallAfter(List<byte[]> versions) {
       List<byte[]> allVersions = new ArrayList<>(versions);
+      Request inner = request;
       if (request instanceof Request.After after) {
+        inner = after.request();
         allVersions.addAll(after.versions());
       }
-      return new Call(
-          new Request.After(allVersions, request.unwrap()), deadlineNanos, this::handleResponse);
+      return new Call(new Request.After(allVersions, inner), deadlineNanos, this::handleResponse);
     }
 
     private void handleResponse(Response response) {

@@ -10,7 +10,7 @@ final class IdempotencyKeys {
   private final UUID source = UUID.randomUUID();
   private final AtomicLong nextNumber = new AtomicLong();
 
-  /** Returns {@code request}, which must be a write, with a new key. */
+  /** Returns {@code request}, a write or a change of a definition, with a new key. */
   Request assignKey(Request request) {
     if (request instanceof Request.After after) {
       return new Request.After(after.versions(), assignKey(after.request()));
@@ -26,6 +26,11 @@ final class IdempotencyKeys {
           createKey(1));
     } else if (request instanceof Request.EraseRecord write) {
       return new Request.EraseRecord(write.table(), write.key(), createKey(1));
+    }
+    if (Request.Keyed.acceptsRequest(request)) {
+      return new Request.Keyed(source + "-" + nextNumber.getAndIncrement(), request);
+    } else if (request instanceof Request.Keyed) {
+      return request;
     }
     var bulk = (Request.Bulk) request;
     return new Request.Bulk(bulk.table(), bulk.operations(), createKey(bulk.operations().size()));

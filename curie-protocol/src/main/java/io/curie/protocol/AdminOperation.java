@@ -57,6 +57,12 @@ public enum AdminOperation {
     return service;
   }
 
+  /** Returns whether this operation writes definitions, and so honors an idempotency key. */
+  public boolean changesCatalog() {
+    return (service == Service.CREDENTIALS || service == Service.TABLE_DROPS)
+        && !ReadOnlyOperations.containsName(wireName);
+  }
+
   public String getWireName() {
     return wireName;
   }

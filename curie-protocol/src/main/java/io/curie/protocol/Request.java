@@ -30,7 +30,7 @@ public sealed interface Request {
     return RequestCodec.decode(reader);
   }
 
-  /** Returns this request without its {@link After} wrapper, if it has one. */
+  /** Returns this request without its {@link After} and {@link Keyed} wrappers. */
   default Request unwrap() {
     return this;
   }
@@ -80,7 +80,7 @@ public sealed interface Request {
 
     @Override
     public Request unwrap() {
-      return request;
+      return request.unwrap();
     }
 
     static After decodeFields(ByteReader reader) {
@@ -90,6 +90,43 @@ public sealed interface Request {
         throw new MalformedDataException("after is nested");
       }
       return new After(versions, RequestCodec.decode(reader));
+    }
+  }
+
+  /**
+   * Gives an idempotency key to a change of a table, index or token, so that its attempts apply
+   * once within a site. Other administrative operations ignore the key.
+   */
+  @Tag(22)
+  record Keyed(String idempotencyKey, Request request) implements Request {
+    public Keyed {
+      Limits.checkIdempotencyKey(idempotencyKey);
+      if (!acceptsRequest(request)) {
+        throw CurieException.invalidRequest(
+            "keyed needs a definition or an administrative operation");
+      }
+    }
+
+    public static boolean acceptsRequest(Request request) {
+      return request instanceof PutTable
+          || request instanceof PutIndex
+          || request instanceof DropIndex
+          || request instanceof Admin;
+    }
+
+    @Override
+    public Request unwrap() {
+      return request;
+    }
+
+    static Keyed decodeFields(ByteReader reader) {
+      String idempotencyKey = reader.readString();
+      // The nested tag is checked before decoding, which bounds the recursion.
+      int tag = reader.hasRemaining() ? reader.array()[reader.position()] : 0;
+      if (tag == RequestCodec.AFTER_TAG || tag == RequestCodec.KEYED_TAG) {
+        throw new MalformedDataException("keyed holds another wrapper");
+      }
+      return new Keyed(idempotencyKey, RequestCodec.decode(reader));
     }
   }
 
@@ -520,6 +557,11 @@ public sealed interface Request {
     /** Returns null for an unknown name, which a client may still send to a newer server. */
     public @Nullable AdminOperation findOperation() {
       return AdminOperation.findByWireName(operation);
+    }
+
+    public boolean changesCatalog() {
+      AdminOperation known = findOperation();
+      return known != null && known.changesCatalog();
     }
   }
 

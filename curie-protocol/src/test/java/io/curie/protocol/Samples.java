@@ -42,6 +42,7 @@ final class Samples {
         new Request.EraseRecord("cases", "a", new IdempotencyKey.Serial(new UUID(-1, 2), 3)),
         bulk,
         new Request.After(List.of(OPAQUE, OPAQUE), bulk),
+        new Request.Keyed("retried", new Request.DropIndex("cases", "by_status")),
         new Request.Get("cases", "a", null),
         new Request.MultiGet("cases", List.of("a", "b"), FIELDS),
         new Request.Scan("cases", 10, OPAQUE, List.of()),

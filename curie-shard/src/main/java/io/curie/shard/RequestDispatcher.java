@@ -11,6 +11,7 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.admin.CatalogService;
+import io.curie.shard.admin.CatalogWriter;
 import io.curie.shard.admin.CredentialService;
 import io.curie.shard.admin.MaintenanceService;
 import io.curie.shard.admin.SiteVerification;
@@ -59,11 +60,28 @@ final class RequestDispatcher {
     gets = new GetService(siteClient, localExecutor.records());
     writes = new WriteService(siteClient, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
-    catalogService = new CatalogService(siteClient, catalogs, writes);
+    catalogService = new CatalogService(siteClient, catalogs, new CatalogWriter(writes, null));
     drops = new TableDropService(catalogService, queries);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
     maintenance = new MaintenanceService(siteClient, directory);
+  }
+
+  /** Creates the dispatcher of one request, whose changes of the catalog go to {@code writer}. */
+  private RequestDispatcher(RequestDispatcher shared, CatalogWriter writer) {
+    siteClient = shared.siteClient;
+    epochs = shared.epochs;
+    directory = shared.directory;
+    catalogs = shared.catalogs;
+    tokens = shared.tokens;
+    gets = shared.gets;
+    writes = shared.writes;
+    queries = shared.queries;
+    drops = shared.drops;
+    maintenance = shared.maintenance;
+    catalogService = new CatalogService(siteClient, catalogs, writer);
+    credentials =
+        new CredentialService(catalogService, directory, siteClient.environment().clock());
   }
 
   /**
@@ -87,12 +105,27 @@ final class RequestDispatcher {
             drops.withResolvedDrops(
                 _ -> true, callback, catalog -> callback.accept(describeTables(catalog)));
         case Request.Admin admin -> executeAdmin(admin, callback);
+        case Request.Keyed keyed -> dispatchKeyed(keyed, deadlineNanos, callback);
         case Request.After _, Request.GetTopology _ ->
             throw new IllegalArgumentException("the router serves " + request.getClass());
       }
     } catch (CurieException e) {
       callback.accept(Response.Failure.of(e));
     }
+  }
+
+  private void dispatchKeyed(Request.Keyed keyed, long deadlineNanos, Consumer<Response> callback) {
+    if (keyed.request() instanceof Request.Admin admin && !admin.changesCatalog()) {
+      executeAdmin(admin, callback);
+      return;
+    }
+    var writer = new CatalogWriter(writes, keyed);
+    new RequestDispatcher(this, writer)
+        .dispatch(
+            keyed.request(),
+            /* allowsStaleness= */ false,
+            deadlineNanos,
+            response -> writer.finishAttempt(response, callback));
   }
 
   private void executeAdmin(Request.Admin request, Consumer<Response> callback) {
@@ -105,7 +138,7 @@ final class RequestDispatcher {
       case MAINTENANCE -> maintenance.execute(operation, arguments, callback);
       case CREDENTIALS -> credentials.execute(operation, arguments, callback);
       case VERIFICATION -> SiteVerification.start(siteClient, arguments, callback);
-      case TABLE_DROPS -> drops.dropTable(arguments, callback);
+      case TABLE_DROPS -> drops.dropTable(catalogService, arguments, callback);
       case COORDINATOR -> throw new IllegalArgumentException("the router serves " + operation);
     }
   }

@@ -63,7 +63,7 @@ final class CatalogScenarioTest {
     List<FieldPath> newFields = FieldPath.parseAll(List.of("postcode", "status"));
     List<Request> declarations =
         List.of(
-            new Request.PutTable("other", true),
+            new Request.PutTable("other", null),
             new Request.PutIndex("other", "redefined", oldFields),
             new Request.PutIndex("other", "dropped", oldFields));
     declarations.forEach(request -> call(0, request));

@@ -216,7 +216,7 @@ public final class ApiClient {
     if (!request.hasSideEffects()) {
       return failure;
     }
-    if (idempotencyKey == null) {
+    if (!request.isRecordWrite()) {
       return new ApiException(
           504,
           "outcome_unknown",

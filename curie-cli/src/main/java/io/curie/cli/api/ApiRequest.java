@@ -32,7 +32,11 @@ public record ApiRequest(
   }
 
   public static ApiRequest administer(AdminOperation operation, Map<String, ?> arguments) {
-    return create("POST", "/v1/admin/" + operation.getWireName(), Json.toTree(arguments));
+    String path = "/v1/admin/" + operation.getWireName();
+    JsonNode body = Json.toTree(arguments);
+    return operation.changesCatalog()
+        ? createWrite("POST", path, body)
+        : create("POST", path, body);
   }
 
   /** Checks {@code tables}, or all tables if that is empty. */
@@ -52,7 +56,7 @@ public record ApiRequest(
   /** A null {@code requireContext} keeps the setting of an existing table. */
   public static ApiRequest createTable(String table, @Nullable Boolean requireContext) {
     JsonNode body = Json.createObject().put("require_context", requireContext);
-    return create("PUT", getPath(table), body);
+    return createWrite("PUT", getPath(table), body);
   }
 
   public static ApiRequest getRecord(String table, String key) {
@@ -90,7 +94,8 @@ public record ApiRequest(
   }
 
   public static ApiRequest createIndex(String table, String index, List<String> fields) {
-    return create("PUT", getPath(table, "indexes", index), Json.toTree(Map.of("fields", fields)));
+    return createWrite(
+        "PUT", getPath(table, "indexes", index), Json.toTree(Map.of("fields", fields)));
   }
 
   public static ApiRequest listIndexes(String table) {
@@ -102,7 +107,7 @@ public record ApiRequest(
   }
 
   public static ApiRequest dropIndex(String table, String index) {
-    return create("DELETE", getPath(table, "indexes", index), null);
+    return createWrite("DELETE", getPath(table, "indexes", index), null);
   }
 
   public static ApiRequest queryIndex(String table, String index, JsonNode where) {
@@ -143,6 +148,10 @@ public record ApiRequest(
     return !method.equals("GET")
         && !(method.equals("POST") && target.matches(".*/indexes/[^/]+/(query|count)"))
         && !ReadOnlyOperations.containsName(target.replace("/v1/admin/", ""));
+  }
+
+  boolean isRecordWrite() {
+    return hasSideEffects() && target.matches("/v1/tables/[^/]+/(records/.*|bulk)");
   }
 
   @Nullable String getIdempotencyKey() {

@@ -60,6 +60,7 @@ enum Operation {
           Request.GetTopology _ ->
           DESCRIBE;
       case Request.After after -> of(after.request());
+      case Request.Keyed keyed -> of(keyed.request());
     };
   }
 

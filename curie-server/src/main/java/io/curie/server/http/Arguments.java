@@ -52,6 +52,10 @@ final class Arguments {
     if (request instanceof Request.Bulk || request instanceof Request.EraseRecord) {
       conditionalHeaders.checkAbsent();
     }
+    if (Request.Keyed.acceptsRequest(request)
+        && findIdempotencyKey() instanceof IdempotencyKey.Named(String key)) {
+      request = new Request.Keyed(key, request);
+    }
     List<byte[]> versions = new ArrayList<>();
     for (String header : headers.getAll("Curie-After")) {
       for (String version : header.split(",", -1)) {

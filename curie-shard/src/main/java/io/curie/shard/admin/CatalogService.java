@@ -11,7 +11,6 @@ import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.catalog.cache.CatalogCache;
-import io.curie.shard.record.WriteService;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.Scatter;
@@ -26,20 +25,20 @@ import java.util.function.Consumer;
 
 /**
  * Reads and changes the definitions in the catalog. A request that changes nothing writes nothing,
- * because the write would undo a concurrent change from another site.
+ * because the write would undo a concurrent change from another site. The exception is an explicit
+ * {@code require_context: true}, which must win.
  */
 public final class CatalogService {
-  private static final Catalog.Table SYSTEM_TABLE = new Catalog.Table(Limits.SYSTEM_TABLE, false);
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(2);
 
   private final SiteClient siteClient;
   private final CatalogCache catalogs;
-  private final WriteService writes;
+  private final CatalogWriter writer;
 
-  public CatalogService(SiteClient siteClient, CatalogCache catalogs, WriteService writes) {
+  public CatalogService(SiteClient siteClient, CatalogCache catalogs, CatalogWriter writer) {
     this.siteClient = siteClient;
     this.catalogs = catalogs;
-    this.writes = writes;
+    this.writer = writer;
   }
 
   /**
@@ -66,7 +65,7 @@ public final class CatalogService {
     var table = new Catalog.Table(request.table(), !Boolean.FALSE.equals(request.requireContext()));
     boolean isDefault = request.requireContext() == null;
     Catalog.Table existing = catalog.findTable(table.name());
-    if (existing != null && (isDefault || existing.equals(table))) {
+    if (existing != null && (isDefault || (existing.equals(table) && !table.requiresContext()))) {
       syncAndRespond(callback);
     } else if (catalog.getDroppedTables().contains(table.name())) {
       applyChanges(listRecreationChanges(catalog, table), callback);
@@ -82,7 +81,7 @@ public final class CatalogService {
         .map(index -> CatalogChange.delete(Catalog.getIndexKey(index.table(), index.name())))
         .forEach(changes::add);
     changes.add(CatalogChange.put(Catalog.getTableKey(table.name()), Catalog.toDefinition(table)));
-    changes.add(CatalogChange.delete(Catalog.getDropKey(table.name())));
+    changes.add(CatalogChange.put(Catalog.getDropKey(table.name()), Catalog.RECREATED));
     return changes;
   }
 
@@ -153,20 +152,7 @@ public final class CatalogService {
    * shard of the site uses them.
    */
   void applyChanges(List<CatalogChange> changes, Consumer<Response> callback) {
-    if (changes.isEmpty()) {
-      syncAndRespond(callback);
-      return;
-    }
-    writes.write(
-        SYSTEM_TABLE,
-        changes.getFirst().toRequest(),
-        result -> {
-          if (result instanceof Failure) {
-            callback.accept(result);
-          } else {
-            applyChanges(changes.subList(1, changes.size()), callback);
-          }
-        });
+    writer.writeChanges(changes, () -> syncAndRespond(callback), callback);
   }
 
   /** Applies the {@code changes} of an administrative operation that returns {@code result}. */

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * write that the drop did not see, in any site, brings the table back with its indexes.
  */
 public record TableDropService(CatalogService catalogService, QueryService queries) {
-  public void dropTable(AdminArguments arguments, Consumer<Response> callback) {
+  /** Drops a table through {@code requestService}, which has the request's idempotency key. */
+  public void dropTable(
+      CatalogService requestService, AdminArguments arguments, Consumer<Response> callback) {
     arguments.checkNames("table");
     String table = arguments.getString("table");
     var marker = CatalogChange.put(Catalog.getDropKey(table), Value.from(List.of()));
@@ -36,7 +38,7 @@ public record TableDropService(CatalogService catalogService, QueryService queri
                 callback,
                 isEmpty -> {
                   if (isEmpty) {
-                    catalogService.applyChanges(List.of(marker), Map.of(), callback);
+                    requestService.applyChanges(List.of(marker), Map.of(), callback);
                   } else {
                     callback.accept(refusal);
                   }

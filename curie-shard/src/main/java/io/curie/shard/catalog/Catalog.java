@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * table/NAME        [requiresContext]
- * drop/TABLE        []
+ * drop/TABLE        [], or {@link #RECREATED}
  * index/TABLE/NAME  [field, ...]
  * </pre>
  *
@@ -41,6 +41,9 @@ public final class Catalog {
   public static final String DEFINITION_FIELD = "definition";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Catalog.class);
+
+  /** Replaces the marker of a drop when its table is created again. */
+  public static final Value RECREATED = Value.from(List.of("recreated"));
 
   /** Separates a record's key from the index of one of its concurrent values. */
   private static final String VALUE_SEPARATOR = "#";
@@ -63,7 +66,8 @@ public final class Catalog {
 
   /**
    * Returns the definitions in the record {@code key}. Of concurrent ones, all credentials apply, a
-   * table requires contexts if any declaration does, and otherwise the displayed one applies.
+   * table requires contexts if any declaration does, a creation defeats a drop, and otherwise the
+   * displayed one applies.
    */
   public static Map<String, Value> listDefinitions(String key, RecordBody body) {
     List<Value> candidates =
@@ -74,6 +78,8 @@ public final class Catalog {
     for (Value candidate : candidates) {
       if (Credentials.isMultiValued(key)) {
         definitions.put(key + VALUE_SEPARATOR + candidates.indexOf(candidate), candidate);
+      } else if (candidate.equals(RECREATED) && key.startsWith(getDropKey(""))) {
+        definitions.put(key, candidate);
       } else if (key.startsWith(getTableKey("")) && candidate.asList().getFirst().asBoolean()) {
         definitions.put(key, candidate);
       }
@@ -86,7 +92,11 @@ public final class Catalog {
     String[] key = recordKey.split("/", -1);
     switch (key[0]) {
       case "table" -> tables.put(key[1], new Table(key[1], items.getFirst().asBoolean()));
-      case "drop" -> droppedTables.add(key[1]);
+      case "drop" -> {
+        if (items.isEmpty()) {
+          droppedTables.add(key[1]);
+        }
+      }
       case "index" -> addIndex(key[1], key[2], toStrings(items));
       default -> credentials.addDefinition(recordKey, items);
     }

@@ -1,0 +1,107 @@
+package io.curie.shard.admin;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.curie.partition.state.WriteId;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Response;
+import io.curie.protocol.Response.Failure;
+import io.curie.protocol.Value;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.record.WriteService;
+import io.curie.shard.rpc.LeaderWrite;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the catalog changes of one attempt of a request. The attempts of a {@link Request.Keyed}
+ * share a {@link WriteId.Group}, so only the first list of changes that reaches the log applies,
+ * once, whichever catalog a late attempt has read.
+ */
+public final class CatalogWriter {
+  private static final Catalog.Table SYSTEM_TABLE = new Catalog.Table(Limits.SYSTEM_TABLE, false);
+
+  /** No such record exists, so only the refusal is recorded. */
+  private static final CatalogChange NO_CHANGE =
+      new CatalogChange("absent", Value.from(List.of()), Requirement.EXISTS);
+
+  private static final Failure SUPERSEDED =
+      new Failure(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "an earlier attempt with this idempotency key has been applied, perhaps in part; check its effect, and use a new key");
+
+  private final WriteService writes;
+  private final WriteId.@Nullable Group group;
+  private boolean hasWritten;
+
+  public CatalogWriter(WriteService writes, Request.@Nullable Keyed request) {
+    this.writes = writes;
+    group = request == null ? null : hashRequest(request);
+  }
+
+  private static WriteId.Group hashRequest(Request request) {
+    var input = new ByteWriter();
+    request.encode(input);
+    var hash = new ByteReader(Hashing.sha256().hashBytes(input.toByteArray()).asBytes());
+    return new WriteId.Group(hash.readLong(), hash.readLong(), 0);
+  }
+
+  /** Passes {@code response} on once no other attempt of the request can still change anything. */
+  public void finishAttempt(Response response, Consumer<Response> callback) {
+    if (hasWritten || isTransient(response)) {
+      callback.accept(response);
+    } else {
+      writeChanges(
+          List.of(NO_CHANGE),
+          () -> callback.accept(response),
+          failure ->
+              callback.accept(
+                  isTransient(failure) && !failure.equals(SUPERSEDED) ? failure : response));
+    }
+  }
+
+  private static boolean isTransient(Response response) {
+    return response instanceof Failure failure && LeaderWrite.isTransient(failure.code());
+  }
+
+  /** Writes {@code changes} in order, up to the first failure. */
+  void writeChanges(List<CatalogChange> changes, Runnable onSuccess, Consumer<Response> onFailure) {
+    List<Request.RecordWrite> requests = changes.stream().map(CatalogChange::toRequest).toList();
+    Hasher digest = Hashing.sha256().newHasher();
+    requests.forEach(request -> digest.putBytes(request.computeDigest()));
+    writeFrom(0, requests, digest.hash().asLong(), onSuccess, onFailure);
+  }
+
+  private void writeFrom(
+      int index,
+      List<Request.RecordWrite> requests,
+      long digest,
+      Runnable onSuccess,
+      Consumer<Response> onFailure) {
+    if (index == requests.size()) {
+      onSuccess.run();
+      return;
+    }
+    hasWritten = true;
+    Consumer<Response> onResult =
+        result -> {
+          if (result instanceof Failure failure) {
+            onFailure.accept(
+                failure.code() == ErrorCode.IDEMPOTENCY_KEY_REUSED ? SUPERSEDED : failure);
+          } else {
+            writeFrom(index + 1, requests, digest, onSuccess, onFailure);
+          }
+        };
+    if (group == null) {
+      writes.write(SYSTEM_TABLE, requests.get(index), onResult);
+    } else {
+      writes.write(SYSTEM_TABLE, requests.get(index), WriteId.of(group, index, digest), onResult);
+    }
+  }
+}
