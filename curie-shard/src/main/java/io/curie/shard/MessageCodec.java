@@ -13,9 +13,12 @@ import io.curie.partition.stream.StreamMessageCodec;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
+import io.curie.runtime.Address;
+import io.curie.runtime.AddressCodec;
 import io.curie.runtime.Message;
 import io.curie.shard.rpc.RequestMessage;
 import io.curie.shard.rpc.RequestMessageCodec;
+import java.util.List;
 
 /** The wire format of messages between shards: a byte for the protocol, then its own encoding. */
 public final class MessageCodec {
@@ -26,6 +29,9 @@ public final class MessageCodec {
   private static final int REQUEST = 4;
   private static final int SCRUB = 5;
   private static final int LOCAL = 6;
+  private static final int RELAY = 7;
+  private static final int PING = 8;
+  private static final int PONG = 9;
 
   private MessageCodec() {}
 
@@ -40,6 +46,10 @@ public final class MessageCodec {
       case ScrubDigest digest -> ScrubDigestCodec.encode(digest, writer.writeByte(SCRUB));
       case LocalMessage(int actor, Message content) ->
           encode(content, writer.writeByte(LOCAL).writeInt(actor));
+      case RelayMessage(List<Address> route, Message content) ->
+          encode(content, writer.writeByte(RELAY).writeList(route, AddressCodec::encode));
+      case RelayMessage.Probe probe ->
+          writer.writeByte(probe == RelayMessage.Probe.PING ? PING : PONG);
       default -> throw new IllegalArgumentException("no protocol has " + message.getClass());
     }
   }
@@ -47,6 +57,21 @@ public final class MessageCodec {
   /** Reads one message, which keeps no reference to the reader's array. */
   public static Message decode(ByteReader reader) {
     int tag = reader.readByte();
+    if (tag != RELAY) {
+      return decodeUnrelayed(tag, reader);
+    }
+    List<Address> route = reader.readList(AddressCodec::decode);
+    int contentTag = reader.readByte();
+    return new RelayMessage(
+        route,
+        switch (contentTag) {
+          case PING -> RelayMessage.Probe.PING;
+          case PONG -> RelayMessage.Probe.PONG;
+          default -> decodeUnrelayed(contentTag, reader);
+        });
+  }
+
+  private static Message decodeUnrelayed(int tag, ByteReader reader) {
     return tag == LOCAL
         ? new LocalMessage(reader.readInt(), decodeContent(reader.readByte(), reader))
         : decodeContent(tag, reader);

@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shard {
   private final Address address;
   private final WorkScheduler work;
+  private final RelayNetwork relays;
   private final IncarnationNetwork network;
   private final MessageFilter filter;
   private final ControlPlane control;
@@ -60,7 +61,8 @@ public final class Shard {
   public Shard(Environment host, WriteAheadLog log, Store store, CacheBudget caches) {
     records = new RecordStore(store, caches);
     address = host.address();
-    network = new IncarnationNetwork(host.network(), address.site(), this::getActor);
+    relays = new RelayNetwork(host, this::getNodeIds, this::dispatchMessage);
+    network = new IncarnationNetwork(relays, address.site(), this::getActor);
     Environment environment = host.withNetwork(network);
     filter = new MessageFilter(environment.cluster(), address);
     control = new ControlPlane(environment, store);
@@ -109,6 +111,7 @@ public final class Shard {
 
   /** Recovers from the log and the store, and starts to serve at {@code peerEndpoint}. */
   public void start(String peerEndpoint) {
+    relays.start();
     replicas.start();
     groups.start(peerEndpoint);
     control.start(groups);
@@ -119,6 +122,10 @@ public final class Shard {
 
   /** Handles a message from the authenticated shard {@code sender}. */
   public void receive(Address sender, Message received) {
+    relays.receive(sender, received);
+  }
+
+  private void dispatchMessage(Address sender, Message received) {
     Message message = network.unwrapMessage(sender, received);
     if (message == null || !filter.isAcceptable(sender, message)) {
       return;
@@ -135,7 +142,7 @@ public final class Shard {
 
   /** Reports that a connection to {@code peer} failed. It only shortens timeouts. */
   public void onUnreachable(Address peer) {
-    if (peer.site() == address.site()) {
+    if (peer.site() == address.site() && !relays.isRelayed(peer)) {
       if (peer.shard() == address.shard()) {
         groups.suspectNode(peer.node());
       }
@@ -199,6 +206,10 @@ public final class Shard {
             .filter(group -> group.isLeader() && group.getId() != GroupHost.CONTROL_GROUP)
             .mapToLong(group -> records.countConflicts(group.getId()))
             .sum());
+  }
+
+  private List<Integer> getNodeIds(int site) {
+    return control.getDirectory().getNodeIds(site);
   }
 
   private int getActor() {

@@ -5,6 +5,7 @@ import io.curie.runtime.Address;
 import io.curie.runtime.Message;
 import io.curie.shard.LocalMessage;
 import io.curie.shard.MessageCodec;
+import io.curie.shard.RelayMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -108,7 +109,9 @@ final class SimulatedNetwork {
 
   /** Returns an observed or scripted {@code message} as {@code source} would send it now. */
   Message addIncarnation(Address source, Address destination, Message message) {
-    return source.site() != destination.site() || message instanceof LocalMessage
+    return source.site() != destination.site()
+            || message instanceof LocalMessage
+            || message instanceof RelayMessage
         ? message
         : new LocalMessage(actors.getOrDefault(source, LocalMessage.NO_ACTOR), message);
   }

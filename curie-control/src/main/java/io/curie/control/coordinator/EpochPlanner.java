@@ -4,7 +4,6 @@ import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
 import io.curie.control.coordinator.ControlCommand.StartEpoch;
-import io.curie.crdt.Actor;
 import io.curie.crdt.VersionVector;
 import io.curie.runtime.Environment;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ final class EpochPlanner {
   private final Retirements retirements;
   private final List<SiteLink> links;
   private final InSyncSites inSyncSites;
+  private final AsOfPlanner asOfPlanner;
   private final int termId;
 
   EpochPlanner(
@@ -47,6 +47,7 @@ final class EpochPlanner {
     this.retirements = retirements;
     this.links = links;
     this.inSyncSites = inSyncSites;
+    asOfPlanner = new AsOfPlanner(environment, state, received, links);
     termId = environment.random().nextInt(1, Integer.MAX_VALUE);
   }
 
@@ -153,32 +154,7 @@ final class EpochPlanner {
             pins,
             catchUp,
             number == 1 ? List.of() : retirements.planClosedActors(),
-            planAsOfMillis(vector, admitted, wallMillis));
+            asOfPlanner.planAsOfMillis(vector, admitted, wallMillis));
     return new StartEpoch(epoch, segments, floors, terms.equals(state.getTerms()) ? null : terms);
-  }
-
-  /** An epoch holds every write acknowledged before the origin proposed its successor. */
-  private List<Long> planAsOfMillis(
-      VersionVector vector, List<HistorySegment> admitted, long wallMillis) {
-    Epoch current = state.findEpoch();
-    List<Long> asOfMillis = new ArrayList<>(current == null ? List.of() : current.asOfMillis());
-    // While a site is being added, the vector may name it before this node's configuration does.
-    int siteCount =
-        Math.max(
-            environment.cluster().sites().size(),
-            Actor.getSite(vector.getActor(vector.size() - 1)) + 1);
-    while (asOfMillis.size() < siteCount) {
-      asOfMillis.add(0L);
-    }
-    for (HistorySegment segment : admitted) {
-      int actor = segment.actor();
-      long epoch =
-          Math.min(vector.get(actor) + 1, received.getContiguousEnd(actor, vector.get(actor)));
-      int site = Actor.getSite(actor);
-      asOfMillis.set(
-          site, Math.max(asOfMillis.get(site), received.getSummary(actor, epoch).wallMillis()));
-    }
-    asOfMillis.set(environment.address().site(), wallMillis);
-    return List.copyOf(asOfMillis);
   }
 }

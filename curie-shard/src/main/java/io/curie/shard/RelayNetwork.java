@@ -1,0 +1,236 @@
+package io.curie.shard;
+
+import io.curie.runtime.Address;
+import io.curie.runtime.Environment;
+import io.curie.runtime.Message;
+import io.curie.runtime.Network;
+import io.curie.shard.RelayMessage.Probe;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Routes the messages of all protocols around cut links between nodes. A peer that stays silent is
+ * pinged: first directly, then also through another node of this site, of its site, or of both. Its
+ * messages take the first route that answers, until a direct ping does.
+ */
+final class RelayNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(RelayNetwork.class);
+
+  /** Silence is counted in ticks, so that a pause of this process changes no route. */
+  private static final Duration TICK = Duration.ofMillis(250);
+
+  /** The ticks with unanswered messages or pings after which a route counts as cut. */
+  private static final int MAX_SILENT_TICK_COUNT = 3;
+
+  /** Pings continue this long after the last message to a peer. */
+  private static final int MAX_PROBED_IDLE_TICK_COUNT = 8;
+
+  /** After this many attempts, a peer is probably down, and only every so many ticks has one. */
+  private static final int QUICK_ATTEMPT_COUNT = 4;
+
+  private static final int MAX_IDLE_TICK_COUNT = 240;
+
+  /** A route may be in use briefly while the connections return after a restart or a split. */
+  private static final int UNLOGGED_TICK_COUNT = 20;
+
+  private static final class Peer {
+    final Address address;
+
+    /** Null while messages are sent directly. */
+    @Nullable List<Address> route;
+
+    boolean isProbed;
+    int idleTickCount;
+
+    /** The ticks with a message to the peer, since the last direct one from it. */
+    int silentTickCount;
+
+    int unansweredDirectPingCount;
+    int unansweredRoutePingCount;
+    int attemptCount;
+    int routeTickCount;
+
+    Peer(Address address) {
+      this.address = address;
+    }
+  }
+
+  private final Environment host;
+  private final Address address;
+  private final IntFunction<List<Integer>> nodeIdsBySite;
+  private final BiConsumer<Address, Message> receiver;
+  private final Map<Address, Peer> peers = new LinkedHashMap<>();
+
+  /** {@code receiver} gets each message for this shard, with its original sender. */
+  RelayNetwork(
+      Environment host,
+      IntFunction<List<Integer>> nodeIdsBySite,
+      BiConsumer<Address, Message> receiver) {
+    this.host = host;
+    this.nodeIdsBySite = nodeIdsBySite;
+    this.receiver = receiver;
+    address = host.address();
+  }
+
+  void start() {
+    host.scheduler().repeat(TICK, this::tick);
+  }
+
+  boolean isRelayed(Address destination) {
+    Peer peer = peers.get(destination);
+    return peer != null && peer.route != null;
+  }
+
+  @Override
+  public void send(Address destination, Message message) {
+    if (destination.site() != address.site() || destination.node() != address.node()) {
+      Peer peer = peers.computeIfAbsent(destination, Peer::new);
+      peer.idleTickCount = 0;
+      if (peer.route != null) {
+        sendOnRoute(peer.route, message);
+        return;
+      }
+    }
+    host.network().send(destination, message);
+  }
+
+  @Override
+  public void setEndpoint(int site, int node, String endpoint) {
+    host.network().setEndpoint(site, node, endpoint);
+  }
+
+  /** Handles a message from the authenticated shard {@code sender}. */
+  void receive(Address sender, Message message) {
+    if (message instanceof RelayMessage relayed) {
+      receiveRelayed(sender, relayed);
+      return;
+    }
+    Peer peer = peers.get(sender);
+    if (peer != null) {
+      peer.silentTickCount = 0;
+    }
+    receiver.accept(sender, message);
+  }
+
+  private void receiveRelayed(Address sender, RelayMessage message) {
+    List<Address> route = message.route();
+    int index = route.lastIndexOf(address);
+    if (index < 1
+        || !route.get(index - 1).equals(sender)
+        || !route.stream().allMatch(this::isInCluster)) {
+      return;
+    }
+    if (index < route.size() - 1) {
+      host.network().send(route.get(index + 1), message);
+      return;
+    }
+    Address source = route.getFirst();
+    boolean isDirect = route.size() == 2;
+    if (message.content() == Probe.PONG) {
+      if (isDirect) {
+        peers.remove(source);
+      } else {
+        recordWorkingRoute(route.reversed());
+      }
+    } else if (message.content() == Probe.PING) {
+      sendOnRoute(route.reversed(), Probe.PONG);
+      if (!isDirect) {
+        // If only this shard's direction is cut, the source is not silent.
+        peers.computeIfAbsent(source, Peer::new).isProbed = true;
+      }
+    } else {
+      receiver.accept(source, message.content());
+    }
+  }
+
+  private void recordWorkingRoute(List<Address> route) {
+    Peer peer = peers.get(route.getLast());
+    if (peer != null && peer.unansweredDirectPingCount >= MAX_SILENT_TICK_COUNT) {
+      peer.route = route;
+      peer.unansweredRoutePingCount = 0;
+      peer.attemptCount = 0;
+    }
+  }
+
+  private void tick() {
+    peers.values().removeIf(peer -> peer.idleTickCount > MAX_IDLE_TICK_COUNT);
+    for (Peer peer : peers.values()) {
+      if (peer.idleTickCount++ == 0 && ++peer.silentTickCount >= MAX_SILENT_TICK_COUNT) {
+        peer.isProbed = true;
+      }
+      if (peer.route != null
+          || (peer.isProbed && peer.idleTickCount <= MAX_PROBED_IDLE_TICK_COUNT)) {
+        sendPings(peer);
+      }
+    }
+  }
+
+  private void sendPings(Peer peer) {
+    sendOnRoute(List.of(address, peer.address), Probe.PING);
+    int pingCount = ++peer.unansweredDirectPingCount;
+    if (peer.route != null && peer.unansweredRoutePingCount++ < MAX_SILENT_TICK_COUNT) {
+      sendOnRoute(peer.route, Probe.PING);
+      if (++peer.routeTickCount == UNLOGGED_TICK_COUNT) {
+        LOG.warn("The link to {} is cut; messages take the route {}", peer.address, peer.route);
+      }
+      return;
+    }
+    peer.route = null;
+    if (pingCount >= MAX_SILENT_TICK_COUNT
+        && (peer.attemptCount < QUICK_ATTEMPT_COUNT || pingCount % QUICK_ATTEMPT_COUNT == 0)) {
+      sendOnRoute(chooseRoute(peer.address, peer.attemptCount++), Probe.PING);
+    }
+  }
+
+  /** Successive values of {@code attempt} enumerate all routes with at most one relay per site. */
+  private List<Address> chooseRoute(Address destination, int attempt) {
+    Stream<Address> relays;
+    if (destination.site() == address.site()) {
+      relays = Stream.of(chooseRelay(address, destination.node(), attempt));
+    } else {
+      int round = attempt / 3;
+      int localCount = Math.max(1, nodeIdsBySite.apply(address.site()).size() - 1);
+      Address local = chooseRelay(address, address.node(), round);
+      relays =
+          switch (attempt % 3) {
+            case 0 -> Stream.of(local);
+            case 1 -> Stream.of(chooseRelay(destination, destination.node(), round));
+            default ->
+                Stream.of(local, chooseRelay(destination, destination.node(), round / localCount));
+          };
+    }
+    return Stream.of(Stream.of(address), relays, Stream.of(destination))
+        .flatMap(part -> part)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the same shard as {@code end} on another node of its site, if there is one. */
+  private Address chooseRelay(Address end, int excludedNode, int index) {
+    List<Integer> nodeIds =
+        nodeIdsBySite.apply(end.site()).stream()
+            .filter(id -> id != end.node() && id != excludedNode)
+            .toList();
+    // The offset spreads a node's shards over the relays.
+    return nodeIds.isEmpty()
+        ? end
+        : end.withNode(nodeIds.get(Math.floorMod(index + end.shard(), nodeIds.size())));
+  }
+
+  private void sendOnRoute(List<Address> route, Message content) {
+    host.network().send(route.get(1), new RelayMessage(route, content));
+  }
+
+  private boolean isInCluster(Address shard) {
+    return shard.site() < host.cluster().sites().size()
+        && shard.shard() < host.cluster().shardCount();
+  }
+}

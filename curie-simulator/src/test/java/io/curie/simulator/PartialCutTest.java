@@ -1,0 +1,98 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.runtime.Address;
+import io.curie.runtime.Tuning;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Links between single nodes are cut, while all nodes remain connected through others. */
+final class PartialCutTest {
+  private static final int PARTITION_COUNT = 6;
+
+  private final ScriptedCluster sites =
+      new ScriptedCluster(1, ClusterSettings.of(2, 3, PARTITION_COUNT, 2, Tuning.DEFAULT));
+
+  /** The nodes are counted from the coordinator. */
+  @ParameterizedTest(name = "from={0} to={1} isOneWay={2}")
+  @CsvSource({"0, 1, false", "1, 2, false", "0, 1, true", "1, 0, true"})
+  void linkInsideASite(int sourceOffset, int destinationOffset, boolean isOneWay) {
+    SimulatedNode source = findNode(0, sourceOffset);
+    SimulatedNode destination = findNode(0, destinationOffset);
+    BiPredicate<Address, Address> link =
+        (from, to) -> source.hasAddress(from) && destination.hasAddress(to);
+    sites
+        .cluster
+        .getNetwork()
+        .cut((from, to) -> link.test(from, to) || (!isOneWay && link.test(to, from)));
+    verifyWritesAndReplication();
+  }
+
+  @ParameterizedTest(name = "siteCount={0}")
+  @ValueSource(ints = {1, 2})
+  void nodeWithoutLinksToOtherSites(int siteCount) {
+    for (int site = 0; site < siteCount; site++) {
+      SimulatedNode node = findNode(site, 1);
+      cutBothWays((from, to) -> node.hasAddress(from) && from.site() != to.site());
+    }
+    verifyWritesAndReplication();
+  }
+
+  @Test
+  void linkBetweenTwoCoordinators() {
+    SimulatedNode first = findNode(0, 0);
+    SimulatedNode second = findNode(1, 0);
+    cutBothWays((from, to) -> first.hasAddress(from) && second.hasAddress(to));
+    verifyWritesAndReplication();
+  }
+
+  @Test
+  void anotherRelayReplacesOneThatFails() {
+    SimulatedNode node = findNode(0, 1);
+    cutBothWays((from, to) -> node.hasAddress(from) && from.site() != to.site());
+    sites.runSeconds(5);
+    findNode(0, 2).crash();
+    verifyWritesAndReplication();
+  }
+
+  private void cutBothWays(BiPredicate<Address, Address> link) {
+    sites.cluster.getNetwork().cut((from, to) -> link.test(from, to) || link.test(to, from));
+  }
+
+  private SimulatedNode findNode(int site, int offsetFromCoordinator) {
+    var operator = new SiteOperator(sites, site);
+    return operator.getNode(
+        (operator.getStatus("coordinator").asLong() + offsetFromCoordinator) % 3);
+  }
+
+  /** Writes to each partition through each running node. */
+  private void verifyWritesAndReplication() {
+    sites.runSeconds(5);
+    List<Response> responses = new ArrayList<>();
+    Update update = Update.builder().increment("count", 1).build();
+    int writeCount = 0;
+    for (int site = 0; site < 2; site++) {
+      for (SimulatedNode node : sites.cluster.getNodes(site)) {
+        for (int partition = 0; node.isRunning() && partition < PARTITION_COUNT; partition++) {
+          String key = sites.findKey(partition);
+          node.submit(
+              new Request.UpdateRecord(ScriptedCluster.TABLE, key, update, null), responses::add);
+          writeCount++;
+        }
+      }
+    }
+    sites.runSeconds(6);
+    assertThat(responses).hasSize(writeCount).hasOnlyElementsOfType(Response.Written.class);
+    assertThat(sites.scan(0)).isEqualTo(sites.scan(1));
+    assertThat(sites.awaitTotalCount()).isEqualTo(writeCount);
+  }
+}

@@ -1,0 +1,11 @@
+# `as_of` claimed writes that an answer lacked
+
+- **Found by** an independent tester of histories (the clock) and one who followed leads from the code (the rebuild).
+- **Symptoms:** after a coordinator's clock had been an hour fast, `as_of` stayed in the future and `lag_ms` at 0, even in a split. After a site's
+  rebuild, `as_of` covered a write of the old incarnation that only an unreachable third site held.
+- **Cause:** each epoch kept the maximum of all times that any incarnation of the site had ever stated.
+- **Fix:** `AsOfPlanner` takes the last admitted time, bounded by the local clock. It ignores a new incarnation's times until the old ones are
+  closed, or every site that is not retired has seen the new one and has no more of the old ones.
+- **Cost:** `as_of` can fall. Until an old incarnation is retired, each new coordinator needs to hear all sites once before that site's `as_of` advances.
+- **Limits:** writes that only the destroyed disks or a salvage hold do not hold `as_of` back. While a clock is fast, `as_of` is the time of the admission.
+- **Test:** `AsOfTest`.
