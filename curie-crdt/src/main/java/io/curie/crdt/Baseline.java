@@ -6,6 +6,7 @@ import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,19 @@ final class Baseline {
   private final EntryReader reader;
   private final @Nullable ReadContext context;
   private final List<FieldEdit> edits;
+  private final Mutation.Rules rules;
+  private final ReadScope scope;
   private @Nullable ObservedValues values;
+  private @Nullable Boolean isIncomplete;
 
   /** A null {@code context} observes the whole record. */
-  Baseline(CrdtRecord record, @Nullable ReadContext context, List<FieldEdit> edits) {
+  Baseline(
+      CrdtRecord record,
+      @Nullable ReadContext context,
+      List<FieldEdit> edits,
+      Mutation.Rules rules) {
+    this.rules = rules;
+    scope = context == null || rules.isLegacy() ? ReadScope.ALL : context.getScope();
     this.record = record;
     this.context = context;
     this.edits = edits;
@@ -40,20 +50,42 @@ final class Baseline {
       List<FieldPath> paths =
           edits.stream().filter(Mutation::isAssignment).map(FieldEdit::path).toList();
       List<Entry> observed =
-          Entries.filter(new Projection(paths).selectEntries(reader), this::isObserved);
-      values = ObservedValues.ofEntries(Entries.removeOrphanFloors(observed, _ -> true));
+          Entries.filter(
+              new Projection(paths).selectEntries(reader),
+              entry -> isObserved(entry) && isSelected(entry));
+      if (context != null && !rules.isLegacy()) {
+        observed = replaceCounters(observed, paths, context);
+      }
+      values = ObservedValues.ofEntries(Entries.removeOrphanFloors(observed, _ -> true), rules);
     }
     return values;
   }
 
+  /** A later increment replaces a total, so the counters at {@code paths} come from the context. */
+  private List<Entry> replaceCounters(
+      List<Entry> observed, List<FieldPath> paths, ReadContext source) {
+    List<Entry> entries = Entries.filter(observed, entry -> entry.getKind() != EntryKey.COUNTER);
+    for (FieldPath path : paths) {
+      entries.addAll(
+          Entries.filter(source.listCounterEntries(EntryKey.encodePath(path)), this::isSelected));
+    }
+    entries.sort(null);
+    return entries;
+  }
+
+  private boolean isSelected(Entry entry) {
+    return !scope.excludes(entry.copyPrefix(entry.pathLength()));
+  }
+
   /** Returns the types that the field had, the displayed one first; none if it was absent. */
   List<Integer> listKinds(byte[] path) {
-    ObservedValues observed = getContextValues();
+    ObservedValues observed = findReadValues();
     List<Integer> kinds = new ArrayList<>();
     for (int kind : KINDS) {
       boolean isPresent =
           switch (kind) {
-            case EntryKey.REGISTER -> hasEntry(path, kind);
+            case EntryKey.REGISTER ->
+                hasEntry(path, kind) || (observed != null && observed.displaysType(path, kind));
             case EntryKey.COUNTER -> !listCounterEntries(path).isEmpty();
             default ->
                 hasEntry(path, kind)
@@ -72,18 +104,145 @@ final class Baseline {
    * covers the fields that its read did not select, and the members of hidden objects.
    */
   boolean isDisplayed(byte[] path, int kind) {
-    ObservedValues observed = getContextValues();
+    ObservedValues observed = findReadValues();
     return observed == null
         || observed.containsType(path, kind)
         || observed.containsConflict(path)
-        || (kind == EntryKey.REGISTER
-            && listEntries(EntryKey.appendKind(path, kind)).stream()
-                .anyMatch(observed::containsRegister));
+        || (kind == EntryKey.REGISTER && isRegisterDisplayed(path, observed));
+  }
+
+  private boolean isRegisterDisplayed(byte[] path, ObservedValues observed) {
+    List<Entry> remaining = listEntries(EntryKey.appendKind(path, EntryKey.REGISTER));
+    // Without competing values, only a reused dot explains an observed value that was not
+    // displayed.
+    return remaining.stream().anyMatch(observed::containsRegister)
+        || (observed.displaysType(path, EntryKey.REGISTER)
+            && (remaining.isEmpty() || scope.hasCompetingValues()));
   }
 
   boolean mayHaveConflict(byte[] path) {
     ObservedValues observed = getContextValues();
-    return observed == null || observed.containsConflict(path);
+    return observed == null ? !scope.excludes(path) : observed.containsConflict(path);
+  }
+
+  /** Returns the type of the field in a form, or none if it was absent. */
+  List<Integer> listInputKind(byte[] path) {
+    Comparator<Integer> displayedFirst =
+        Comparator.comparing(
+            kind ->
+                hasAllTypes() ? !getValues().displaysType(path, kind) : !isDisplayed(path, kind));
+    return listKinds(path).stream().sorted(displayedFirst).limit(1).toList();
+  }
+
+  /**
+   * Returns whether {@link #getValues} has the type of each displayed field, registers included.
+   */
+  boolean hasAllTypes() {
+    return !rules.isLegacy() && !scope.isUnknown();
+  }
+
+  /**
+   * Returns false if the field has a value that the read could have returned, but did not select.
+   */
+  boolean isFullyRead(byte[] path) {
+    if (context == null || !scope.excludes(path)) {
+      return true;
+    }
+    Entry unread =
+        reader.scan(
+            path,
+            entry -> entry.startsWith(path) && (!existedAtRead(entry) || scope.includes(entry)));
+    return unread == null || !unread.startsWith(path);
+  }
+
+  /** Checks that the field, or with the root path the record, may be removed as a whole. */
+  void checkIsFullyRead(byte[] path) {
+    if (!isFullyRead(path)) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "write would remove values that its read did not select; read again without fields, or with all that the write removes");
+    }
+  }
+
+  /** Returns whether the record still has something that it had at the read. */
+  boolean hasRemainingEntry() {
+    return reader.scan(EntryKey.ROOT_PATH, entry -> !existedAtRead(entry)) != null
+        || record.getSuppressedEntries().entries().stream().anyMatch(this::existedAtRead);
+  }
+
+  /** For a total, returns whether it has increments from before the read that are not removed. */
+  private boolean existedAtRead(Entry entry) {
+    if (entry.isFloor() || context == null || entry.getDot().isCoveredBy(context.getFrontier())) {
+      return !entry.isFloor();
+    }
+    Entry total = entry.isTotal() ? context.findTotal(entry) : null;
+    if (total == null) {
+      return false;
+    }
+    Entry floor =
+        reader.list(entry.copyPrefix(entry.keyLength() - 1)).stream()
+            .filter(Entry::isFloor)
+            .findAny()
+            .orElse(null);
+    return floor == null || Counters.getLastSequence(floor) < total.getDot().sequence();
+  }
+
+  /** Returns whether {@link #checkValueIsKnown} can fail. */
+  boolean lacksValues() {
+    return !rules.isLegacy() && context != null && context.getValues() == null;
+  }
+
+  /**
+   * Checks that the context tells what the read displayed for a field of the given {@code kinds}.
+   */
+  void checkValueIsKnown(List<Integer> kinds) {
+    if (!lacksValues()) {
+      return;
+    }
+    if (scope.isUnknown() && !kinds.isEmpty()) {
+      throw createScopeError();
+    }
+    // Of competing values, the one that remains may not be the one that was displayed.
+    if (kinds.isEmpty() || scope.hasCompetingValues() || record.hasCompetingValues()) {
+      checkFieldsAreKnown();
+    }
+  }
+
+  /** Checks that a field without a known type was absent, and not a register that was replaced. */
+  void checkWasAbsent(byte[] path) {
+    if (!rules.isLegacy()
+        && !scope.excludes(path)
+        && (reader.findFirst(path) != null || record.hasCompetingValues())) {
+      if (scope.isUnknown()) {
+        throw createScopeError();
+      }
+      checkFieldsAreKnown();
+    }
+  }
+
+  /** Returns {@code field} without newer entries, or fails if its objects have lost any since. */
+  Field getReadObjects(Field field) {
+    var read =
+        new Field(
+            Entries.filter(
+                field.entries(),
+                entry ->
+                    entry.isTotal() ? existedAtRead(entry) : !entry.isFloor() && isObserved(entry)),
+            field.pathLength());
+    checkFieldsAreKnown();
+    ObservedValues observed = getContextValues();
+    if (observed != null && !observed.containsObjects(read)) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "discard names an object whose conflict has changed since the read; read the record again");
+    }
+    return read;
+  }
+
+  static CurieException createScopeError() {
+    return new CurieException(
+        ErrorCode.PRECONDITION_FAILED,
+        "context or ETag does not tell which values its read returned, because it is from an earlier release or its read named too many fields; read the whole record again");
   }
 
   /** Returns the observed entries that remain of those that start with {@code prefix}. */
@@ -108,7 +267,10 @@ final class Baseline {
 
   /** Checks that a field without a fingerprint was absent, and not removed since. */
   void checkFieldsAreKnown() {
-    if (context != null && context.getValues() == null && !context.isUnchanged(record)) {
+    if (isIncomplete == null) {
+      isIncomplete = context != null && context.getValues() == null && !context.isUnchanged(record);
+    }
+    if (isIncomplete) {
       throw createUnknownError();
     }
   }
@@ -124,6 +286,11 @@ final class Baseline {
         && !observed.containsSet(path, remaining)) {
       throw createUnknownError();
     }
+  }
+
+  /** Returns null if every observed entry counts as displayed. */
+  private @Nullable ObservedValues findReadValues() {
+    return context != null && hasAllTypes() ? getValues() : getContextValues();
   }
 
   private @Nullable ObservedValues getContextValues() {
@@ -144,7 +311,7 @@ final class Baseline {
   }
 
   private boolean isObserved(Entry entry) {
-    return context == null || entry.getDot().isCoveredBy(context.getFrontier());
+    return context == null || context.observes(entry);
   }
 
   private static CurieException createUnknownError() {

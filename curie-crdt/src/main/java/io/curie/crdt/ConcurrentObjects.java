@@ -37,11 +37,44 @@ record ConcurrentObjects(List<Field> objects, Field shared) {
 
   /** Returns the displayed map. The field must have one. */
   Field getDisplayedValue() {
-    return objects.isEmpty() ? shared : addShared(objects.getFirst());
+    return objects.isEmpty() ? shared : merge(shared.entries(), objects.getFirst());
   }
 
-  /** Returns the whole value of one of {@link #objects}. */
-  Field addShared(Field object) {
-    return new Field(Entries.merge(shared.entries(), object.entries()), shared.pathLength());
+  /**
+   * Returns the value that a conflict lists for one of {@link #objects} that is not displayed. Its
+   * own members take precedence, because a read shows them nowhere else, whereas it shows each
+   * shared one in the displayed object or in a conflict inside that.
+   */
+  Field getListedValue(Field object) {
+    return merge(listUnmaskedEntries(object), object);
+  }
+
+  /** Returns the shared entries that compete with no member of {@code object}. */
+  List<Entry> listUnmaskedEntries(Field object) {
+    List<Entry> unmasked = new ArrayList<>();
+    addUnmaskedEntries(shared, object, unmasked);
+    return unmasked;
+  }
+
+  private static void addUnmaskedEntries(Field sharedMap, Field ownMap, List<Entry> unmasked) {
+    for (Field member : sharedMap.listChildren()) {
+      byte[] path = member.entries().getFirst().copyPrefix(member.pathLength());
+      var own = new Field(Entries.selectPrefix(ownMap.entries(), path), path.length);
+      if (own.entries().isEmpty()) {
+        unmasked.addAll(member.entries());
+      } else if (own.getKind() == EntryKey.MARKER) {
+        addUnmaskedEntries(of(member).shared(), own, unmasked);
+      } else if (own.isMap() && member.isMap()) {
+        Field displayed = member.getDisplayedValue();
+        if (displayed.getKind() == EntryKey.MARKER) {
+          unmasked.add(displayed.entries().getFirst());
+        }
+        addUnmaskedEntries(displayed, own, unmasked);
+      }
+    }
+  }
+
+  private static Field merge(List<Entry> sharedEntries, Field object) {
+    return new Field(Entries.merge(sharedEntries, object.entries()), object.pathLength());
   }
 }

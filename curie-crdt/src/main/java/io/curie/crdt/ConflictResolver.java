@@ -4,24 +4,24 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Evaluates a discard of some of a field's concurrent values into a {@link Resolution}. */
 final class ConflictResolver {
-  private final CrdtRecord record;
-  private final DeltaBuilder delta;
-  private final byte[] path;
-  private final Set<Resolution.Source> discarded = new LinkedHashSet<>();
-  private final NavigableSet<Entry> floors = new TreeSet<>();
 
-  private ConflictResolver(DeltaBuilder delta, byte[] path) {
+  private final DeltaBuilder delta;
+  private final Baseline baseline;
+  private final HiddenObjects hiddenObjects;
+  private final byte[] path;
+
+  private ConflictResolver(
+      DeltaBuilder delta, Baseline baseline, HiddenObjects hiddenObjects, byte[] path) {
+    this.baseline = baseline;
     this.delta = delta;
+    this.hiddenObjects = hiddenObjects;
     this.path = path;
-    record = delta.getRecord();
   }
 
   static void discardValues(
@@ -36,13 +36,30 @@ final class ConflictResolver {
     }
     var ids = new ValueIds(discard.ids());
     List<Entry> entries = hiddenObjects.listVisibleEntries(path);
+    if (!delta.getRules().isLegacy()) {
+      checkNamesNoHiddenValue(delta.getRecord(), path, hiddenObjects.findDots(path), ids);
+    }
     if (!entries.isEmpty()) {
-      new ConflictResolver(delta, path).discardValues(new Field(entries, path.length), ids);
+      new ConflictResolver(delta, baseline, hiddenObjects, path)
+          .discardValues(new Field(entries, path.length), ids);
+    }
+  }
+
+  private static void checkNamesNoHiddenValue(
+      CrdtRecord record, byte[] path, Set<Dot> hiddenDots, ValueIds ids) {
+    for (Entry entry : record.openReader().list(path)) {
+      if (entry.pathLength() == path.length
+          && Field.isHidden(entry, hiddenDots)
+          && ids.contains(new Field(List.of(entry), path.length))) {
+        throw new CurieException(
+            ErrorCode.PRECONDITION_FAILED,
+            "discard names a member of an object that is no longer displayed; read the record again");
+      }
     }
   }
 
   private void discardValues(Field field, ValueIds ids) {
-    List<List<Field>> groups = field.groupValues();
+    List<List<Field>> groups = field.groupValues(delta.getRules());
     List<Field> named = new ArrayList<>();
     List<Field> kept = new ArrayList<>();
     for (List<Field> group : groups) {
@@ -64,14 +81,38 @@ final class ConflictResolver {
       return;
     }
 
-    named.forEach(value -> value.entries().forEach(this::markDiscarded));
-    if (kept.stream().noneMatch(Field::isMap)) {
-      ConcurrentObjects.of(field).shared().entries().forEach(this::markDiscarded);
+    if (!delta.getRules().isLegacy()) {
+      checkWereEqualAtRead(field, named, ids);
     }
-    addVisibleFloors(field.entries());
-    addSuppressedEntries(field.entries());
-    var resolution = new Resolution(record.getFrontier(), discarded, List.copyOf(floors));
+    Resolution resolution =
+        delta.getRules().isLegacy()
+            ? new Version2Resolution(delta, path).build(field, named, kept)
+            : new ResolutionBuilder(delta, baseline, field)
+                .build(named, kept, hiddenObjects.findUnlistedDots(path));
     delta.add(EntryKey.appendKind(path, EntryKey.RESOLUTION), resolution.toBytes());
+  }
+
+  /** An object that the writer kept may have become equal to one that {@code ids} name. */
+  private void checkWereEqualAtRead(Field field, List<Field> named, ValueIds ids) {
+    List<Dot> implied =
+        named.stream()
+            .filter(value -> value.isMap() && !ids.contains(value))
+            .map(value -> value.getStamp().dot())
+            .toList();
+    if (implied.isEmpty()) {
+      return;
+    }
+    Set<Dot> namedAtRead =
+        baseline.getReadObjects(field).groupValues().stream()
+            .filter(group -> group.stream().anyMatch(ids::contains))
+            .flatMap(List::stream)
+            .map(value -> value.getStamp().dot())
+            .collect(Collectors.toSet());
+    if (!namedAtRead.containsAll(implied)) {
+      throw new CurieException(
+          ErrorCode.PRECONDITION_FAILED,
+          "discard names an object that has become equal to another; read the record again");
+    }
   }
 
   private boolean isObserved(Field value) {
@@ -79,45 +120,5 @@ final class ConflictResolver {
         ? delta.isObserved(value.entries().getFirst())
         : value.getKind() == EntryKey.COUNTER
             || value.entries().stream().anyMatch(delta::isObserved);
-  }
-
-  private void markDiscarded(Entry entry) {
-    if (entry.getKind() == EntryKey.COUNTER || delta.isObserved(entry)) {
-      discarded.add(Resolution.Source.of(entry));
-    }
-  }
-
-  /** A run whose observed increments were all removed since the read is kept. */
-  private void addVisibleFloors(List<Entry> entries) {
-    for (int index = 0; index < entries.size(); index++) {
-      Entry total = entries.get(index);
-      if (total.isTotal()) {
-        var run = Resolution.Source.of(total);
-        Entry floor = discarded.contains(run) ? delta.createObservedFloor(entries, index) : null;
-        if (floor == null) {
-          discarded.remove(run);
-        }
-        floors.add(floor == null ? Counters.createFloor(total) : floor);
-      }
-    }
-  }
-
-  /** The new resolution supersedes the field's earlier ones, so it repeats their effect. */
-  private void addSuppressedEntries(List<Entry> visible) {
-    List<Entry> suppressed = delta.getSuppressedEntries().list(path);
-    for (Entry earlier : suppressed) {
-      if (earlier.isResolution() && earlier.pathLength() == path.length) {
-        for (Entry entry : Resolution.of(earlier).selectDiscarded(suppressed)) {
-          discarded.add(Resolution.Source.of(entry));
-          if (entry.isTotal()) {
-            floors.add(Counters.createFloor(entry));
-          }
-        }
-        visible.stream()
-            .filter(earlier::hasSameId)
-            .filter(derivedFloor -> !discarded.contains(Resolution.Source.of(derivedFloor)))
-            .forEach(delta::addCopy);
-      }
-    }
   }
 }

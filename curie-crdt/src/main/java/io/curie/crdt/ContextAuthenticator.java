@@ -7,8 +7,12 @@ import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -22,14 +26,22 @@ import org.jspecify.annotations.Nullable;
  * IV. Thread-safe.
  *
  * <pre>
- * token           = 2 long(entity tag) encrypted(context) long(MAC)
+ * token           = 2 long(state tag) encrypted(context) long(MAC)
  * version 1 token = context long(MAC)
+ * entity tag      = 0 long(state tag) long(hash of a selected path)* | long(state tag)
  * </pre>
+ *
+ * The short entity tag does not tell which fields its read selected.
  */
 public final class ContextAuthenticator {
-  public static final int ENTITY_TAG_BYTES = Long.BYTES;
+  private static final int TOKEN_VERSION = 2;
+  private static final int ENTITY_TAG_PREFIX = 0;
+  private static final int STATE_TAG_BYTES = Long.BYTES;
 
-  private static final int CONTEXT_OFFSET = 1 + ENTITY_TAG_BYTES;
+  /** Keeps an entity tag under 3 KB of text, which fits a proxy's header buffer. */
+  private static final int MAX_ENTITY_TAG_FIELD_COUNT = 256;
+
+  private static final int CONTEXT_OFFSET = 1 + STATE_TAG_BYTES;
 
   private final HashFunction sipHash;
   private final SecretKeySpec cipherKey;
@@ -63,7 +75,7 @@ public final class ContextAuthenticator {
     int contextLength = message.size() - contextOffset;
     byte[] token =
         new ByteWriter(CONTEXT_OFFSET + contextLength + Long.BYTES)
-            .writeByte(ReadContext.VERSION)
+            .writeByte(TOKEN_VERSION)
             .writeLong(context.getStateDigest() ^ hashKey(key))
             .writeRaw(message.array(), contextOffset, contextLength)
             .writeLong(computeMac(message))
@@ -79,7 +91,7 @@ public final class ContextAuthenticator {
    */
   public ReadContext verify(RecordKey key, byte[] token) {
     if (token.length > CONTEXT_OFFSET + Long.BYTES) {
-      boolean isEncrypted = token[0] == ReadContext.VERSION;
+      boolean isEncrypted = token[0] == TOKEN_VERSION;
       byte[] plaintext = token.clone();
       if (isEncrypted) {
         applyKeystream(plaintext);
@@ -91,7 +103,13 @@ public final class ContextAuthenticator {
       message.writeRaw(plaintext, offset, length);
       if (computeMac(message) == readLong(token, offset + length)) {
         ReadContext context = ReadContext.decode(new ByteReader(plaintext, offset, length));
-        if (!isEncrypted || readLong(token, 1) == (context.getStateDigest() ^ hashKey(key))) {
+        if (!isEncrypted) {
+          // It names neither the fields nor the branch that its read saw.
+          throw new CurieException(
+              ErrorCode.PRECONDITION_FAILED,
+              "context is from version 0.1.0; read the record again");
+        }
+        if (readLong(token, 1) == (context.getStateDigest() ^ hashKey(key))) {
           return context;
         }
       }
@@ -102,9 +120,34 @@ public final class ContextAuthenticator {
     throw CurieException.invalidRequest("context is not from a read of this record");
   }
 
-  /** Returns the part of {@code token} that changes only with the record, in any site. */
-  public static byte[] getEntityTag(byte[] token) {
-    return Arrays.copyOfRange(Arrays.copyOf(token, CONTEXT_OFFSET), 1, CONTEXT_OFFSET);
+  /**
+   * Returns the entity tag of the read of {@code fields} that issued {@code token}; null or empty
+   * {@code fields} are all. It changes only with the record, in any site.
+   */
+  public static byte[] getEntityTag(byte[] token, @Nullable List<FieldPath> fields) {
+    if (fields != null && fields.size() > MAX_ENTITY_TAG_FIELD_COUNT) {
+      return getStateTag(token);
+    }
+    var entityTag = new ByteWriter().writeByte(ENTITY_TAG_PREFIX).writeRaw(getStateTag(token));
+    if (fields != null) {
+      fields.forEach(field -> entityTag.writeLong(ReadScope.hashPath(EntryKey.encodePath(field))));
+    }
+    return entityTag.toByteArray();
+  }
+
+  /** Returns the part of a token or an entity tag that names the state of its record. */
+  public static byte[] getStateTag(byte[] token) {
+    return token.length == STATE_TAG_BYTES
+        ? token
+        : Arrays.copyOfRange(Arrays.copyOf(token, CONTEXT_OFFSET), 1, CONTEXT_OFFSET);
+  }
+
+  public static boolean isEntityTag(byte[] token) {
+    return token.length == STATE_TAG_BYTES
+        || (token.length >= CONTEXT_OFFSET
+            && token.length <= CONTEXT_OFFSET + MAX_ENTITY_TAG_FIELD_COUNT * Long.BYTES
+            && token[0] == ENTITY_TAG_PREFIX
+            && (token.length - CONTEXT_OFFSET) % Long.BYTES == 0);
   }
 
   /**
@@ -112,14 +155,22 @@ public final class ContextAuthenticator {
    * it permits no more than an overwrite does.
    */
   public static ReadContext parseEntityTag(RecordKey key, byte[] entityTag) {
-    return ReadContext.ofStateDigest(readLong(entityTag, 0) ^ hashKey(key));
+    List<Long> pathHashes = new ArrayList<>();
+    for (int offset = CONTEXT_OFFSET; offset < entityTag.length; offset += Long.BYTES) {
+      pathHashes.add(readLong(entityTag, offset));
+    }
+    return ReadContext.ofStateDigest(
+        readLong(getStateTag(entityTag), 0) ^ hashKey(key),
+        entityTag.length == STATE_TAG_BYTES
+            ? ReadScope.UNKNOWN
+            : ReadScope.ofPathHashes(pathHashes));
   }
 
   /** Encrypts or decrypts the context in {@code token}, in place. */
   private synchronized void applyKeystream(byte[] token) {
     int macOffset = token.length - Long.BYTES;
     var iv = new ByteWriter(2 * Long.BYTES);
-    iv.writeRaw(token, macOffset, Long.BYTES).writeRaw(token, 1, ENTITY_TAG_BYTES);
+    iv.writeRaw(token, macOffset, Long.BYTES).writeRaw(token, 1, STATE_TAG_BYTES);
     try {
       cipher.init(Cipher.ENCRYPT_MODE, cipherKey, new IvParameterSpec(iv.array(), 0, iv.size()));
       cipher.doFinal(token, CONTEXT_OFFSET, macOffset - CONTEXT_OFFSET, token, CONTEXT_OFFSET);

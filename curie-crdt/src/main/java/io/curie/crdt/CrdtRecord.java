@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import static io.curie.crdt.RecordFlags.HAS_CONFLICTS;
+import static io.curie.crdt.RecordFlags.HAS_EXACT_FLAGS;
 import static io.curie.crdt.RecordFlags.HAS_ORPHAN_FLOORS;
 import static io.curie.crdt.RecordFlags.HAS_OVERLAPS;
 import static io.curie.crdt.RecordFlags.HAS_RESOLUTIONS;
@@ -47,6 +48,9 @@ public final class CrdtRecord {
 
   /** Keeps what has been parsed. A race between threads only repeats work. */
   private @Nullable EntryReader reader;
+
+  /** Caches {@link #hasConflicts} of a record without {@link RecordFlags#HAS_EXACT_FLAGS}. */
+  private @Nullable Boolean computedHasConflicts;
 
   private CrdtRecord(
       byte[] bytes,
@@ -105,7 +109,13 @@ public final class CrdtRecord {
 
   /** Returns whether a field is in conflict or an edit survived a concurrent delete. */
   public boolean hasConflicts() {
-    return hasFlag(HAS_CONFLICTS);
+    if (hasFlag(HAS_EXACT_FLAGS | HAS_CONFLICTS) || !isPresent()) {
+      return hasFlag(HAS_CONFLICTS);
+    }
+    if (computedHasConflicts == null) {
+      computedHasConflicts = RecordFlags.hasConflicts(openReader(), hasFlag(HAS_OVERLAPS));
+    }
+    return computedHasConflicts;
   }
 
   /** Returns whether {@link #pruneFloors} has candidates. */
@@ -133,6 +143,11 @@ public final class CrdtRecord {
         : 0;
   }
 
+  /** Like {@link #getDigest}, but it also covers the conflict flag, which each replica derives. */
+  public long getDigestWithFlags() {
+    return hasConflicts() ? Summary.mixBits(getDigest()) : getDigest();
+  }
+
   /**
    * Returns what a read of this record observes, in a partition that has applied {@code sequences}.
    *
@@ -152,6 +167,7 @@ public final class CrdtRecord {
         getStateDigest(summary),
         removeOrphanFloors(counterEntries),
         ObservedValues.ofRead(this, fields),
+        ReadScope.ofRead(this, fields),
         List.of());
   }
 
@@ -303,6 +319,11 @@ public final class CrdtRecord {
     return getSuppressedEntries().addTo(openReader().listAll());
   }
 
+  /** Returns whether the record has a conflict or a discarded value. */
+  boolean hasCompetingValues() {
+    return hasConflicts() || hasFlag(HAS_RESOLUTIONS);
+  }
+
   SuppressedEntries getSuppressedEntries() {
     if (!hasFlag(HAS_RESOLUTIONS)) {
       return SuppressedEntries.NONE;
@@ -408,6 +429,8 @@ public final class CrdtRecord {
         new CrdtRecord(splice.encode(header, frontier), null, identity, delta.getFieldMask());
     // The flags stay if the keys do, and no touched value may compete with another.
     if (splice.changesKeys()
+        || delta.writesExistenceEntry()
+        || !hasFlag(HAS_EXACT_FLAGS)
         || (hasFlag(HAS_OVERLAPS | HAS_CONFLICTS) && !splice.touchesOnlyPlainEntries())) {
       result.initializeFlags();
     }
@@ -492,6 +515,7 @@ public final class CrdtRecord {
     bytes[FLAGS_OFFSET] =
         (byte)
             (layoutFlags
+                | HAS_EXACT_FLAGS
                 | RecordFlags.compute(openReader(), getSummary(), hasFlag(HAS_RESOLUTIONS)));
   }
 

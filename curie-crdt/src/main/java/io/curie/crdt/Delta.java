@@ -1,21 +1,29 @@
 package io.curie.crdt;
 
+import com.google.common.collect.ImmutableSet;
+import io.curie.crdt.RemovedEntries.EntryId;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The immutable effect of one mutation: new entries, and the removal of each entry other than a
- * floor that has a cleared prefix and a dot in the cleared vector. Both describe only what was
- * removed at the origin, so a delta must be applied exactly once and in causal order.
+ * floor that has a cleared prefix and a dot in the cleared vector, unless it is spared. These
+ * describe only what was removed at the origin, so a delta must be applied exactly once and in
+ * causal order.
  *
  * <pre>
- * delta = version dot varint(timestamp) vector list(bytes(prefix)) list(entry)
+ * delta = version dot varint(timestamp) vector list(bytes(prefix)) list(entry) [list(spared)]
+ * spared = dot varint(ordinal)
  * entry = varint(key length) varint(value length) key value
  * </pre>
  */
 public final class Delta {
+  /** The version of a delta that has spared entries. */
+  private static final int SPARING_VERSION = 2;
+
   private final Stamp stamp;
   private final VersionVector clearedDots;
 
@@ -24,7 +32,15 @@ public final class Delta {
 
   private final List<Entry> entries;
 
-  Delta(Stamp stamp, VersionVector clearedDots, List<byte[]> clearedPrefixes, List<Entry> entries) {
+  private final Set<EntryId> sparedIds;
+
+  Delta(
+      Stamp stamp,
+      VersionVector clearedDots,
+      List<byte[]> clearedPrefixes,
+      List<Entry> entries,
+      List<EntryId> sparedIds) {
+    this.sparedIds = ImmutableSet.copyOf(sparedIds);
     this.stamp = stamp;
     this.clearedDots = clearedDots;
     this.clearedPrefixes = clearedPrefixes;
@@ -56,17 +72,21 @@ public final class Delta {
 
   /** Returns a length that the encoding rarely exceeds. */
   public int estimateSize() {
-    return Segments.estimateSize(entries) + 64;
+    return Segments.estimateSize(entries) + 16 * sparedIds.size() + 64;
   }
 
   public void encode(ByteWriter writer) {
-    DotCodec.encode(getDot(), writer.writeByte(Formats.VERSION));
+    DotCodec.encode(
+        getDot(), writer.writeByte(sparedIds.isEmpty() ? Formats.VERSION : SPARING_VERSION));
     clearedDots.encode(writer.writeVarLong(getTimestampMillis()));
     writer.writeList(clearedPrefixes, (prefix, output) -> output.writeBytes(prefix));
     writer.writeVarInt(entries.size());
     for (Entry entry : entries) {
       writer.writeVarInt(entry.keyLength()).writeVarInt(entry.valueLength());
       writer.writeRaw(entry.bytes(), entry.offset(), entry.getLength());
+    }
+    if (!sparedIds.isEmpty()) {
+      writer.writeList(List.copyOf(sparedIds), EntryId::encode);
     }
   }
 
@@ -77,7 +97,7 @@ public final class Delta {
 
   /** Decodes the rest of {@code reader}, whose array the delta retains. */
   public static Delta decode(ByteReader reader) {
-    Formats.checkVersion("delta", reader);
+    int version = Formats.readVersion("delta", SPARING_VERSION, reader);
     var stamp = new Stamp(DotCodec.decode(reader), reader.readVarLong());
     VersionVector clearedDots = VersionVector.decode(reader);
     List<byte[]> clearedPrefixes = reader.readList(ByteReader::readBytes);
@@ -89,9 +109,15 @@ public final class Delta {
       int offset = reader.skip(keyLength + valueLength);
       entries.add(Entry.wrap(reader.array(), offset, keyLength, valueLength, stamp, ordinal));
     }
+    List<EntryId> sparedIds =
+        version == SPARING_VERSION ? reader.readList(EntryId::decode) : List.of();
     Formats.checkSorted("delta", entries);
     Formats.checkEnd("delta", reader);
-    return new Delta(stamp, clearedDots, clearedPrefixes, entries);
+    return new Delta(stamp, clearedDots, clearedPrefixes, entries, sparedIds);
+  }
+
+  boolean writesExistenceEntry() {
+    return !entries.isEmpty() && entries.getFirst().startsWith(EntryKey.EXISTENCE_KEY);
   }
 
   /** Returns how many keys and prefixes the delta names. */
@@ -148,7 +174,8 @@ public final class Delta {
       }
       if (!entry.startsWith(clearedPrefixes.get(prefixIndex))
           || !entry.getDot().isCoveredBy(clearedDots)
-          || entry.isFloor()) {
+          || entry.isFloor()
+          || (!sparedIds.isEmpty() && sparedIds.contains(EntryId.of(entry)))) {
         kept.add(entry);
       }
     }

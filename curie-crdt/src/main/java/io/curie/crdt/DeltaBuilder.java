@@ -1,5 +1,7 @@
 package io.curie.crdt;
 
+import com.google.common.collect.Iterables;
+import io.curie.crdt.RemovedEntries.EntryId;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
@@ -10,8 +12,11 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the entries that one mutation adds to a record and removes from it. */
@@ -22,11 +27,19 @@ final class DeltaBuilder {
   private final EntryReader reader;
   private final @Nullable ReadContext context;
   private final boolean mayReplace;
+  private final Mutation.Rules rules;
   private final long restartSequence;
   private Stamp stamp;
 
   private final List<byte[]> clearedPrefixes = new ArrayList<>();
   private final List<Entry> added = new ArrayList<>();
+  private final List<Entry> removed = new ArrayList<>();
+
+  /** The floor to add for each key. */
+  private final Map<Entry, Entry> floors = new TreeMap<>(Entry::compareKey);
+
+  private @Nullable List<Entry> storedEntries;
+  private boolean hasSkippedEntries;
   private final SuppressedEntries suppressed;
   private final @Nullable SuppressedRemovals suppressedRemovals;
 
@@ -43,8 +56,10 @@ final class DeltaBuilder {
       CrdtRecord record,
       @Nullable ReadContext context,
       boolean mayReplace,
+      Mutation.Rules rules,
       Stamp stamp,
       long restartSequence) {
+    this.rules = rules;
     this.restartSequence = restartSequence;
     this.record = record;
     this.reader = record.openReader();
@@ -57,6 +72,18 @@ final class DeltaBuilder {
 
   CrdtRecord getRecord() {
     return record;
+  }
+
+  Mutation.Rules getRules() {
+    return rules;
+  }
+
+  /** Returns the visible and the suppressed entries that start with {@code prefix}. */
+  List<Entry> listStoredEntries(byte[] prefix) {
+    if (storedEntries == null) {
+      storedEntries = record.listStoredEntries();
+    }
+    return Entries.selectPrefix(storedEntries, prefix);
   }
 
   SuppressedEntries getSuppressedEntries() {
@@ -74,10 +101,10 @@ final class DeltaBuilder {
     long growth = addedSize - removedSize;
     if (growth > 0
         && !mayExceedSizeLimit
-        && record.getSizeBytes() + growth > Limits.MAX_RECORD_BYTES
-        && getResultDataSize() + suppressedSize > Limits.MAX_RECORD_BYTES) {
-      throw createSizeError();
+        && record.getSizeBytes() + growth > Limits.MAX_RECORD_BYTES) {
+      checkSize(suppressedSize);
     }
+    added.addAll(floors.values());
     added.sort(null);
     for (Entry entry : protectedEntries) {
       int index = Collections.binarySearch(added, entry, Entry::compareKey);
@@ -88,23 +115,60 @@ final class DeltaBuilder {
     for (int ordinal = 1; ordinal < added.size(); ordinal++) {
       added.set(ordinal, added.get(ordinal).withOrdinal(ordinal));
     }
-    return new Delta(stamp, clearedDots, EntryKey.sortPrefixes(clearedPrefixes), added);
+    List<byte[]> prefixes = EntryKey.sortPrefixes(clearedPrefixes);
+    return new Delta(stamp, clearedDots, prefixes, added, listSparedIds(prefixes));
+  }
+
+  /**
+   * Discarded values have a limit of their own, and only their excess counts toward the record's.
+   */
+  private void checkSize(long suppressedSize) {
+    long excess =
+        rules.isLegacy() ? suppressedSize : Math.max(0, suppressedSize - Limits.MAX_RECORD_BYTES);
+    if (getResultDataSize() + excess > Limits.MAX_RECORD_BYTES) {
+      throw rules.isLegacy() || excess == 0
+          ? createSizeError()
+          : CurieException.tooLarge(
+              "update would grow the record and its discarded values past "
+                  + 2 * Limits.MAX_RECORD_BYTES
+                  + " bytes; replace or unset the fields whose conflicts were discarded");
+    }
+  }
+
+  /**
+   * A delta has one vector for all its {@code prefixes}, which can cover entries that must stay.
+   */
+  private List<EntryId> listSparedIds(List<byte[]> prefixes) {
+    if (rules.isLegacy() || (!hasSkippedEntries && suppressed.isEmpty())) {
+      return List.of();
+    }
+    Set<Entry> removedEntries = new TreeSet<>(removed);
+    List<EntryId> ids = new ArrayList<>();
+    for (byte[] prefix : prefixes) {
+      for (Entry entry : Iterables.concat(reader.list(prefix), suppressed.list(prefix))) {
+        if (!entry.isFloor()
+            && entry.getDot().isCoveredBy(clearedDots)
+            && !removedEntries.contains(entry)) {
+          ids.add(EntryId.of(entry));
+        }
+      }
+    }
+    return ids;
   }
 
   /** Returns the data size of the suppressed entries that stay. */
   private long removeSuppressed(SuppressedRemovals removals) {
     long size = removals.getDataSize();
-    Set<Entry> addedKeys = new TreeSet<>(Entry::compareKey);
-    addedKeys.addAll(added);
+    if (!rules.isLegacy()) {
+      removals.listTotals().forEach(this::addObservedFloor);
+    }
     for (Entry entry : removals.listEntries(this::isObserved)) {
       if (entry.getKind() == EntryKey.COUNTER) {
-        Entry floor = entry.isTotal() ? Counters.createFloor(entry) : entry;
-        if (addedKeys.add(floor)) {
-          addCopy(floor);
-        }
+        addFloor(entry.isTotal() ? Counters.createFloor(entry) : entry);
       }
       if (!entry.isFloor()) {
         size -= entry.getDataSize();
+        removed.add(entry);
         clearedPrefixes.add(entry.copyPrefix(entry.keyLength()));
         clearedDots = clearedDots.including(entry.getDot());
       }
@@ -117,8 +181,26 @@ final class DeltaBuilder {
     return record.getSummary().dataSize() + addedSize - removedSize;
   }
 
+  int getAddedCount() {
+    return added.size();
+  }
+
   boolean isObserved(Entry entry) {
-    return context == null || entry.getDot().isCoveredBy(context.getFrontier());
+    return context == null || context.observes(entry);
+  }
+
+  /** Checks that a context without a scope has a fingerprint of {@code entry}. */
+  void checkWasReturned(Entry entry) {
+    if (rules.isLegacy()
+        || context == null
+        || !context.getScope().isUnknown()
+        || entry.pathLength() == 0) {
+      return;
+    }
+    ObservedValues values = context.getValues();
+    if (values == null || !values.containsEntry(entry)) {
+      throw Baseline.createScopeError();
+    }
   }
 
   void checkMayReplace() {
@@ -165,21 +247,40 @@ final class DeltaBuilder {
 
   /** Removes the observed entries that start with {@code prefix}. */
   void clear(byte[] prefix) {
+    int start = removed.size();
+    clearNamed(prefix, _ -> true);
+    removed.subList(start, removed.size()).forEach(this::checkWasReturned);
+  }
+
+  /** Removes the observed entries that start with {@code prefix} and are suppressed. */
+  void clearSuppressed(byte[] prefix) {
     if (suppressedRemovals != null) {
       suppressedRemovals.addPrefix(prefix);
     }
+  }
+
+  /** Like {@link #clear}, for the entries that the request names, which need not have been read. */
+  void clearNamed(byte[] prefix, Predicate<Entry> isNamed) {
+    clearSuppressed(prefix);
     List<Entry> entries = reader.list(prefix);
     boolean isUsed = false;
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
       Entry floor = entry.isTotal() ? createObservedFloor(entries, index) : null;
       if (floor != null) {
-        addCopy(floor);
+        checkWasReturned(entry);
+        addFloor(floor);
+      } else if (entry.isTotal() && !suppressed.isEmpty() && !rules.isLegacy()) {
+        // The present floor may be derived from a resolution, which another site can overrule.
+        addObservedFloor(entry);
       }
-      if (!entry.isFloor() && isObserved(entry)) {
+      if (!entry.isFloor() && isObserved(entry) && isNamed.test(entry)) {
         isUsed = true;
+        removed.add(entry);
         removedSize += entry.getDataSize();
         clearedDots = clearedDots.including(entry.getDot());
+      } else {
+        hasSkippedEntries = true;
       }
     }
     if (isUsed) {
@@ -189,9 +290,7 @@ final class DeltaBuilder {
 
   /** Removes the observed resolutions of a field that is replaced, with what they suppress. */
   void clearResolutions(byte[] path) {
-    if (suppressedRemovals != null) {
-      suppressedRemovals.addPrefix(EntryKey.appendKind(path, EntryKey.RESOLUTION));
-    }
+    clearSuppressed(EntryKey.appendKind(path, EntryKey.RESOLUTION));
   }
 
   /**
@@ -199,13 +298,24 @@ final class DeltaBuilder {
    * if the run's present floor includes them.
    */
   @Nullable Entry createObservedFloor(List<Entry> entries, int index) {
-    Entry total = entries.get(index);
-    Entry observed = context == null || isObserved(total) ? total : context.findTotal(total);
+    Entry observed = findObservedTotal(entries.get(index));
     boolean hasFloor = index + 1 < entries.size() && entries.get(index + 1).isFloor();
     long floorSequence = hasFloor ? Counters.getLastSequence(entries.get(index + 1)) : 0;
     return observed != null && observed.getDot().sequence() > floorSequence
         ? Counters.createFloor(observed)
         : null;
+  }
+
+  /** Returns the total that the run of {@code total} had at the read, if it had one. */
+  private @Nullable Entry findObservedTotal(Entry total) {
+    return context == null || isObserved(total) ? total : context.findTotal(total);
+  }
+
+  private void addObservedFloor(Entry total) {
+    Entry observed = findObservedTotal(total);
+    if (observed != null) {
+      addFloor(Counters.createFloor(observed));
+    }
   }
 
   void incrementCounter(byte[] path, BigInteger amount) {
@@ -250,9 +360,18 @@ final class DeltaBuilder {
     }
   }
 
-  /** Adds {@code entry}'s key and value under this write's dot. */
-  void addCopy(Entry entry) {
-    add(entry.withStamp(stamp).withOrdinal(0));
+  /**
+   * Adds {@code floor} under this write's dot. A run gets its highest floor, in version 2 its
+   * first.
+   */
+  void addFloor(Entry floor) {
+    floors.merge(
+        floor,
+        floor.withStamp(stamp).withOrdinal(0),
+        (first, next) ->
+            rules.isLegacy() || Counters.getLastSequence(first) >= Counters.getLastSequence(next)
+                ? first
+                : next);
   }
 
   void add(byte[] key, byte[] value) {

@@ -2,9 +2,12 @@ package io.curie.crdt;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
@@ -45,6 +48,16 @@ final class Entries {
       }
     }
     return difference;
+  }
+
+  /** Returns a test of whether an entry has the key and the value of one of {@code entries}. */
+  static Predicate<Entry> matchContent(List<Entry> entries) {
+    Set<ByteBuffer> contents = new HashSet<>(Lists.transform(entries, Entries::wrapContent));
+    return entry -> contents.contains(wrapContent(entry));
+  }
+
+  private static ByteBuffer wrapContent(Entry entry) {
+    return ByteBuffer.wrap(entry.bytes(), entry.offset(), entry.getLength());
   }
 
   /** Returns the last entry of each key. */

@@ -113,13 +113,18 @@ record Field(List<Entry> entries, int pathLength) {
    * whole-object write has only its own entries here; see {@link ConcurrentObjects}.
    */
   List<List<Field>> groupValues() {
+    return groupValues(Mutation.Rules.CURRENT);
+  }
+
+  /** Version 2 compared objects by what each would display, which ignores their masked members. */
+  List<List<Field>> groupValues(Mutation.Rules rules) {
     Map<Object, List<Field>> groups = new LinkedHashMap<>();
     if (isMap()) {
       var maps = ConcurrentObjects.of(this);
-      var digest = MapDigest.relativeTo(maps.shared());
-      maps.objects().forEach(object -> addToGroup(groups, digest.hashWith(object), object.entries));
       if (maps.objects().isEmpty()) {
         addToGroup(groups, EntryKey.CHILD, maps.shared().entries);
+      } else {
+        groupObjects(groups, maps, !rules.isLegacy());
       }
     }
     addToGroup(groups, EntryKey.ELEMENT, selectKind(EntryKey.ELEMENT));
@@ -188,6 +193,20 @@ record Field(List<Entry> entries, int pathLength) {
 
   static List<Entry> removeHidden(List<Entry> entries, Set<Dot> hiddenDots) {
     return Entries.filter(entries, entry -> !isHidden(entry, hiddenDots));
+  }
+
+  /** The first object stands for those that equal its listed value or its displayed one. */
+  private void groupObjects(
+      Map<Object, List<Field>> groups, ConcurrentObjects maps, boolean prefersOwn) {
+    Field first = maps.objects().getFirst();
+    var digest = MapDigest.relativeTo(maps.shared(), prefersOwn);
+    long firstHash = digest.hashWith(first);
+    long displayedHash =
+        MapDigest.relativeTo(maps.shared(), /* prefersOwn= */ false).hashWith(first);
+    for (Field object : maps.objects()) {
+      long hash = digest.hashWith(object);
+      addToGroup(groups, hash == displayedHash ? firstHash : hash, object.entries);
+    }
   }
 
   private List<Entry> selectKind(int kind) {

@@ -99,15 +99,15 @@ public record Fork(int actor, long lastCommonSequence, int newActor) {
   private Resolution rename(Resolution resolution, List<Entry> movedFloors) {
     Set<Resolution.Source> discarded = new LinkedHashSet<>();
     for (Resolution.Source source : resolution.discarded()) {
-      discarded.add(new Resolution.Source(rename(source.dot()), source.kind()));
+      discarded.add(source.withDot(rename(source.dot())));
       if (source.kind() == EntryKey.COUNTER && source.dot().actor() == actor) {
-        discarded.add(
-            new Resolution.Source(new Dot(newActor, source.dot().sequence()), source.kind()));
+        discarded.add(source.withDot(new Dot(newActor, source.dot().sequence())));
       }
     }
     NavigableSet<Entry> floors = new TreeSet<>(movedFloors);
     floors.addAll(Entries.filter(resolution.floors(), this::spansFork));
-    return new Resolution(rename(resolution.observed()), discarded, List.copyOf(floors));
+    return new Resolution(
+        rename(resolution.observed()), discarded, List.copyOf(floors), resolution.keptIds());
   }
 
   /**

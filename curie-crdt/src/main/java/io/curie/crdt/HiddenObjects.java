@@ -18,6 +18,7 @@ import java.util.Set;
 final class HiddenObjects {
   private final EntryReader reader;
   private final Map<ByteBuffer, Set<Dot>> dotsByMarkerKey = new HashMap<>();
+  private final Map<ByteBuffer, List<Dot>> unlistedDotsByPath = new HashMap<>();
 
   HiddenObjects(EntryReader reader) {
     this.reader = reader;
@@ -41,6 +42,34 @@ final class HiddenObjects {
               ByteBuffer.wrap(markerKey), _ -> addDots(outerDots, markerKey));
     }
     return dots;
+  }
+
+  /**
+   * Returns those of {@link #findDots} that no conflict lists, as they equal the displayed object.
+   */
+  Set<Dot> findUnlistedDots(byte[] path) {
+    Set<Dot> dots = new HashSet<>();
+    if (!findDots(path).isEmpty()) {
+      for (int length = EntryKey.skipName(path, 0);
+          length < path.length;
+          length = EntryKey.skipName(path, length)) {
+        byte[] ancestor = Arrays.copyOf(path, length);
+        dots.addAll(
+            unlistedDotsByPath.computeIfAbsent(
+                ByteBuffer.wrap(ancestor), _ -> listEqualObjects(ancestor)));
+      }
+    }
+    return dots;
+  }
+
+  private List<Dot> listEqualObjects(byte[] path) {
+    var field = new Field(listVisibleEntries(path), path.length);
+    return field.isSingleValued()
+        ? List.of()
+        : field.groupValues().getFirst().stream()
+            .skip(1)
+            .map(object -> object.getStamp().dot())
+            .toList();
   }
 
   private Set<Dot> addDots(Set<Dot> outerDots, byte[] markerKey) {

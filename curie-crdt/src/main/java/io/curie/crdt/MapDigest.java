@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
  * Hashes the values that concurrent objects display together with their shared entries. A map's
  * digest is a sum over its members, so each object costs time in proportion to its own entries: it
  * only replaces the summands of the members that it has.
+ *
+ * <p>With {@code prefersOwn}, the value is that of {@link ConcurrentObjects#getListedValue}.
  */
 final class MapDigest {
   /** A member of the shared map. */
-  private static final class SharedMember {
+  private final class SharedMember {
     final Field field;
     final Field displayed;
     final long digest;
@@ -32,7 +34,7 @@ final class MapDigest {
      */
     long hashWith(Field own) {
       if (!own.isMap()) {
-        boolean wins = displayed.getKind() == EntryKey.REGISTER && isLater(own);
+        boolean wins = prefersOwn || (displayed.getKind() == EntryKey.REGISTER && isLater(own));
         return wins ? hashValue(own) : digest;
       }
       if (!displayed.isMap()) {
@@ -40,16 +42,16 @@ final class MapDigest {
       }
       if (own.getKind() != EntryKey.MARKER || displayed.getKind() != EntryKey.MARKER) {
         if (displayedMap == null) {
-          displayedMap = new MapDigest(displayed, digest);
+          displayedMap = new MapDigest(displayed, digest, prefersOwn);
         }
         return displayedMap.hashWith(own);
       }
-      if (!isLater(own)) {
+      if (!prefersOwn && !isLater(own)) {
         return digest;
       }
       if (unownedMap == null) {
         Field unowned = ConcurrentObjects.of(field).shared();
-        unownedMap = new MapDigest(unowned, sumMembers(unowned));
+        unownedMap = new MapDigest(unowned, sumMembers(unowned), prefersOwn);
       }
       return unownedMap.hashWith(own);
     }
@@ -60,17 +62,19 @@ final class MapDigest {
   }
 
   private final long sharedDigest;
+  private final boolean prefersOwn;
   private final Map<Long, Field> fieldsByPath = new HashMap<>();
   private final Map<Long, SharedMember> membersByPath = new HashMap<>();
 
-  private MapDigest(Field shared, long sharedDigest) {
+  private MapDigest(Field shared, long sharedDigest, boolean prefersOwn) {
+    this.prefersOwn = prefersOwn;
     this.sharedDigest = sharedDigest;
     shared.listChildren().forEach(member -> fieldsByPath.put(hashPath(member), member));
   }
 
   /** Returns a digest that is comparable only among the objects that share {@code shared}. */
-  static MapDigest relativeTo(Field shared) {
-    return new MapDigest(shared, 0);
+  static MapDigest relativeTo(Field shared, boolean prefersOwn) {
+    return new MapDigest(shared, 0, prefersOwn);
   }
 
   /** Returns the digest of the shared map together with {@code own}, the entries of one write. */

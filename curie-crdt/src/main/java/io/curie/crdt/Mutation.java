@@ -30,29 +30,54 @@ public sealed interface Mutation {
     RESTORE
   }
 
-  /** The parts of a validated {@link Update}: no path of {@code edits} is a prefix of another. */
-  @Tag({3, 0})
-  record Edit(List<FieldEdit> edits, boolean keep, Requirement require, Protection protection)
-      implements Mutation {
+  /** The evaluation rules of the format version that logged a mutation. */
+  enum Rules {
+    /** Versions 1 and 2. Only the replay of their logs uses these rules. */
+    VERSION_2,
+    VERSION_3;
 
-    /** Version 1 logged tag 0 and no protection. */
+    static final Rules CURRENT = VERSION_3;
+
+    boolean isLegacy() {
+      return this == VERSION_2;
+    }
+  }
+
+  /** The parts of a validated {@link Update}: no path of {@code edits} is a prefix of another. */
+  @Tag({5, 3, 0})
+  record Edit(
+      List<FieldEdit> edits, boolean keep, Requirement require, Protection protection, Rules rules)
+      implements Mutation {
+    public Edit(List<FieldEdit> edits, boolean keep, Requirement require, Protection protection) {
+      this(edits, keep, require, protection, Rules.CURRENT);
+    }
+
+    /** Version 1 logged tag 0 and no protection, and version 2 tag 3 and no rules. */
     static Edit decodeFields(ByteReader reader, int tag) {
       return new Edit(
           reader.readList(FieldEditCodec::decode),
           reader.readBoolean(),
           reader.readEnum(Requirement.values()),
-          tag == 0 ? Protection.NONE : reader.readEnum(Protection.values()));
+          tag == 0 ? Protection.NONE : reader.readEnum(Protection.values()),
+          tag == 5 ? reader.readEnum(Rules.values()) : Rules.VERSION_2);
     }
   }
 
   /** Removes what the writer observed. */
-  @Tag({4, 1})
-  record Delete(Requirement require, Protection protection) implements Mutation {
-    /** Version 1 logged only tag 1. */
+  @Tag({6, 4, 1})
+  record Delete(Requirement require, Protection protection, Rules rules) implements Mutation {
+    public Delete(Requirement require, Protection protection) {
+      this(require, protection, Rules.CURRENT);
+    }
+
+    /** Version 1 logged only tag 1, and version 2 tag 4 and no rules. */
     static Mutation decodeFields(ByteReader reader, int tag) {
       return tag == 1
-          ? DELETE
-          : new Delete(reader.readEnum(Requirement.values()), reader.readEnum(Protection.values()));
+          ? new Delete(Requirement.NONE, Protection.NONE, Rules.VERSION_2)
+          : new Delete(
+              reader.readEnum(Requirement.values()),
+              reader.readEnum(Protection.values()),
+              tag == 6 ? reader.readEnum(Rules.values()) : Rules.VERSION_2);
     }
   }
 

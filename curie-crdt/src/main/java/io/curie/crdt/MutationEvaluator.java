@@ -27,29 +27,36 @@ final class MutationEvaluator {
   private final @Nullable ReadContext context;
   private final Protection protection;
   private final boolean followsRead;
-  private final DeltaBuilder delta;
 
+  private final DeltaBuilder delta;
+  private final Baseline baseline;
+  private final boolean isLegacy;
+
+  /** A delete passes a {@code mutation} without edits. */
   private MutationEvaluator(
       CrdtRecord record,
       @Nullable ReadContext context,
-      Requirement requirement,
-      Protection protection,
+      Mutation.Edit mutation,
       Stamp stamp,
       long restartSequence) {
-    checkRequirement(record, context, requirement);
+    isLegacy = mutation.rules().isLegacy();
+    checkRequirement(record, context, mutation.require(), isLegacy);
     this.record = record;
-    this.protection = protection;
+    protection = mutation.protection();
     reader = record.openReader();
-    // An entity tag names no dots, but proves that its read observed the whole present record.
-    boolean isEntityTag =
-        requirement == Requirement.UNCHANGED
-            && context != null
-            && context.getFrontier().size() == 0;
-    this.context = isEntityTag ? null : context;
+    if (mutation.require() == Requirement.UNCHANGED && context != null && context.isEntityTag()) {
+      // An entity tag names no dots, but proves that its read found the present record.
+      this.context = isLegacy ? null : context.expandEntityTag(record);
+    } else {
+      this.context = context;
+    }
+    baseline = new Baseline(record, this.context, mutation.edits(), mutation.rules());
     followsRead = context != null;
     boolean mayReplace =
         followsRead || protection == Protection.NONE || protection == Protection.TYPES;
-    delta = new DeltaBuilder(record, this.context, mayReplace, stamp, restartSequence);
+    delta =
+        new DeltaBuilder(
+            record, this.context, mayReplace, mutation.rules(), stamp, restartSequence);
     if (protection == Protection.RESTORE) {
       delta.allowOversizedRecord();
     }
@@ -66,14 +73,18 @@ final class MutationEvaluator {
     }
     return switch (mutation) {
       case Mutation.Edit edit ->
+          new MutationEvaluator(record, context, edit, stamp, restartSequence).evaluateEdits(edit);
+      case Mutation.Delete(Requirement requirement, Protection protection, Mutation.Rules rules) ->
           new MutationEvaluator(
-                  record, context, edit.require(), edit.protection(), stamp, restartSequence)
-              .evaluateEdits(edit);
-      case Mutation.Delete(Requirement requirement, Protection protection) ->
-          new MutationEvaluator(record, context, requirement, protection, stamp, restartSequence)
+                  record,
+                  context,
+                  new Mutation.Edit(List.of(), false, requirement, protection, rules),
+                  stamp,
+                  restartSequence)
               .evaluateDelete();
       case Mutation.Erase _ -> {
-        var erasure = new DeltaBuilder(record, null, true, stamp, restartSequence);
+        var erasure =
+            new DeltaBuilder(record, null, true, Mutation.Rules.CURRENT, stamp, restartSequence);
         if (!record.isErased()) {
           erasure.add(EntryKey.ERASURE_KEY, DeltaBuilder.NO_VALUE);
         }
@@ -83,14 +94,16 @@ final class MutationEvaluator {
   }
 
   private static void checkRequirement(
-      CrdtRecord record, @Nullable ReadContext context, Requirement requirement) {
+      CrdtRecord record, @Nullable ReadContext context, Requirement requirement, boolean isLegacy) {
     String failure =
         switch (requirement) {
           case NONE -> null;
           case EXISTS -> record.isPresent() ? null : "require=exists, but the record is absent";
           case ABSENT -> record.isPresent() ? "require=absent, but the record exists" : null;
           case UNCHANGED ->
-              context != null && context.isUnchanged(record)
+              context != null
+                      && context.isUnchanged(record)
+                      && (isLegacy || context.isEntityTag() || context.coversAllWrites(record))
                   ? null
                   : "require=unchanged, but the record changed since the context was read";
         };
@@ -101,18 +114,18 @@ final class MutationEvaluator {
 
   private Delta evaluateDelete() {
     delta.checkMayRemove(EntryKey.ROOT_PATH, List.of());
+    baseline.checkIsFullyRead(EntryKey.ROOT_PATH);
     delta.replace(EntryKey.ROOT_PATH);
     return delta.build();
   }
 
   private Delta evaluateEdits(Mutation.Edit mutation) {
-    if (mutation.keep()
-        && mutation.edits().isEmpty()
-        && context != null
-        && protection != Protection.NONE
-        && !record.isPresent()) {
+    if (mutation.keep() && context != null && isDeletedSinceRead(mutation)) {
       throw new CurieException(
-          ErrorCode.PRECONDITION_FAILED, "keep=true, but the record was deleted since its read");
+          ErrorCode.PRECONDITION_FAILED,
+          record.isPresent()
+              ? "keep=true, but all that its read returned was deleted or replaced since"
+              : "keep=true, but the record was deleted since its read");
     }
     // A context comes from a read that found the record, so its update follows a concurrent delete.
     boolean mayCreate = context == null || mutation.require() == Requirement.ABSENT;
@@ -120,16 +133,20 @@ final class MutationEvaluator {
       mayCreate = false;
       delta.advanceTimestamp();
     }
-    var baseline = new Baseline(record, context, mutation.edits());
+
     var assigner = new ValueAssigner(baseline, reader, delta, followsRead);
     var hiddenObjects = new HiddenObjects(reader);
     for (FieldEdit edit : mutation.edits()) {
       switch (edit) {
-        case FieldEdit.Unset _ -> delta.replace(EntryKey.encodePath(edit.path()));
+        case FieldEdit.Unset _ -> {
+          byte[] path = EntryKey.encodePath(edit.path());
+          baseline.checkIsFullyRead(path);
+          delta.replace(path);
+        }
         case FieldEdit.SetValue set -> setValue(assigner, edit, TypedValue.plain(set.value()));
         case FieldEdit.Put put when !put.isConcurrent() -> setValue(assigner, edit, put.value());
         case FieldEdit.Put put -> delta.addTypedValue(EntryKey.encodePath(put.path()), put.value());
-        case FieldEdit.FormInput input -> assigner.saveInput(resolvePath(edit), input.value());
+        case FieldEdit.FormInput input -> saveInput(assigner, input);
         case FieldEdit.Discard discard ->
             ConflictResolver.discardValues(discard, baseline, hiddenObjects, delta);
         case FieldEdit.EditElements elements -> editElements(resolvePath(edit), elements);
@@ -142,6 +159,33 @@ final class MutationEvaluator {
     }
     updateExistenceEntry(mayCreate && !record.isPresent(), mutation.keep());
     return delta.build();
+  }
+
+  /** A delete leaves no trace, so a record with only newer values counts as deleted too. */
+  private boolean isDeletedSinceRead(Mutation.Edit mutation) {
+    return isLegacy
+        ? mutation.edits().isEmpty() && protection != Protection.NONE && !record.isPresent()
+        : !baseline.hasRemainingEntry();
+  }
+
+  /** An input that writes nothing is valid under an ancestor of any type. */
+  private void saveInput(ValueAssigner assigner, FieldEdit.FormInput input) {
+    int addedCount = delta.getAddedCount();
+    assigner.saveInput(
+        isLegacy ? resolvePath(input) : EntryKey.encodePath(input.path()), input.value());
+    if (delta.getAddedCount() > addedCount) {
+      resolvePath(input);
+      if (input.value().type() == TypedValue.Type.SET) {
+        checkSetDepth(input);
+      }
+    }
+  }
+
+  /** A read shows a set as an array, which is one more level. */
+  private void checkSetDepth(FieldEdit edit) {
+    if (!isLegacy) {
+      Limits.checkNestingDepth(edit.path().segments().size() + 1);
+    }
   }
 
   /**
@@ -161,17 +205,23 @@ final class MutationEvaluator {
   }
 
   private void writeExistenceEntry(byte[] value) {
-    delta.clear(EntryKey.EXISTENCE_KEY);
+    // The creation's entry tells a concurrent unset of the confirmed fields from a delete.
+    delta.clearNamed(
+        EntryKey.EXISTENCE_KEY, entry -> isLegacy || value.length == 0 || entry.confirmsFields());
     delta.add(EntryKey.EXISTENCE_KEY, value);
   }
 
   private void setValue(ValueAssigner assigner, FieldEdit edit, TypedValue value) {
     byte[] path = resolvePath(edit);
-    if (protection == Protection.NONE) {
+    boolean comparesWithRead = followsRead && !isLegacy && edit instanceof FieldEdit.SetValue;
+    if (comparesWithRead) {
+      assigner.checkIsComparable(path, value.value());
+    }
+    if (protection != Protection.NONE || !baseline.isFullyRead(path)) {
+      assigner.setValue(path, value);
+    } else if (!comparesWithRead || !assigner.isUnchanged(path, value.value())) {
       delta.clear(path);
       delta.addTypedValue(path, value);
-    } else {
-      assigner.setValue(path, value);
     }
   }
 
@@ -193,12 +243,15 @@ final class MutationEvaluator {
         > MAX_EXPANDED_PATH_BYTES) {
       throw CurieException.tooLarge("field name of add or remove is too long for its elements");
     }
+    if (!edit.added().isEmpty()) {
+      checkSetDepth(edit);
+    }
     resolveKind(path, EntryKey.ELEMENT, "add or remove");
     for (Entry element : delta.createElements(path, edit.removed())) {
-      delta.clear(element.copyPrefix(element.keyLength()));
+      delta.clearNamed(element.copyPrefix(element.keyLength()), _ -> true);
     }
     for (Entry element : delta.createElements(path, edit.added())) {
-      delta.clear(element.copyPrefix(element.keyLength()));
+      delta.clearNamed(element.copyPrefix(element.keyLength()), _ -> true);
       delta.add(element);
     }
   }
@@ -216,7 +269,7 @@ final class MutationEvaluator {
       if (reader.findFirst(EntryKey.appendKind(path, kind)) == null) {
         throw createTypeError(operation, kind, first.getKindAt(path.length));
       }
-    } else if (protection == Protection.NONE) {
+    } else if (protection == Protection.NONE && baseline.isFullyRead(path)) {
       for (int otherKind = kind + 1; otherKind <= EntryKey.REGISTER; otherKind++) {
         delta.clear(EntryKey.appendKind(path, otherKind));
       }

@@ -14,20 +14,24 @@ import org.jspecify.annotations.Nullable;
  * 64-bit fingerprints of what a read displayed. A record keeps no replaced values, so only they can
  * tell a stale input of a form from one that the user changed. Not thread-safe.
  *
- * <p>There is one fingerprint for each register with its value, each set element, the type of each
- * map, set, counter and resolved register, the content summary of each map and set, and each field
- * in conflict.
+ * <p>There is one fingerprint for each register with its value, another if it has a number that is
+ * not {@linkplain CanonicalNumbers canonical}, and one for each set element, the type of each
+ * field, the content summary of each map and set, and each field in conflict. Before format version
+ * 3, only resolved registers had a fingerprint of their type.
  *
  * <pre>
  * observed values = boolean(has all elements) bytes(long*)
  * </pre>
  */
 final class ObservedValues {
-  /** Keeps a context within the limit on a request line. */
+  /** Keeps a context within the limit on a request line. A register counts once. */
   static final int MAX_COUNT = 4096;
 
   /** Follows a path like a kind, but is not one. */
   private static final int CONFLICT = EntryKey.ERASURE + 1;
+
+  /** Marks each displayed register, whereas REGISTER marks only a resolved one. */
+  private static final int REGISTER_PATH = EntryKey.RESOLUTION + 1;
 
   private final boolean hasAllElements;
   private final byte[] encoded;
@@ -46,7 +50,7 @@ final class ObservedValues {
    */
   static @Nullable ObservedValues ofRead(CrdtRecord record, @Nullable Projection fields) {
     EntryReader reader = record.openReader();
-    var collector = new Collector(MAX_COUNT, record.hasConflicts());
+    var collector = new Collector(MAX_COUNT, record.hasConflicts(), Mutation.Rules.CURRENT);
     if (fields != null) {
       collector.addMembers(new Field(fields.selectEntries(reader), 0));
     } else {
@@ -59,8 +63,8 @@ final class ObservedValues {
   }
 
   /** Returns all that the sorted {@code entries}, which have no orphan floor, display. */
-  static ObservedValues ofEntries(List<Entry> entries) {
-    var collector = new Collector(Integer.MAX_VALUE, true);
+  static ObservedValues ofEntries(List<Entry> entries, Mutation.Rules rules) {
+    var collector = new Collector(Integer.MAX_VALUE, true, rules);
     collector.addMembers(new Field(entries, 0));
     return collector.finish();
   }
@@ -82,15 +86,41 @@ final class ObservedValues {
     return encoded.length > 0 && contains(hashRegister(register));
   }
 
+  /** Like {@link #containsRegister}, but it compares numbers by value, also inside an array. */
+  boolean containsEquivalentRegister(Entry register) {
+    int offset = register.offset();
+    byte[] canonical =
+        CanonicalNumbers.rewriteRegister(
+            register.bytes(), offset, offset + register.keyLength(), offset + register.getLength());
+    long hash =
+        canonical == null ? hashRegister(register) : hashBytes(canonical, 0, canonical.length);
+    return contains(hash) || contains(Summary.mixBits(hash));
+  }
+
   boolean containsElement(Entry element) {
     return contains(hashElement(element));
+  }
+
+  /** Returns true only if the read returned the value of {@code entry}, which its record had. */
+  boolean containsEntry(Entry entry) {
+    byte[] path = entry.copyPrefix(entry.pathLength());
+    // The conflict of a nested field omits the members of hidden objects.
+    return (EntryKey.skipName(path, 0) == path.length && containsConflict(path))
+        || (entry.getKind() == EntryKey.REGISTER
+            ? containsRegister(entry)
+            : containsType(path, entry.getKind()));
   }
 
   boolean containsConflict(byte[] path) {
     return contains(hashType(path, CONFLICT));
   }
 
-  /** Returns whether the field displayed {@code kind}: MARKER for a map, ELEMENT or COUNTER. */
+  /** Returns whether the field displayed {@code kind}; MARKER stands for a map. */
+  boolean displaysType(byte[] path, int kind) {
+    return containsType(path, kind == EntryKey.REGISTER ? REGISTER_PATH : kind);
+  }
+
+  /** Like {@link #displaysType}, but true for a register only if its field was resolved. */
   boolean containsType(byte[] path, int kind) {
     return encoded.length > 0 && contains(hashType(path, kind));
   }
@@ -98,6 +128,20 @@ final class ObservedValues {
   /** Returns whether the read selected the field, and found only suppressed values. */
   boolean containsSuppressedField(byte[] path) {
     return containsType(path, EntryKey.RESOLUTION);
+  }
+
+  /** Returns whether the read found a conflict whose objects had exactly these entries. */
+  boolean containsObjects(Field field) {
+    return contains(hashObjects(field));
+  }
+
+  /** Omits sets and counters, which tell no objects apart. */
+  private static long hashObjects(Field field) {
+    return Entries.computeDigest(
+        Entries.filter(
+            field.entries(),
+            entry ->
+                entry.getKindAt(field.pathLength()) <= EntryKey.CHILD && Field.canHide(entry)));
   }
 
   boolean containsMap(byte[] path, int memberCount) {
@@ -154,9 +198,17 @@ final class ObservedValues {
     private final boolean hasConflicts;
     private final ByteWriter fields = new ByteWriter(256);
     private final List<long[]> sets = new ArrayList<>();
+    private final Mutation.Rules rules;
     private long elementCount;
 
-    Collector(int maxCount, boolean hasConflicts) {
+    /**
+     * The further fingerprints of registers and conflicts, which do not count toward {@link
+     * #maxBytes}.
+     */
+    private final ByteWriter details = new ByteWriter(256);
+
+    Collector(int maxCount, boolean hasConflicts, Mutation.Rules rules) {
+      this.rules = rules;
       maxBytes = (long) maxCount * Long.BYTES;
       this.hasConflicts = hasConflicts;
     }
@@ -175,8 +227,8 @@ final class ObservedValues {
         for (; plain != 0; plain &= plain - 1) {
           int index = Long.numberOfTrailingZeros(plain);
           int offset = segment.getKeyOffset(index);
-          fields.writeLong(
-              hashBytes(segment.getBytes(), offset, segment.getEndOffset(index) - offset));
+          addRegister(
+              segment.getBytes(), offset, segment.getKeyLength(index), segment.getEndOffset(index));
         }
         if (isFull()) {
           return;
@@ -193,6 +245,7 @@ final class ObservedValues {
      */
     void addResolvedFields(
         SuppressedEntries suppressed, EntryReader reader, @Nullable Projection projection) {
+
       var displayed = new ObservedValues(false, fields.toByteArray());
       for (Entry resolution : Entries.filter(suppressed.entries(), Entry::isResolution)) {
         byte[] path = resolution.copyPrefix(resolution.pathLength());
@@ -200,7 +253,7 @@ final class ObservedValues {
             .anyMatch(displayed::containsRegister)) {
           fields.writeLong(hashType(path, EntryKey.REGISTER));
         } else if (reader.findFirst(path) == null
-            && (projection == null || projection.selectsField(path))) {
+            && (projection == null || projection.findSelectingPath(path) != null)) {
           fields.writeLong(hashType(path, EntryKey.RESOLUTION));
         }
       }
@@ -219,11 +272,16 @@ final class ObservedValues {
       Field value = field.getDisplayedValue();
       Entry first = value.entries().getFirst();
       long pathHash = hashBytes(first.bytes(), first.offset(), field.pathLength());
-      if (hasConflicts && field.hasConflict()) {
+      if (hasConflicts
+          && (rules.isLegacy() ? field.groupValues(rules).size() > 1 : field.hasConflict())) {
         fields.writeLong(hashContent(pathHash, CONFLICT));
+        if (field.getKind() == EntryKey.MARKER) {
+          details.writeLong(hashObjects(field));
+        }
       }
       if (value.getKind() == EntryKey.REGISTER) {
-        fields.writeLong(hashRegister(first));
+        addRegister(
+            first.bytes(), first.offset(), first.keyLength(), first.offset() + first.getLength());
         return;
       }
       long typeHash = hashContent(pathHash, value.isMap() ? EntryKey.MARKER : value.getKind());
@@ -239,6 +297,19 @@ final class ObservedValues {
       }
     }
 
+    private void addRegister(byte[] bytes, int offset, int keyLength, int endOffset) {
+      fields.writeLong(hashBytes(bytes, offset, endOffset - offset));
+      if (rules.isLegacy()) {
+        return;
+      }
+      details.writeLong(hashContent(hashBytes(bytes, offset, keyLength - 1), REGISTER_PATH));
+      byte[] canonical =
+          CanonicalNumbers.rewriteRegister(bytes, offset, offset + keyLength, endOffset);
+      if (canonical != null) {
+        details.writeLong(Summary.mixBits(hashBytes(canonical, 0, canonical.length)));
+      }
+    }
+
     ObservedValues finish() {
       boolean hasAllElements = fields.size() + elementCount * Long.BYTES <= maxBytes;
       if (hasAllElements) {
@@ -248,6 +319,7 @@ final class ObservedValues {
           }
         }
       }
+      fields.writeRaw(details.array(), 0, details.size());
       return new ObservedValues(hasAllElements, fields.toByteArray());
     }
   }

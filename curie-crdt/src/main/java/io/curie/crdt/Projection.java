@@ -31,15 +31,28 @@ public final class Projection {
     return fields == null || fields.isEmpty() ? null : new Projection(fields);
   }
 
-  boolean selectsField(byte[] path) {
+  /** Returns the selected path that equals {@code path} or is its ancestor, if there is one. */
+  byte @Nullable [] findSelectingPath(byte[] path) {
     int index = Collections.binarySearch(paths, path, Arrays::compareUnsigned);
-    return index >= 0 || (index < -1 && startsWith(path, paths.get(-index - 2)));
+    int floorIndex = index >= 0 ? index : -index - 2;
+    return floorIndex >= 0 && startsWith(path, paths.get(floorIndex))
+        ? paths.get(floorIndex)
+        : null;
   }
 
   /** Returns the displayed entries of the fields and their descendants. */
   List<Entry> selectEntries(EntryReader reader) {
     var hiddenObjects = new HiddenObjects(reader);
     List<Entry> selected = new ArrayList<>();
+    for (byte[] path : listPresentPaths(reader)) {
+      selected.addAll(hiddenObjects.listVisibleEntries(path));
+    }
+    return selected;
+  }
+
+  /** Returns the selected paths that have an entry, which may be in a hidden object. */
+  List<byte[]> listPresentPaths(EntryReader reader) {
+    List<byte[]> selected = new ArrayList<>();
     int index = 0;
     while (index < paths.size()) {
       Entry next = reader.scan(paths.get(index), _ -> false);
@@ -50,7 +63,7 @@ public final class Projection {
         index = findLastPathBefore(next);
       }
       if (next.startsWith(paths.get(index))) {
-        selected.addAll(hiddenObjects.listVisibleEntries(paths.get(index)));
+        selected.add(paths.get(index));
       }
       index++;
     }

@@ -25,16 +25,17 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * context = version vector(frontier) vector(partition's sequences) vector(oldest sequences)
  *           long(state digest) list(bytes(segment of counter entries)) observed values
- *           list(long(branch id))
+ *           list(long(branch id)) scope
  * </pre>
  *
  * Version 1 has no floors, observed values or branch ids, and its digest covers only the ids.
+ * Versions 1 and 2 have no {@link ReadScope}.
  */
 public final class ReadContext {
   /** A dot of the frontier, with the id of the leadership that wrote it. */
   public record ObservedBranch(Dot dot, long id) {}
 
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private final VersionVector frontier;
   private final VersionVector sequences;
@@ -42,6 +43,7 @@ public final class ReadContext {
   private final long stateDigest;
   private final List<Entry> counterEntries;
   private final @Nullable ObservedValues values;
+  private final ReadScope scope;
 
   /** In the order of {@link #frontier}, or empty. */
   private final List<Long> branchIds;
@@ -53,7 +55,9 @@ public final class ReadContext {
       long stateDigest,
       List<Entry> counterEntries,
       @Nullable ObservedValues values,
+      ReadScope scope,
       List<Long> branchIds) {
+    this.scope = scope;
     this.frontier = frontier;
     this.sequences = sequences;
     this.oldestSequences = oldestSequences;
@@ -64,20 +68,52 @@ public final class ReadContext {
   }
 
   /** Returns a context that observes nothing, and only tells whether the record is unchanged. */
-  static ReadContext ofStateDigest(long stateDigest) {
+  static ReadContext ofStateDigest(long stateDigest, ReadScope scope) {
     VersionVector empty = VersionVector.EMPTY;
-    return new ReadContext(empty, empty, empty, stateDigest, List.of(), null, List.of());
+    return new ReadContext(empty, empty, empty, stateDigest, List.of(), null, scope, List.of());
+  }
+
+  boolean isEntityTag() {
+    return frontier.size() == 0;
+  }
+
+  /** Returns the context of the read that issued this entity tag, given the unchanged record. */
+  ReadContext expandEntityTag(CrdtRecord record) {
+    return switch (scope.extent()) {
+      case ALL -> record.getContext(sequences, null);
+      case SELECTED -> record.getContext(sequences, scope.toProjection(record));
+      case UNKNOWN -> record.getContext(sequences, null).withoutValues(scope);
+    };
   }
 
   /** Returns a smaller context for a mutation that compares no values. */
   public ReadContext withoutValues() {
+    // Without a scope, only the values prove what the read returned.
+    return scope.isUnknown() ? this : withoutValues(scope);
+  }
+
+  private ReadContext withoutValues(ReadScope newScope) {
     return new ReadContext(
-        frontier, sequences, oldestSequences, stateDigest, counterEntries, null, branchIds);
+        frontier,
+        sequences,
+        oldestSequences,
+        stateDigest,
+        counterEntries,
+        null,
+        newScope,
+        branchIds);
   }
 
   ReadContext withSequences(VersionVector newSequences) {
     return new ReadContext(
-        frontier, newSequences, oldestSequences, stateDigest, counterEntries, values, branchIds);
+        frontier,
+        newSequences,
+        oldestSequences,
+        stateDigest,
+        counterEntries,
+        values,
+        scope,
+        branchIds);
   }
 
   public ReadContext withBranches(ToLongFunction<Dot> branchFinder) {
@@ -86,7 +122,7 @@ public final class ReadContext {
       ids.add(branchFinder.applyAsLong(getFrontierDot(index)));
     }
     return new ReadContext(
-        frontier, sequences, oldestSequences, stateDigest, counterEntries, values, ids);
+        frontier, sequences, oldestSequences, stateDigest, counterEntries, values, scope, ids);
   }
 
   public List<ObservedBranch> listBranches() {
@@ -106,19 +142,29 @@ public final class ReadContext {
     Segments.encodeList(counterEntries, frontier, writer.writeLong(stateDigest));
     writer.writeNullable(values, ObservedValues::encode);
     writer.writeList(branchIds, (id, output) -> output.writeLong(id));
+    scope.encode(writer);
   }
 
   public static ReadContext decode(ByteReader reader) {
     int version = Formats.readVersion("context", VERSION, reader);
     VersionVector frontier = VersionVector.decode(reader);
+
+    VersionVector sequences = VersionVector.decode(reader);
+    VersionVector oldestSequences = VersionVector.decode(reader);
+    long stateDigest = reader.readLong();
+    List<Entry> counterEntries = Segments.decodeList(reader, frontier);
+    ObservedValues values = version >= 2 ? reader.readNullable(ObservedValues::decode) : null;
+    List<Long> branchIds = version >= 2 ? reader.readList(ByteReader::readLong) : List.of();
+    ReadScope scope = version >= 3 ? ReadScope.decode(reader) : ReadScope.UNKNOWN;
     return new ReadContext(
         frontier,
-        VersionVector.decode(reader),
-        VersionVector.decode(reader),
-        reader.readLong(),
-        Segments.decodeList(reader, frontier),
-        version == VERSION ? reader.readNullable(ObservedValues::decode) : null,
-        version == VERSION ? reader.readList(ByteReader::readLong) : List.of());
+        sequences,
+        oldestSequences,
+        stateDigest,
+        counterEntries,
+        values,
+        scope,
+        branchIds);
   }
 
   VersionVector getFrontier() {
@@ -156,6 +202,22 @@ public final class ReadContext {
   /** Returns the observed totals and floors of the counter whose keys start with {@code prefix}. */
   List<Entry> listCounterEntries(byte[] prefix) {
     return Entries.selectPrefix(counterEntries, prefix);
+  }
+
+  /**
+   * Returns whether the record had {@code entry}, and the read did not hide it in a selected field.
+   */
+  boolean observes(Entry entry) {
+    return entry.getDot().isCoveredBy(frontier) && !scope.hides(entry);
+  }
+
+  /** Returns whether the read followed every write to {@code record}, even one that was undone. */
+  boolean coversAllWrites(CrdtRecord record) {
+    return sequences.max(frontier).covers(record.getFrontier());
+  }
+
+  ReadScope getScope() {
+    return scope;
   }
 
   @Nullable ObservedValues getValues() {

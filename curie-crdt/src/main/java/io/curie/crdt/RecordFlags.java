@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The bits of a record's header, which answer common questions without parsing its entries. */
@@ -17,6 +18,9 @@ final class RecordFlags {
   /** The header ends with {@link SuppressedEntries}. */
   static final int HAS_RESOLUTIONS = 1 << 6;
 
+  /** Unset in the records of format versions 1 and 2, which may wrongly lack HAS_CONFLICTS. */
+  static final int HAS_EXACT_FLAGS = 1 << 7;
+
   private RecordFlags() {}
 
   /** Returns the flags that depend on the visible {@code entries}. */
@@ -31,15 +35,19 @@ final class RecordFlags {
     }
 
     boolean hasConflicts =
-        summary.conflictCount() > 0
-            || isDeletedConcurrently(entries)
-            || (summary.overlapCount() > 0
-                && new Field(Entries.removeOrphanFloors(entries.listOutline(), _ -> true), 0)
-                    .hasNestedConflict());
+        summary.conflictCount() > 0 || hasConflicts(entries, summary.overlapCount() > 0);
     return IS_PRESENT
         | (summary.overlapCount() > 0 ? HAS_OVERLAPS : 0)
         | (hasConflicts ? HAS_CONFLICTS : 0)
         | (summary.orphanCount() > 0 ? HAS_ORPHAN_FLOORS : 0);
+  }
+
+  /** Computes {@link #HAS_CONFLICTS} of a present record. */
+  static boolean hasConflicts(EntryReader entries, boolean hasOverlaps) {
+    return isDeletedConcurrently(entries)
+        || (hasOverlaps
+            && new Field(Entries.removeOrphanFloors(entries.listOutline(), _ -> true), 0)
+                .hasNestedConflict());
   }
 
   /**
@@ -53,12 +61,20 @@ final class RecordFlags {
 
   /** Returns the stamp of the latest edit, or null unless the record was deleted concurrently. */
   static @Nullable Stamp findSurvivingEdit(CrdtRecord record) {
-    return isDeletedConcurrently(record.openReader())
-        ? record.listStoredEntries().stream()
-            .filter(entry -> !entry.isFloor())
-            .map(Entry::stamp)
-            .max(Comparator.naturalOrder())
-            .orElse(null)
-        : null;
+
+    if (!isDeletedConcurrently(record.openReader())) {
+      return null;
+    }
+    Stamp visible = findLatestStamp(record.openReader().listAll());
+    // Without a visible value, only a discard keeps the record present.
+    return visible != null ? visible : findLatestStamp(record.listStoredEntries());
+  }
+
+  private static @Nullable Stamp findLatestStamp(List<Entry> entries) {
+    return entries.stream()
+        .filter(entry -> !entry.isFloor())
+        .map(Entry::stamp)
+        .max(Comparator.naturalOrder())
+        .orElse(null);
   }
 }

@@ -16,18 +16,25 @@ public final class RemovedEntries {
     static EntryId of(Entry entry) {
       return new EntryId(entry.getDot(), entry.ordinal());
     }
+
+    void encode(ByteWriter writer) {
+      DotCodec.encode(dot, writer);
+      writer.writeVarInt(ordinal);
+    }
+
+    static EntryId decode(ByteReader reader) {
+      return new EntryId(DotCodec.decode(reader), reader.readVarInt());
+    }
   }
 
   /** The removal of an entry by the write with {@code sequence}. It holds no patient data. */
   public record Removal(long sequence, EntryId id) {
     public void encode(ByteWriter writer) {
-      DotCodec.encode(id.dot(), writer.writeVarLong(sequence));
-      writer.writeVarInt(id.ordinal());
+      id.encode(writer.writeVarLong(sequence));
     }
 
     public static Removal decode(ByteReader reader) {
-      return new Removal(
-          reader.readVarLong(), new EntryId(DotCodec.decode(reader), reader.readVarInt()));
+      return new Removal(reader.readVarLong(), EntryId.decode(reader));
     }
   }
 

@@ -97,7 +97,7 @@ final class Renderer {
     candidates.set(0, displayed);
     if (repeatedBytes <= repeatableBytes) {
       repeatableBytes -= repeatedBytes;
-      candidates.subList(1, (int) objectCount).replaceAll(maps::addShared);
+      candidates.subList(1, (int) objectCount).replaceAll(maps::getListedValue);
     } else if (conflict.isNested) {
       candidates.set(0, new Field(displayed.entries().subList(0, 1), displayed.pathLength()));
     }

@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,21 +15,43 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * resolution = vector(observed) list(dot kind) list(bytes(segment of floors))
+ *              [long(path hash of a source)* list(string(kept id))]
  * </pre>
  *
  * @param floors for each observed counter run, the floor that discarding it subtracts; sorted
+ * @param keptIds the {@link ValueIds#getStableId} of each value that the writer read and kept;
+ *     empty before format version 3
  */
-record Resolution(VersionVector observed, Set<Source> discarded, List<Entry> floors) {
+record Resolution(
+    VersionVector observed, Set<Source> discarded, List<Entry> floors, Set<String> keptIds) {
   /**
-   * The entries of one kind that a write, or a counter run, gave a field. All belong to one value.
+   * The entries of one kind that a write, or a counter run, gave a field.
    *
    * @param kind ELEMENT, COUNTER, or REGISTER for registers and markers
+   * @param pathHash restricts the source to the entries of one path, unless it is {@link #ANY_PATH}
    */
-  record Source(Dot dot, int kind) {
+  record Source(Dot dot, int kind, long pathHash) {
+    static final long ANY_PATH = 0;
+
+    /** Returns the source of {@code entry} and of its like at any path. */
     static Source of(Entry entry) {
       return entry.getKind() == EntryKey.COUNTER
-          ? new Source(Counters.getRun(entry), EntryKey.COUNTER)
-          : new Source(entry.getDot(), Field.canHide(entry) ? EntryKey.REGISTER : entry.getKind());
+          ? new Source(Counters.getRun(entry), EntryKey.COUNTER, ANY_PATH)
+          : new Source(
+              entry.getDot(), Field.canHide(entry) ? EntryKey.REGISTER : entry.getKind(), ANY_PATH);
+    }
+
+    static Source ofPath(Entry entry) {
+      return of(entry)
+          .withPathHash(ContentDigest.hashBytes(entry.bytes(), entry.offset(), entry.pathLength()));
+    }
+
+    Source withDot(Dot newDot) {
+      return new Source(newDot, kind, pathHash);
+    }
+
+    private Source withPathHash(long newPathHash) {
+      return new Source(dot, kind, newPathHash);
     }
 
     void encode(ByteWriter writer) {
@@ -37,15 +60,21 @@ record Resolution(VersionVector observed, Set<Source> discarded, List<Entry> flo
     }
 
     static Source decode(ByteReader reader) {
-      return new Source(DotCodec.decode(reader), reader.readByte());
+      return new Source(DotCodec.decode(reader), reader.readByte(), ANY_PATH);
     }
   }
 
   static Resolution of(Entry entry) {
     ByteReader reader = entry.readValue();
     VersionVector observed = VersionVector.decode(reader);
-    Set<Source> discarded = new LinkedHashSet<>(reader.readList(Source::decode));
-    return new Resolution(observed, discarded, Segments.decodeList(reader, observed));
+    List<Source> discarded = new ArrayList<>(reader.readList(Source::decode));
+    List<Entry> floors = Segments.decodeList(reader, observed);
+    Set<String> keptIds = new LinkedHashSet<>();
+    if (reader.hasRemaining()) {
+      discarded.replaceAll(source -> source.withPathHash(reader.readLong()));
+      keptIds.addAll(reader.readList(ByteReader::readString));
+    }
+    return new Resolution(observed, new LinkedHashSet<>(discarded), floors, keptIds);
   }
 
   byte[] toBytes() {
@@ -53,6 +82,11 @@ record Resolution(VersionVector observed, Set<Source> discarded, List<Entry> flo
     observed.encode(writer);
     writer.writeList(List.copyOf(discarded), Source::encode);
     Segments.encodeList(floors, observed, writer);
+    if (!keptIds.isEmpty()
+        || discarded.stream().anyMatch(source -> source.pathHash != Source.ANY_PATH)) {
+      discarded.forEach(source -> writer.writeLong(source.pathHash));
+      writer.writeList(List.copyOf(keptIds), (id, output) -> output.writeString(id));
+    }
     return writer.toByteArray();
   }
 
@@ -66,7 +100,7 @@ record Resolution(VersionVector observed, Set<Source> discarded, List<Entry> flo
   }
 
   boolean discards(Entry entry) {
-    return discarded.contains(Source.of(entry));
+    return discarded.contains(Source.of(entry)) || discarded.contains(Source.ofPath(entry));
   }
 
   /** Returns the values among {@code entries} that this resolution discards. */

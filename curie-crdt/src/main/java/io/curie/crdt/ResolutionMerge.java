@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If a discard removed entries, two sites that each discard what the other keeps would lose both
  * values. So an entry stays stored, and is suppressed while all of a field's resolutions that
- * observed it discard it. A resolution is dropped when a later one has observed it, or when nothing
- * that it observed remains. Both conditions are permanent, so every delivery order gives one
- * result.
+ * observed it discard it, or while one does and all of them keep a common value. A resolution is
+ * dropped when a later one has observed it, or when nothing that it observed remains. Both
+ * conditions are permanent, so every delivery order gives one result.
  */
 final class ResolutionMerge {
   private record Choice(Entry entry, Resolution resolution) {}
@@ -92,11 +92,20 @@ final class ResolutionMerge {
           new ArrayList<>(choicesByPath.getOrDefault(wrapPath(entry, pathLength), List.of()));
       observers.removeIf(choice -> !choice.resolution.observes(entry, floorSequence));
       observers.forEach(choice -> suppressed.add(choice.entry));
-      if (observers.stream().allMatch(choice -> choice.resolution.discards(entry))) {
-        discards.addAll(observers);
+      List<Choice> discarding =
+          observers.stream().filter(choice -> choice.resolution.discards(entry)).toList();
+      if (discarding.size() == observers.size()
+          || (!discarding.isEmpty() && keepCommonValue(observers))) {
+        discards.addAll(discarding);
       }
     }
     return discards;
+  }
+
+  private static boolean keepCommonValue(List<Choice> choices) {
+    return choices.getFirst().resolution.keptIds().stream()
+        .anyMatch(
+            id -> choices.stream().allMatch(choice -> choice.resolution.keptIds().contains(id)));
   }
 
   /** Returns the floor that leaves only concurrent increments. It has its resolution's id. */

@@ -45,6 +45,13 @@ final class SuppressedRemovals {
     return removed;
   }
 
+  /** Returns the suppressed totals under the prefixes. A read may have seen a part of each. */
+  List<Entry> listTotals() {
+    List<byte[]> sortedPrefixes = EntryKey.sortPrefixes(prefixes);
+    return Entries.filter(
+        suppressed.entries(), entry -> entry.isTotal() && startsWithAny(entry, sortedPrefixes));
+  }
+
   private void addDiscardedEntries(Entry resolution, NavigableSet<Entry> removed) {
     byte[] path = resolution.copyPrefix(resolution.pathLength());
     Resolution.of(resolution).selectDiscarded(suppressed.list(path)).stream()

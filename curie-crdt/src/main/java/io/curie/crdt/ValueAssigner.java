@@ -1,5 +1,7 @@
 package io.curie.crdt;
 
+import static io.curie.protocol.FieldEdit.FormInput.isBlank;
+
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
@@ -7,7 +9,6 @@ import io.curie.protocol.TypedValue;
 import io.curie.protocol.Value;
 import io.curie.protocol.ValueCodec;
 import java.math.BigInteger;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -24,6 +25,7 @@ final class ValueAssigner {
   private final EntryReader reader;
   private final DeltaBuilder delta;
   private final boolean followsRead;
+  private final boolean isLegacy;
   private long expandedPathBytes;
   private long elementCount;
 
@@ -33,6 +35,7 @@ final class ValueAssigner {
     this.reader = reader;
     this.delta = delta;
     this.followsRead = followsRead;
+    isLegacy = delta.getRules().isLegacy();
   }
 
   /** Replaces all observed values of the field, unless the read saw just {@code value}. */
@@ -42,6 +45,7 @@ final class ValueAssigner {
     } else if (!followsRead || !isUnchanged(path, value.value())) {
       List<Integer> kinds = baseline.listKinds(path);
       if (kinds.isEmpty() || kinds.stream().anyMatch(kind -> baseline.isDisplayed(path, kind))) {
+        baseline.checkIsFullyRead(path);
         replaceValue(path, value, /* hasConcurrentObject= */ false);
       } else {
         addToUnreadField(path, value, kinds);
@@ -49,22 +53,39 @@ final class ValueAssigner {
     }
   }
 
+  /**
+   * Checks that the context tells, for each leaf of {@code value}, whether the read displayed it.
+   */
+  void checkIsComparable(byte[] path, Value value) {
+    if (!baseline.lacksValues()) {
+      return;
+    }
+    baseline.checkValueIsKnown(baseline.listKinds(path));
+    if (value instanceof Value.ObjectValue object) {
+      object
+          .members()
+          .forEach((name, member) -> checkIsComparable(EntryKey.appendName(path, name), member));
+    }
+  }
+
   /** Writes the leaves in which {@code input} differs from the value that the read displayed. */
   void saveInput(byte[] path, TypedValue input) {
     Value value = input.value();
-    if (isUnchangedRegister(path, value) || isShortenedNumber(path, value)) {
+    if (isUnchangedInput(path, value)) {
       return;
     }
-    List<Integer> kinds =
-        baseline.listKinds(path).stream()
-            .sorted(Comparator.comparing(kind -> !baseline.isDisplayed(path, kind)))
-            .limit(1)
-            .toList();
+    List<Integer> kinds = baseline.listInputKind(path);
+    if (kinds.isEmpty() && isBlank(value)) {
+      baseline.checkWasAbsent(path);
+      return;
+    }
+    baseline.checkValueIsKnown(kinds);
     if (kinds.isEmpty()) {
-      if (isBlank(value)) {
-        return;
-      }
       baseline.checkFieldsAreKnown();
+    } else if (baseline.hasAllTypes()
+        && hasOnlyBlanks(value)
+        && !baseline.getValues().displaysType(path, kinds.getFirst())) {
+      return;
     } else if (!baseline.isDisplayed(path, kinds.getFirst())) {
       if (value instanceof Value.ObjectValue && kinds.contains(EntryKey.MARKER)) {
         saveMembers(path, value);
@@ -127,6 +148,14 @@ final class ValueAssigner {
         }
       }
     }
+    if (!isLegacy) {
+      // A value that was discarded since the read can return.
+      for (int otherKind = EntryKey.MARKER; otherKind <= EntryKey.REGISTER; otherKind++) {
+        if (Math.max(otherKind, EntryKey.CHILD) != Math.max(kind, EntryKey.CHILD)) {
+          delta.clearSuppressed(EntryKey.appendKind(path, otherKind));
+        }
+      }
+    }
     switch (kind) {
       case EntryKey.ELEMENT -> assignElements(path, typed.value());
       case EntryKey.COUNTER -> assignCounter(path, typed.value(), kinds.isEmpty());
@@ -163,19 +192,28 @@ final class ValueAssigner {
   private void removeDisplayed(byte[] path) {
     ObservedValues values = baseline.getValues();
     if (values.containsType(path, EntryKey.MARKER)) {
-      delta.replace(EntryKey.appendKind(path, EntryKey.MARKER));
-      listOtherMembers(path, Map.of())
-          .forEach(values.containsConflict(path) ? delta::replace : this::removeDisplayed);
+      removeDisplayedMap(path);
     } else if (values.containsType(path, EntryKey.ELEMENT)) {
       delta.replace(EntryKey.appendKind(path, EntryKey.ELEMENT));
     } else if (values.containsType(path, EntryKey.COUNTER)) {
       delta.replace(EntryKey.appendKind(path, EntryKey.COUNTER));
     } else {
       byte[] key = EntryKey.appendKind(path, EntryKey.REGISTER);
-      if (baseline.listEntries(key).stream().anyMatch(values::containsRegister)) {
+      if (values.displaysType(path, EntryKey.REGISTER)
+          || baseline.listEntries(key).stream().anyMatch(values::containsRegister)) {
         delta.replace(key);
       }
     }
+  }
+
+  /** The markers stay with any unread member, because they keep concurrent objects apart. */
+  private void removeDisplayedMap(byte[] path) {
+    boolean isFullyRead = baseline.isFullyRead(path);
+    if (isFullyRead) {
+      delta.replace(EntryKey.appendKind(path, EntryKey.MARKER));
+    }
+    boolean removesAll = isLegacy ? baseline.getValues().containsConflict(path) : isFullyRead;
+    listOtherMembers(path, Map.of()).forEach(removesAll ? delta::replace : this::removeDisplayed);
   }
 
   private void assignRegister(byte[] path, Value value) {
@@ -195,6 +233,13 @@ final class ValueAssigner {
     List<Entry> remaining = baseline.listEntries(prefix);
     for (Entry removed : Entries.listDistinctKeys(Entries.subtractKeys(remaining, elements))) {
       delta.replace(removed.copyPrefix(removed.keyLength()));
+    }
+    if (!isLegacy) {
+      // An element that was discarded since the read can return.
+      for (Entry removed :
+          Entries.subtractKeys(delta.getSuppressedEntries().list(prefix), elements)) {
+        delta.clearSuppressed(removed.copyPrefix(removed.keyLength()));
+      }
     }
     List<Entry> added = Entries.subtractKeys(elements, remaining);
     added.removeIf(values::containsElement);
@@ -219,7 +264,7 @@ final class ValueAssigner {
   }
 
   /** Returns whether the read displayed exactly {@code value}, with no conflict in it. */
-  private boolean isUnchanged(byte[] path, Value value) {
+  boolean isUnchanged(byte[] path, Value value) {
     ObservedValues values = baseline.getValues();
     if (values.containsConflict(path)) {
       return false;
@@ -245,7 +290,18 @@ final class ValueAssigner {
         && baseline.getValues().containsRegister(delta.createRegister(path, value));
   }
 
-  /** JSON libraries drop trailing zeros, so a form returns a read of 38.50 as 38.5. */
+  private boolean isUnchangedInput(byte[] path, Value value) {
+    if (!baseline.hasAllTypes()) {
+      return isUnchangedRegister(path, value) || isShortenedNumber(path, value);
+    }
+    if (value instanceof Value.ObjectValue) {
+      // A form shows a null object as blank members.
+      return hasOnlyBlanks(value) && isUnchangedRegister(path, Value.NULL);
+    }
+    return baseline.getValues().containsEquivalentRegister(delta.createRegister(path, value));
+  }
+
+  /** Finds a read of 38.50 for the input 38.5, in a context without {@link CanonicalNumbers}. */
   private boolean isShortenedNumber(byte[] path, Value value) {
     if (!(value instanceof Value.NumberValue(String text))
         || text.chars().anyMatch(Character::isLetter)) {
@@ -277,6 +333,9 @@ final class ValueAssigner {
     }
     Entry newer = reader.findFirst(path);
     if (newer != null && canHold(newer.getKindAt(path.length), value)) {
+      if (kinds.isEmpty() && !Field.canHide(newer) && newer.pathLength() == path.length) {
+        baseline.checkWasAbsent(path);
+      }
       return newer.getKindAt(path.length);
     }
     return switch (typed.type()) {
@@ -288,13 +347,23 @@ final class ValueAssigner {
 
   /** Returns whether the observed registers are all null, which an object may replace. */
   private boolean isNull(byte[] path) {
+    if (baseline.hasAllTypes()
+        && baseline.getValues().displaysType(path, EntryKey.REGISTER)
+        && !isUnchangedRegister(path, Value.NULL)) {
+      return false;
+    }
     return baseline.listEntries(EntryKey.appendKind(path, EntryKey.REGISTER)).stream()
         .allMatch(register -> register.readValue().readByte() == ValueCodec.NULL);
   }
 
   /** Returns the paths of the map's observed members that {@code members} lacks. */
   private List<byte[]> listOtherMembers(byte[] path, Map<String, Value> members) {
-    var map = new Field(reader.list(EntryKey.appendKind(path, EntryKey.CHILD)), path.length);
+    byte[] prefix = EntryKey.appendKind(path, EntryKey.CHILD);
+    // A member that was discarded since the read can return.
+    boolean hasSuppressed = !isLegacy && !delta.getSuppressedEntries().list(prefix).isEmpty();
+    var map =
+        new Field(
+            hasSuppressed ? delta.listStoredEntries(prefix) : reader.list(prefix), path.length);
     return map.listChildren().stream()
         .filter(child -> !members.containsKey(child.getPath().segments().getLast()))
         .map(child -> child.entries().getFirst().copyPrefix(child.pathLength()))
@@ -344,14 +413,9 @@ final class ValueAssigner {
     };
   }
 
-  /** Returns whether {@code value} is how a form shows an absent field. */
-  private static boolean isBlank(Value value) {
-    return switch (value) {
-      case Value.NullValue _ -> true;
-      case Value.StringValue text -> text.value().isEmpty();
-      case Value.ArrayValue array -> array.elements().isEmpty();
-      case Value.ObjectValue object -> object.members().isEmpty();
-      default -> false;
-    };
+  private static boolean hasOnlyBlanks(Value value) {
+    return value instanceof Value.ObjectValue object
+        ? object.members().values().stream().allMatch(ValueAssigner::hasOnlyBlanks)
+        : isBlank(value);
   }
 }

@@ -43,7 +43,12 @@ final class ValueIds {
   }
 
   boolean contains(Field value) {
-    return writeIds.contains(isWrittenWhole(value) ? getWriteId(value) : value.getId());
+    return writeIds.contains(getStableId(value));
+  }
+
+  /** Returns the part of an id that neither a rejoin nor an edit of the value's members changes. */
+  static String getStableId(Field value) {
+    return isWrittenWhole(value) ? getWriteId(value) : value.getId();
   }
 
   boolean containsEqualValue(Field value) {

@@ -70,7 +70,7 @@ final class LargeConflictTest {
 
   /** All writes are concurrent, and have so few names and values that most of them collide. */
   @Test
-  void digestsGroupObjectsLikeTheirDisplayedValues() {
+  void digestsGroupObjectsLikeTheirListedValues() {
     for (int seed = 0; seed < 3000; seed++) {
       var random = new Random(seed);
       CrdtRecord record = CrdtRecord.EMPTY;
@@ -92,11 +92,16 @@ final class LargeConflictTest {
                   entry -> entry.pathLength() == path.length || random.nextInt(8) > 0),
               path.length);
       var maps = ConcurrentObjects.of(field);
+      Object displayed = display(maps.getDisplayedValue());
+      Object firstListed = display(maps.getListedValue(maps.objects().getFirst()));
       Map<Object, List<String>> expected =
           maps.objects().stream()
               .collect(
                   groupingBy(
-                      object -> display(maps.addShared(object)),
+                      object -> {
+                        Object listed = display(maps.getListedValue(object));
+                        return listed.equals(displayed) ? firstListed : listed;
+                      },
                       LinkedHashMap::new,
                       mapping(Field::getId, toList())));
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldEdit;
 import io.curie.protocol.RecordBody;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class RandomHistory {
   private record SentDelta(Delta delta, VersionVector dependencies) {}
 
-  private record Read(ReadContext context, VersionVector sequences) {}
+  private record Read(ReadContext context, VersionVector sequences, CrdtRecord record) {}
 
   final Random random;
   final RandomMutations mutations;
@@ -54,7 +55,7 @@ final class RandomHistory {
     }
     snapshots.add(replica.copy());
     if (replica.record.isPresent()) {
-      reads.add(new Read(replica.getContext(), replica.sequences));
+      reads.add(new Read(replica.getContext(), replica.sequences, replica.record));
     }
   }
 
@@ -103,22 +104,37 @@ final class RandomHistory {
         usable.isEmpty() || random.nextBoolean() ? null : usable.get(random.nextInt(usable.size()));
     ReadContext context = read == null ? null : read.context();
     BitSet known = listOperations(replica.sequences);
-    if (specification.isTypeMismatch(mutation, known)) {
+    BitSet observed = read == null ? null : listOperations(read.sequences());
+    boolean isStaleKeep = specification.isStaleKeep(mutation, known, observed);
+    if (isStaleKeep || specification.isTypeMismatch(mutation, known)) {
+      ErrorCode expected = isStaleKeep ? ErrorCode.PRECONDITION_FAILED : ErrorCode.TYPE_MISMATCH;
       assertThatThrownBy(() -> replica.write(mutation, context))
           .isInstanceOfSatisfying(
-              CurieException.class,
-              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.TYPE_MISMATCH));
+              CurieException.class, error -> assertThat(error.getCode()).isEqualTo(expected));
       return;
     }
     // Few distinct timestamps, in no causal order, exercise ties and clock skew.
     replica.clockMillis = random.nextInt(20);
     specification.addOperation(
-        mutation,
+        read == null ? mutation : removeUnchangedValues(mutation, read),
         Actor.getSite(replica.actor),
         replica.clockMillis,
         known,
-        read == null ? null : listOperations(read.sequences()));
+        observed);
     writeDelta(replica, mutation, context);
+  }
+
+  /** Setting the value that the read returned, with no conflict in it, has no effect. */
+  private static Mutation removeUnchangedValues(Mutation mutation, Read read) {
+    if (!(mutation instanceof Mutation.Edit update)) {
+      return mutation;
+    }
+    RecordBody body = RecordBody.fromBytes(read.record().render(null, Replica.SITE_NAMES));
+    List<FieldEdit> edits = new ArrayList<>(update.edits());
+    edits.removeIf(
+        edit ->
+            edit instanceof FieldEdit.SetValue set && body.hasOnlyValue(set.path(), set.value()));
+    return new Mutation.Edit(edits, update.keep(), update.require(), update.protection());
   }
 
   /** Writes without the specification; only deliveries and such writes may follow. */

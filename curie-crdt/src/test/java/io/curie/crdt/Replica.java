@@ -2,6 +2,7 @@ package io.curie.crdt;
 
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -86,6 +87,22 @@ final class Replica {
 
   ReadContext getContext() {
     return record.getContext(sequences, null);
+  }
+
+  ReadContext getContext(List<FieldPath> fields) {
+    return record.getContext(sequences, Projection.of(fields));
+  }
+
+  /** Returns what the entity tag of a read of {@code fields} becomes in a write. */
+  ReadContext getEntityTag(List<FieldPath> fields) {
+    RecordKey key = RecordKey.of("cases", "k");
+    byte[] token = new ContextAuthenticator(new byte[] {1}).sign(key, getContext(fields));
+    return ContextAuthenticator.parseEntityTag(
+        key, ContextAuthenticator.getEntityTag(token, fields));
+  }
+
+  RecordBody readProjection(List<FieldPath> fields) {
+    return RecordBody.fromBytes(record.render(Projection.of(fields), SITE_NAMES));
   }
 
   boolean isBehind(ReadContext context) {

@@ -203,14 +203,18 @@ final class ResolutionTest {
   }
 
   @Test
-  void discardedValuesCountTowardTheSizeLimitUntilTheFieldIsReplaced() {
-    String text = "x".repeat(Limits.MAX_RECORD_BYTES * 2 / 3);
+  void discardedValuesCountTowardTheSizeLimitOnlyBeyondTheirOwn() {
+    String text = "x".repeat(Limits.MAX_RECORD_BYTES * 3 / 4);
     siteA.update(builder().set("f", Map.of("text", text)));
     siteB.update(builder().set("f", 1));
     converge();
     keepValue(siteA, 1);
+    assertThat(siteA.copy().save(builder().set("g", text), null).isEmpty()).isFalse();
 
+    siteA.receive(new Replica(2).update(builder().set("f", Map.of("other", text))));
+    keepValue(siteA, 1);
     assertFailure(ErrorCode.TOO_LARGE, () -> siteA.save(builder().set("g", text), null));
+
     siteA.save(builder().set("f", 2).set("g", text), siteA.getContext());
     assertThat(siteA.record.getSizeBytes()).isLessThan(Limits.MAX_RECORD_BYTES);
   }

@@ -120,6 +120,14 @@ final class Specification {
     }
   }
 
+  /** Returns whether {@code mutation} keeps a record that has nothing left of its {@code read}. */
+  boolean isStaleKeep(Mutation mutation, BitSet known, @Nullable BitSet read) {
+    return mutation instanceof Mutation.Edit update
+        && update.keep()
+        && read != null
+        && listSurvivors(known).stream().noneMatch(write -> read.get(write.origin().id()));
+  }
+
   boolean isTypeMismatch(Mutation mutation, BitSet known) {
     if (!(mutation instanceof Mutation.Edit update)) {
       return false;
@@ -202,13 +210,20 @@ final class Specification {
     List<Variant> variants = new ArrayList<>();
     List<Write> nested = select(writes, write -> write.path().size() > path.size());
     List<Origin> objectWrites = listNewestFirst(writes, path, Type.MAP).map(Write::origin).toList();
+    Value firstListed = null;
     for (Origin origin : objectWrites) {
       List<Write> members =
           select(
               nested,
               write -> write.origin().equals(origin) || !objectWrites.contains(write.origin()));
-      variants.add(
-          new Variant(Type.MAP, evaluateMap(path, members, new HashMap<>()), origin, members));
+      Value listed = evaluateMap(path, removeMasked(members, origin), new HashMap<>());
+      if (firstListed == null) {
+        firstListed = listed;
+        variants.add(
+            new Variant(Type.MAP, evaluateMap(path, members, new HashMap<>()), origin, members));
+      } else if (!listed.equals(firstListed)) {
+        variants.add(new Variant(Type.MAP, listed, origin, members));
+      }
     }
     if (objectWrites.isEmpty() && !nested.isEmpty()) {
       Value value = evaluateMap(path, nested, new HashMap<>());
@@ -239,6 +254,23 @@ final class Specification {
             write ->
                 variants.add(new Variant(Type.REGISTER, write.value(), write.origin(), List.of())));
     return variants;
+  }
+
+  /** Returns {@code members} without the values that compete with those of {@code origin}. */
+  private static List<Write> removeMasked(List<Write> members, Origin origin) {
+    List<Write> others = new ArrayList<>(select(members, write -> !write.origin().equals(origin)));
+    List<Write> ownWrites = select(members, write -> write.origin().equals(origin));
+    for (Write own : ownWrites) {
+      List<Origin> objects =
+          listNewestFirst(others, own.path(), Type.MAP).map(Write::origin).toList();
+      others.removeIf(
+          other ->
+              (startsWith(own.path(), other.path()) && other.type() != Type.MAP)
+                  || (startsWith(other.path(), own.path())
+                      && (own.type() == Type.REGISTER || objects.contains(other.origin()))));
+    }
+    others.addAll(ownWrites);
+    return others;
   }
 
   /** Of a site's increments to one counter, only the last one counts as its origin. */

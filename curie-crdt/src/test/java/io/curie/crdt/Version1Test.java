@@ -2,7 +2,10 @@ package io.curie.crdt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.Mutation.Protection;
 import io.curie.protocol.ByteReader;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Requirement;
 import io.curie.protocol.Update;
 import java.util.Base64;
 import java.util.Map;
@@ -41,12 +44,28 @@ final class Version1Test {
   }
 
   @Test
-  void contextStillSavesAForm() {
-    ReadContext context =
-        new ContextAuthenticator(new byte[] {1})
-            .verify(RecordKey.of("cases", "k"), decode(CONTEXT));
+  void contextSavesAFormOnlyInAReplayedLog() {
+    RecordScenarioTest.assertFailure(
+        ErrorCode.PRECONDITION_FAILED,
+        () ->
+            new ContextAuthenticator(new byte[] {1})
+                .verify(RecordKey.of("cases", "k"), decode(CONTEXT)));
+    ReadContext context = ReadContext.decode(new ByteReader(decode(CONTEXT)));
     replica.update(Update.builder().increment("n", 100));
-    replica.save(Update.builder().form(Map.of("a", 2, "n", 3)), context);
+    Update.Builder form = Update.builder().form(Map.of("a", 2, "n", 3));
+    // The context does not tell whether its read selected these fields.
+    RecordScenarioTest.assertFailure(
+        ErrorCode.PRECONDITION_FAILED, () -> replica.save(form, context));
+
+    replica.write(
+        new Mutation.Edit(
+            form.build().edits(),
+            false,
+            Requirement.NONE,
+            Protection.VALUES,
+            Mutation.Rules.VERSION_2),
+        context);
+
     RecordScenarioTest.assertFields(replica, Map.of("a", 2, "n", 103));
   }
 

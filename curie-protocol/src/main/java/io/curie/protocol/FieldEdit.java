@@ -113,6 +113,14 @@ public sealed interface FieldEdit {
         SetValue.checkDepth(value.value(), path.segments().size());
       }
     }
+
+    /** Returns whether {@code value} is how a form shows an absent field. */
+    public static boolean isBlank(Value value) {
+      return value instanceof Value.NullValue
+          || (value instanceof Value.StringValue text && text.value().isEmpty())
+          || (value instanceof Value.ArrayValue array && array.elements().isEmpty())
+          || (value instanceof Value.ObjectValue object && object.members().isEmpty());
+    }
   }
 
   /**

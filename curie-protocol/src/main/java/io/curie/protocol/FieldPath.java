@@ -27,15 +27,24 @@ public record FieldPath(List<String> segments) implements Comparable<FieldPath> 
 
   /** Parses a dotted name. A backslash makes a following dot or backslash literal. */
   public static FieldPath parse(String dottedName) {
+    FieldPath path = parseWithEmptySegments(dottedName);
+    if (path.segments.contains("")) {
+      throw CurieException.invalidRequest("field path has an empty segment");
+    }
+    return path;
+  }
+
+  /** Like {@link #parse}, but it also accepts the empty name that an object's member can have. */
+  public static FieldPath parseWithEmptySegments(String dottedName) {
     if (dottedName.indexOf('.') < 0 && dottedName.indexOf('\\') < 0) {
-      return new FieldPath(List.of(checkSegment(dottedName)));
+      return new FieldPath(List.of(dottedName));
     }
     List<String> segments = new ArrayList<>();
     var segment = new StringBuilder();
     for (int index = 0; index < dottedName.length(); index++) {
       char next = dottedName.charAt(index);
       if (next == '.') {
-        segments.add(checkSegment(segment.toString()));
+        segments.add(segment.toString());
         segment.setLength(0);
       } else if (next == '\\' && isEscapable(dottedName, index + 1)) {
         segment.append(dottedName.charAt(++index));
@@ -43,7 +52,7 @@ public record FieldPath(List<String> segments) implements Comparable<FieldPath> 
         segment.append(next);
       }
     }
-    segments.add(checkSegment(segment.toString()));
+    segments.add(segment.toString());
     return new FieldPath(segments);
   }
 
@@ -96,12 +105,5 @@ public record FieldPath(List<String> segments) implements Comparable<FieldPath> 
 
   private static boolean isEscapable(String text, int index) {
     return text.startsWith(".", index) || text.startsWith("\\", index);
-  }
-
-  private static String checkSegment(String segment) {
-    if (segment.isEmpty()) {
-      throw CurieException.invalidRequest("field path has an empty segment");
-    }
-    return segment;
   }
 }

@@ -97,13 +97,11 @@ final class Write {
     startNanos = cluster.getEvents().getNowNanos();
   }
 
-  /** With safe writes, setting the only value that the context observed changes nothing. */
+  /** Setting the only value that the context observed changes nothing. */
   private boolean hasEffect(FieldEdit edit) {
-    return !(safety == Safety.SAFE
-        && context != null
+    return !(context != null
         && edit instanceof FieldEdit.SetValue set
-        && set.value().equals(context.body().fields().get(set.path()))
-        && !context.body().conflicts().containsKey(set.path()));
+        && context.body().hasOnlyValue(set.path(), set.value()));
   }
 
   /** Returns false if the write must fail instead of replacing or removing a value. */

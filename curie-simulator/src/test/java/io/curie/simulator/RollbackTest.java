@@ -62,13 +62,13 @@ final class RollbackTest {
     sites.update(0, KEY, creation);
     sites.awaitQuiescence();
     var image = cluster.copySite(1);
-    byte[] lostTag = ContextAuthenticator.getEntityTag(setStatusAndRead("open", 1));
+    byte[] lostTag = ContextAuthenticator.getEntityTag(setStatusAndRead("open", 1), null);
     sites.awaitQuiescence();
 
     cluster.restoreSite(1, image);
     sites.isolate(1);
     assertThat(cluster.startNodes()).isTrue();
-    byte[] reusedTag = ContextAuthenticator.getEntityTag(setStatusAndRead("closed", 1));
+    byte[] reusedTag = ContextAuthenticator.getEntityTag(setStatusAndRead("closed", 1), null);
 
     assertRefused(sites.call(1, createWrite("if-match", lostTag)));
     assertRefused(sites.call(0, createWrite("if-match", reusedTag)));

@@ -2,6 +2,7 @@ package io.curie.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.protocol.ByteReader;
 import io.curie.protocol.RecordBody;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
@@ -76,6 +77,20 @@ final class ScrubTest {
     List<byte[]> keys = listKeys(1, StoreTable.RECORDS);
     getStore(1)
         .put(StoreTable.RECORDS, keys.get(300), getStore(1).get(StoreTable.RECORDS, keys.get(301)));
+    assertRepaired();
+    assertThat(getScrubCount("replica_mismatch_count")).isOne();
+  }
+
+  @Test
+  void replicaWithAWrongConflictFlagRecoversFromTheOthers() {
+    byte[] key = listKeys(1, StoreTable.RECORDS).get(300);
+    byte[] row = getStore(1).get(StoreTable.RECORDS, key).clone();
+    // A row starts with its record's length, version and flags.
+    var reader = new ByteReader(row);
+    reader.readVarInt();
+    row[reader.position() + 1] ^= 1 << 2;
+    getStore(1).put(StoreTable.RECORDS, key, row);
+    assertThat(operator.execute("verify", Map.of())).containsEntry("consistent", Value.from(false));
     assertRepaired();
     assertThat(getScrubCount("replica_mismatch_count")).isOne();
   }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * Checks every read of a key against the lifetime of each of its <b>items</b>: the unique set
- * elements and register values, written {@code field:value}.
+ * elements and register values, written {@code field:value} with a dotted name inside an object.
  *
  * <p>A write that replaces something follows a read by the same client, and removes the items of
  * that read in the fields that it names. Without a context, it removes nothing in a table with safe
@@ -123,7 +123,9 @@ final class EditChecker {
             .toList();
     for (Item item : items.values()) {
       String field = item.name.substring(0, item.name.indexOf(':'));
-      boolean isReplaced = write.kind() == Call.Kind.DELETE || replacedFields.contains(field);
+      boolean isReplaced =
+          write.kind() == Call.Kind.DELETE
+              || replacedFields.stream().anyMatch(name -> (field + ".").startsWith(name + "."));
       if (removedElements.contains(item.name)
           || (isReplaced && observedItems.contains(item.name))) {
         item.certainRemovals.add(write);
@@ -214,20 +216,24 @@ final class EditChecker {
         .forEachEntry(
             (field, candidates) ->
                 candidates.forEach(
-                    candidate -> names.add(field + ":" + candidate.path("value").asText())));
+                    candidate -> addItemNames(field, candidate.path("value"), names)));
     return names;
   }
 
-  /** Returns the items in an object of strings and arrays. Counters are not items. */
+  /** Returns the items in an object of strings, arrays and objects. Counters are not items. */
   private static Set<String> listItems(JsonNode fields) {
     Set<String> names = new HashSet<>();
-    fields.forEachEntry(
-        (field, value) -> {
-          if (value.isTextual()) {
-            names.add(field + ":" + value.asText());
-          }
-          value.forEach(element -> names.add(field + ":" + element.asText()));
-        });
+    fields.forEachEntry((field, value) -> addItemNames(field, value, names));
     return names;
+  }
+
+  private static void addItemNames(String field, JsonNode value, Set<String> names) {
+    if (value.isTextual()) {
+      names.add(field + ":" + value.asText());
+    } else if (value.isArray()) {
+      value.forEach(element -> names.add(field + ":" + element.asText()));
+    } else {
+      value.forEachEntry((name, member) -> addItemNames(field + "." + name, member, names));
+    }
   }
 }

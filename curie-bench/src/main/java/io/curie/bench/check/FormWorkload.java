@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
- * All sites edit the same records of a table with safe writes: by stale forms, by discards, and by
- * writes without a context, which must remove nothing. Every element and value is unique.
+ * All sites edit the same records of a table with safe writes: by stale forms, whole objects,
+ * discards, and by writes without a context, which must remove nothing. Every element and value is
+ * unique.
  */
 final class FormWorkload {
   private static final List<String> REGISTERS = List.of("status", "result");
@@ -42,6 +44,13 @@ final class FormWorkload {
               if (input.isArray()) {
                 request.withObject("/add").set(field, subtractElements(input, displayed));
                 request.withObject("/remove").set(field, subtractElements(displayed, input));
+              } else if (input.isObject()) {
+                input.forEachEntry(
+                    (name, member) -> {
+                      if (!member.equals(displayed.path(name))) {
+                        request.withObject("/set").set(field + "." + name, member);
+                      }
+                    });
               } else if (!input.equals(displayed)) {
                 request.withObject("/set").set(field, input);
               }
@@ -76,15 +85,25 @@ final class FormWorkload {
       write =
           update.with(
               "/discard/" + register, ids.stream().filter(id -> !id.equals(keptId)).toList());
+    } else if (choice >= 32) {
+      write =
+          update.with(
+              "/set/lab", Map.of(session.drawElement(REGISTERS), session.createUniqueValue()));
     } else {
       write = fillForm(session, update.with("/form", read.body().path("fields")), register);
     }
     session.send(write.with("/context", read.getText("/context")));
   }
 
-  /** Changes {@code register} and one element. The other inputs stay as they were read. */
+  /**
+   * Changes {@code register}, at the top level or in an object, and one element. The other inputs
+   * stay as they were read.
+   */
   private static Call fillForm(CheckSession session, Call form, String register) {
-    Call changed = form.with("/form/" + register, session.createUniqueValue());
+    Call changed =
+        form.with(
+            (session.draw(3) == 0 ? "/form/lab/" : "/form/") + register,
+            session.createUniqueValue());
     List<String> elements = new ArrayList<>(Json.listTexts(form.body().at("/form/elements")));
     if (elements.isEmpty()) {
       return changed;

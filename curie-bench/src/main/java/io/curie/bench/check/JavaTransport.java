@@ -202,7 +202,7 @@ final class JavaTransport implements Transport, AutoCloseable {
                 candidates.forEach(
                     candidate ->
                         conflicts
-                            .withArray(path.segments().getFirst())
+                            .withArray(path.toString())
                             .addObject()
                             .put("id", candidate.id())
                             .set("value", toJson(candidate.value()))));

@@ -4,6 +4,8 @@ import io.curie.bench.measure.Clock;
 import io.curie.bench.run.Run;
 import io.curie.bench.run.Session;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldEdit;
+import io.curie.protocol.RecordBody;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Requirement;
@@ -190,7 +192,7 @@ final class Replay implements AutoCloseable {
       Session.Answer read =
           session.execute(new Request.Get(write.table(), write.key(), null), intendedNanos).join();
       if (read.response() instanceof Response.Found(RecordData record)) {
-        session.execute(addContext(write, record.context()), intendedNanos, read.view()).join();
+        session.execute(addContext(write, record), intendedNanos, read.view()).join();
       } else if (read.response() instanceof Response.Failure failure
           && failure.code() == ErrorCode.NOT_FOUND) {
         session.execute(write, intendedNanos).join();
@@ -217,14 +219,29 @@ final class Replay implements AutoCloseable {
     }
   }
 
-  private static Request addContext(Request.RecordWrite write, byte[] context) {
+  private static Request addContext(Request.RecordWrite write, RecordData record) {
+    byte[] context = record.context();
     return write instanceof Request.UpdateRecord request
         ? new Request.UpdateRecord(
             write.table(),
             write.key(),
-            new Update(request.update().edits(), false, context, Requirement.NONE),
+            new Update(
+                removeUnchangedValues(request.update().edits(), record.decodeBody()),
+                false,
+                context,
+                Requirement.NONE),
             null)
         : new Request.DeleteRecord(write.table(), write.key(), context, null);
+  }
+
+  /** The server ignores a value that equals the one read, so the oracle must not expect a write. */
+  private static List<FieldEdit> removeUnchangedValues(List<FieldEdit> edits, RecordBody read) {
+    return edits.stream()
+        .filter(
+            edit ->
+                !(edit instanceof FieldEdit.SetValue set
+                    && read.hasOnlyValue(set.path(), set.value())))
+        .toList();
   }
 
   private CompletableFuture<Void> submitTask(

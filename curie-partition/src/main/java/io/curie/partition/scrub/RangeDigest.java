@@ -40,7 +40,7 @@ public record RangeDigest(
       while (cursor.next()) {
         RecordKey key = cursor.getKey();
         CrdtRecord record = cursor.getRecord();
-        long digest = record.getDigest() * (2L * key.hashCode() + 1);
+        long digest = record.getDigestWithFlags() * (2L * key.hashCode() + 1);
         if (digest != 0) {
           String table = key.getTable();
           tables.merge(

@@ -3,25 +3,31 @@ package io.curie.server.http;
 import static io.netty.handler.codec.http.HttpHeaderNames.IF_MATCH;
 import static io.netty.handler.codec.http.HttpHeaderNames.IF_NONE_MATCH;
 
+import com.google.common.io.BaseEncoding;
 import io.curie.crdt.ContextAuthenticator;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Requirement;
 import io.curie.server.json.JsonValues;
 import io.curie.server.json.WriteCondition;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Translates {@code If-Match} and {@code If-None-Match} into the {@code require} of a write. */
 record ConditionalHeaders(HttpHeaders headers) {
   /** A compressing proxy marks a tag as weak, but it still names one exact state of the record. */
-  private static final Pattern ENTITY_TAG = Pattern.compile("(?:W/)?\"?([\\w-]{11})\"?");
+  private static final Pattern ENTITY_TAG = Pattern.compile("(?:W/)?\"?([\\w-]{11,})\"?");
 
-  static String formatEntityTag(RecordData record) {
-    return '"' + JsonValues.formatOpaque(ContextAuthenticator.getEntityTag(record.context())) + '"';
+  static String formatEntityTag(RecordData record, @Nullable List<FieldPath> fields) {
+    return '"'
+        + JsonValues.formatOpaque(ContextAuthenticator.getEntityTag(record.context(), fields))
+        + '"';
   }
 
   /** Refuses the headers for a write that cannot honor them. */
@@ -62,12 +68,16 @@ record ConditionalHeaders(HttpHeaders headers) {
       throw CurieException.invalidRequest("If-Match must have one ETag");
     }
     Matcher matcher = ENTITY_TAG.matcher(value);
-    if (!matcher.matches()) {
+    boolean isBase64 = matcher.matches() && BaseEncoding.base64Url().canDecode(matcher.group(1));
+    byte[] entityTag = isBase64 ? JsonValues.parseOpaque("If-Match", matcher.group(1)) : null;
+    if (entityTag == null || !ContextAuthenticator.isEntityTag(entityTag)) {
       throw new CurieException(ErrorCode.PRECONDITION_FAILED, "If-Match is not the record's ETag");
     }
-    byte[] entityTag = JsonValues.parseOpaque("If-Match", matcher.group(1));
     byte[] context = condition.context();
-    if (context != null && !Arrays.equals(entityTag, ContextAuthenticator.getEntityTag(context))) {
+    if (context != null
+        && !Arrays.equals(
+            ContextAuthenticator.getStateTag(entityTag),
+            ContextAuthenticator.getStateTag(context))) {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
           "If-Match and context are from different states of the record");

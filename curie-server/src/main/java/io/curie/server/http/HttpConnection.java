@@ -2,6 +2,7 @@ package io.curie.server.http;
 
 import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
@@ -187,8 +188,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private FullHttpResponse createReply(Response response) {
+    return createReply(response, null);
+  }
+
+  private FullHttpResponse createReply(Response response, @Nullable List<FieldPath> fields) {
     gateway.recordErrors(response);
-    return HttpReplies.create(response);
+    return HttpReplies.create(response, fields);
   }
 
   private void sendAndClose(FullHttpResponse reply) {
@@ -243,6 +248,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final RequestTarget target;
     private final RequestBody body;
     private final @Nullable Session caller;
+    private @Nullable List<FieldPath> selectedFields;
 
     Exchange(HttpRequest head) {
       this.head = head;
@@ -332,6 +338,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                 body.getContent(),
                 gateway.getLimits().getMaxTokenCount());
         Request request = arguments.parseRequest();
+        selectedFields = arguments.findFields();
         // From here the memory stays reserved until the response, even if the client disconnects.
         exchange = null;
         gateway.serve(
@@ -345,7 +352,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void respond(Response response) {
       try {
-        FullHttpResponse reply = createReply(response);
+        FullHttpResponse reply = createReply(response, selectedFields);
         boolean isShed =
             !output.hasCapacity(reply.content().readableBytes()) && Gateway.isDiscardable(response);
         send(isShed ? createReply(Gateway.OVERLOADED) : reply);

@@ -2,6 +2,7 @@ package io.curie.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Response;
 import io.curie.server.json.JsonResponses;
 import io.curie.server.json.JsonValues;
@@ -17,6 +18,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Builds HTTP responses. Their content is on the heap, so it needs no release. */
 final class HttpReplies {
@@ -41,6 +43,11 @@ final class HttpReplies {
   }
 
   static FullHttpResponse create(Response response) {
+    return create(response, null);
+  }
+
+  /** The {@code fields} are those that a read selected, or null. */
+  static FullHttpResponse create(Response response, @Nullable List<FieldPath> fields) {
     // Escapes can make JSON six times as large as its records, so this grows without copying.
     ByteBuf content = Unpooled.compositeBuffer(Integer.MAX_VALUE);
     try (JsonGenerator json = JsonValues.createGenerator(new ByteBufOutputStream(content))) {
@@ -52,7 +59,9 @@ final class HttpReplies {
     var status = HttpResponseStatus.valueOf(JsonResponses.getHttpStatus(response));
     FullHttpResponse reply = create(status, HttpHeaderValues.APPLICATION_JSON, content);
     if (response instanceof Response.Found found) {
-      reply.headers().set(HttpHeaderNames.ETAG, ConditionalHeaders.formatEntityTag(found.record()));
+      reply
+          .headers()
+          .set(HttpHeaderNames.ETAG, ConditionalHeaders.formatEntityTag(found.record(), fields));
     } else if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
       reply.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     } else if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)

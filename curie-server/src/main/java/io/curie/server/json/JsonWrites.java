@@ -1,6 +1,7 @@
 package io.curie.server.json;
 
 import io.curie.protocol.CurieException;
+import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
@@ -89,11 +90,13 @@ public final class JsonWrites {
         "increment",
         (path, value) ->
             update.increment(path, JsonObject.toLong("each member of increment", value)));
-    forEachField(
-        object,
-        "discard",
-        (path, value) ->
-            update.discard(path, JsonObject.toStrings("each member of discard", value)));
+    object
+        .getMap("discard")
+        .forEach(
+            (name, value) ->
+                update.discard(
+                    FieldPath.parseWithEmptySegments(name),
+                    JsonObject.toStrings("each member of discard", value)));
     List<FieldPath> unsetPaths = object.findPaths("unset");
     if (unsetPaths != null) {
       unsetPaths.forEach(update::unset);
@@ -119,11 +122,14 @@ public final class JsonWrites {
     }
     inputs.forEach(
         (name, value) ->
-            update.formInput(
-                FieldPath.parse(name),
-                value instanceof Value.NullValue
-                    ? TypedValue.plain(value)
-                    : new TypedValue(parseType(types.get(name)), value)));
+            update.formInput(FieldPath.parse(name), parseInput(value, parseType(types.get(name)))));
+  }
+
+  /** A type applies only to an absent field, for which a blank input does nothing. */
+  private static TypedValue parseInput(Value value, TypedValue.Type type) {
+    return FieldEdit.FormInput.isBlank(value)
+        ? TypedValue.plain(value)
+        : new TypedValue(type, value);
   }
 
   private static TypedValue.Type parseType(@Nullable Value name) {

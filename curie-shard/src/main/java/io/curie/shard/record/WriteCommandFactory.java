@@ -32,7 +32,6 @@ record WriteCommandFactory(ContextAuthenticator contextAuthenticator) {
         Protection protection = chooseProtection(table, update);
         boolean comparesValues =
             update.context() != null
-                && protection != Protection.NONE
                 && update.edits().stream()
                     .anyMatch(
                         edit -> Mutation.isAssignment(edit) || edit instanceof FieldEdit.Discard);
@@ -75,8 +74,7 @@ record WriteCommandFactory(ContextAuthenticator contextAuthenticator) {
     if (token == null) {
       return null;
     }
-    if (requirement == Requirement.UNCHANGED
-        && token.length == ContextAuthenticator.ENTITY_TAG_BYTES) {
+    if (requirement == Requirement.UNCHANGED && ContextAuthenticator.isEntityTag(token)) {
       return ContextAuthenticator.parseEntityTag(key, token);
     }
     ReadContext context = contextAuthenticator.verify(key, token);

@@ -1,0 +1,185 @@
+package io.curie.crdt;
+
+import io.curie.crdt.RemovedEntries.EntryId;
+import io.curie.crdt.Resolution.Source;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Selects the entries that one discard suppresses, and builds its {@link Resolution}. */
+final class ResolutionBuilder {
+  private final DeltaBuilder delta;
+  private final Baseline baseline;
+  private final Field field;
+
+  /** The field's visible, hidden and suppressed entries. */
+  private final List<Entry> stored;
+
+  private final Set<Entry> discarded = new TreeSet<>();
+  private final Set<Entry> floors = new TreeSet<>();
+
+  ResolutionBuilder(DeltaBuilder delta, Baseline baseline, Field field) {
+    this.baseline = baseline;
+    this.delta = delta;
+    this.field = field;
+    stored = delta.listStoredEntries(field.entries().getFirst().copyPrefix(field.pathLength()));
+  }
+
+  /**
+   * Returns the resolution that discards the {@code named} values of the field.
+   *
+   * @param unlistedDots the result of {@link HiddenObjects#findUnlistedDots}
+   */
+  Resolution build(List<Field> named, List<Field> kept, Set<Dot> unlistedDots) {
+    named.forEach(value -> value.entries().forEach(this::discardIfObserved));
+    discardSharedEntries(kept);
+    discardEqualMembers(unlistedDots);
+    discardSuppressedMembers();
+    addVisibleFloors();
+    repeatEarlierResolutions();
+    return new Resolution(
+        delta.getRecord().getFrontier(), listSources(), List.copyOf(floors), listReadIds(kept));
+  }
+
+  private void discardIfObserved(Entry entry) {
+    if (entry.isTotal() || (!entry.isFloor() && delta.isObserved(entry))) {
+      delta.checkWasReturned(entry);
+      discarded.add(entry);
+    }
+  }
+
+  /** Discards the shared entries that are part of no kept object, as a read lists it. */
+  private void discardSharedEntries(List<Field> kept) {
+    var maps = ConcurrentObjects.of(field);
+    Set<Entry> unused = new TreeSet<>(maps.shared().entries());
+    removeListedEntries(unused, maps, kept);
+    if (!unused.isEmpty() && !maps.objects().isEmpty()) {
+      removeListedEntries(
+          unused,
+          ConcurrentObjects.of(baseline.getReadObjects(field)),
+          kept.stream().filter(value -> delta.isObserved(value.entries().getFirst())).toList());
+    }
+    unused.forEach(this::discardIfObserved);
+  }
+
+  private static void removeListedEntries(
+      Set<Entry> shared, ConcurrentObjects maps, List<Field> values) {
+    for (Field value : values) {
+      if (shared.isEmpty() || !value.isMap()) {
+        continue;
+      }
+      if (maps.objects().isEmpty()
+          || value.getStamp().equals(maps.objects().getFirst().getStamp())) {
+        shared.clear();
+      } else {
+        maps.listUnmaskedEntries(value).forEach(shared::remove);
+      }
+    }
+  }
+
+  /** An object that equals the displayed ancestor loses the same values, or they would reappear. */
+  private void discardEqualMembers(Set<Dot> unlistedDots) {
+    if (unlistedDots.isEmpty()) {
+      return;
+    }
+    Predicate<Entry> isDiscarded = discarded::contains;
+    Predicate<Entry> isOnlyDiscarded =
+        Entries.matchContent(Entries.filter(field.entries(), isDiscarded))
+            .and(
+                Entries.matchContent(Entries.filter(field.entries(), isDiscarded.negate()))
+                    .negate());
+    List<Entry> members =
+        Entries.filter(
+            stored, entry -> Field.isHidden(entry, unlistedDots) && delta.isObserved(entry));
+    discardWrites(Entries.filter(members, isOnlyDiscarded));
+  }
+
+  /** A member that a nested resolution suppresses must not outlive its object. */
+  private void discardSuppressedMembers() {
+    discardWrites(
+        Entries.filter(
+            List.copyOf(discarded),
+            entry -> entry.getKindAt(field.pathLength()) == EntryKey.MARKER));
+  }
+
+  /** Discards the markers and registers that the writes of {@code entries} gave the field. */
+  private void discardWrites(List<Entry> entries) {
+    Set<Dot> dots = entries.stream().map(Entry::getDot).collect(Collectors.toSet());
+    discarded.addAll(Entries.filter(stored, entry -> Field.isHidden(entry, dots)));
+  }
+
+  /** A run whose observed increments were all removed since the read is kept. */
+  private void addVisibleFloors() {
+    List<Entry> entries = field.entries();
+    for (int index = 0; index < entries.size(); index++) {
+      Entry total = entries.get(index);
+      if (total.isTotal()) {
+        Entry floor = discarded.contains(total) ? delta.createObservedFloor(entries, index) : null;
+        if (floor == null) {
+          discarded.remove(total);
+        }
+        floors.add(floor == null ? Counters.createFloor(total) : floor);
+      }
+    }
+  }
+
+  /**
+   * The new resolution supersedes the field's earlier ones, so it repeats their joint effect. Those
+   * of the field's ancestors and descendants stay in force by themselves.
+   */
+  private void repeatEarlierResolutions() {
+    var earlier =
+        new ResolutionMerge(
+            Entries.filter(
+                stored,
+                entry -> !entry.isResolution() || entry.pathLength() == field.pathLength()));
+    Set<EntryId> resolutionIds = new HashSet<>();
+    for (Entry entry : earlier.getSuppressedEntries().entries()) {
+      if (entry.isResolution()) {
+        resolutionIds.add(EntryId.of(entry));
+      } else if (!entry.isFloor()) {
+        discarded.add(entry);
+        if (entry.isTotal()) {
+          floors.add(Counters.createFloor(entry));
+        }
+      }
+    }
+    // A resolution has one floor per run, so a run that it keeps needs its derived floor stored.
+    List<Entry> visible = earlier.getVisibleEntries();
+    for (int index = 1; index < visible.size(); index++) {
+      if (resolutionIds.contains(EntryId.of(visible.get(index)))
+          && !discarded.contains(visible.get(index - 1))) {
+        delta.addFloor(visible.get(index));
+      }
+    }
+  }
+
+  /** Names a write without its paths, unless the field keeps some of its entries. */
+  private Set<Source> listSources() {
+    Set<Source> keptSources = new HashSet<>();
+    for (Entry entry : stored) {
+      if (!entry.isFloor() && !entry.isResolution() && !discarded.contains(entry)) {
+        keptSources.add(Source.of(entry));
+      }
+    }
+    Set<Source> sources = new LinkedHashSet<>();
+    for (Entry entry : discarded) {
+      sources.add(keptSources.contains(Source.of(entry)) ? Source.ofPath(entry) : Source.of(entry));
+    }
+    return sources;
+  }
+
+  private Set<String> listReadIds(List<Field> values) {
+    Set<String> ids = new LinkedHashSet<>();
+    for (Field value : values) {
+      if (value.entries().stream().anyMatch(entry -> !entry.isFloor() && delta.isObserved(entry))) {
+        ids.add(ValueIds.getStableId(value));
+      }
+    }
+    return ids;
+  }
+}

@@ -1,0 +1,143 @@
+package io.curie.crdt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import io.curie.protocol.FieldPath;
+import io.curie.protocol.RecordBody;
+import io.curie.protocol.RecordBody.Candidate;
+import io.curie.protocol.Value;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plain model of one record in which every register, set element and increment is a unique token.
+ * Increments are powers of two, so a counter's sum names them. The model has no dots or contexts.
+ */
+final class LiveValuesModel {
+  /** An accepted write, with the tokens that it wrote, removed and discarded. */
+  record Operation(
+      String site,
+      VersionVector dependencies,
+      Delta delta,
+      Set<String> written,
+      Set<String> removed,
+      @Nullable FieldPath discardPath,
+      Set<String> discarded) {
+    boolean isKnownTo(VersionVector sequences) {
+      return delta.getDot().isCoveredBy(sequences);
+    }
+  }
+
+  final List<Operation> operations = new ArrayList<>();
+
+  /** Checks that a read of {@code replica} shows exactly the live tokens, under their sites. */
+  void checkReplica(Replica replica) {
+    Set<String> visible = listTokens(replica);
+    Set<String> removed = collectTokens(replica.sequences, Operation::removed);
+    Set<String> live =
+        Sets.difference(collectTokens(replica.sequences, Operation::written), removed);
+    assertThat(Sets.difference(visible, live)).as("tokens that returned").isEmpty();
+    assertThat(
+            Sets.difference(
+                Sets.difference(live, visible),
+                collectTokens(replica.sequences, Operation::discarded)))
+        .as("hidden tokens")
+        .isEmpty();
+    List<Operation> known =
+        operations.stream().filter(each -> each.isKnownTo(replica.sequences)).toList();
+    for (Operation discard : known) {
+      // Only a concurrent discard of the same field can restore a value.
+      List<Operation> others =
+          known.stream()
+              .filter(
+                  other ->
+                      discard.discardPath != null && discard.discardPath.equals(other.discardPath))
+              .toList();
+      if (others.stream()
+          .allMatch(
+              other ->
+                  other.equals(discard)
+                      || other.isKnownTo(discard.dependencies)
+                      || discard.isKnownTo(other.dependencies))) {
+        assertThat(Sets.intersection(visible, discard.discarded))
+            .as("discarded tokens that returned")
+            .isEmpty();
+      }
+    }
+    if (replica.record.isPresent()) {
+      RecordBody body = replica.read();
+      assertThat(replica.record.hasConflicts())
+          .isEqualTo(body.deletedConcurrently() || !body.conflicts().isEmpty());
+      body.conflicts().values().forEach(candidates -> candidates.forEach(this::checkSite));
+    }
+  }
+
+  private void checkSite(Candidate candidate) {
+    if (candidate.value() instanceof Value.StringValue(String token) && !token.isEmpty()) {
+      assertThat(operations)
+          .anyMatch(each -> each.written.contains(token) && each.site.equals(candidate.site()));
+    }
+  }
+
+  Set<String> collectTokens(VersionVector sequences, Function<Operation, Set<String>> getTokens) {
+    return operations.stream()
+        .filter(each -> each.isKnownTo(sequences))
+        .map(getTokens)
+        .flatMap(Set::stream)
+        .collect(Collectors.toSet());
+  }
+
+  static Set<String> listTokens(Replica replica) {
+    return replica.record.isPresent() ? listTokens(replica.read(), List.of()) : Set.of();
+  }
+
+  /**
+   * Returns the tokens that {@code body} displays or lists in a conflict, at or below {@code path}.
+   */
+  static Set<String> listTokens(RecordBody body, List<String> path) {
+    Set<String> tokens = listTokens(findMember(body.fields(), path));
+    body.conflicts()
+        .forEach(
+            (conflictPath, candidates) -> {
+              int length = Math.min(path.size(), conflictPath.segments().size());
+              if (path.subList(0, length).equals(conflictPath.segments().subList(0, length))) {
+                candidates.forEach(
+                    candidate ->
+                        tokens.addAll(
+                            listTokens(
+                                findMember(candidate.value(), path.subList(length, path.size())))));
+              }
+            });
+    return tokens;
+  }
+
+  static Set<String> listTokens(@Nullable Value value) {
+    Set<String> tokens = new HashSet<>();
+    switch (value) {
+      case Value.StringValue(String text) when !text.isEmpty() -> tokens.add(text);
+      case Value.NumberValue sum ->
+          BitSet.valueOf(new long[] {sum.asLong()}).stream()
+              .forEach(bit -> tokens.add("increment" + bit));
+      case Value.ArrayValue array ->
+          array.elements().forEach(element -> tokens.addAll(listTokens(element)));
+      case Value.ObjectValue object ->
+          object.members().values().forEach(member -> tokens.addAll(listTokens(member)));
+      case null, default -> {}
+    }
+    return tokens;
+  }
+
+  private static @Nullable Value findMember(Value value, List<String> path) {
+    if (path.isEmpty()) {
+      return value;
+    }
+    return value instanceof Value.ObjectValue object ? object.get(new FieldPath(path)) : null;
+  }
+}
