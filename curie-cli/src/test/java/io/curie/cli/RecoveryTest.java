@@ -202,7 +202,7 @@ final class RecoveryTest {
     execute("get repair filler7").assertFailure(3, "does not exist");
     execute("update repair case --increment count=1 --add symptoms=cough").assertSuccess();
     execute("backup restore-table " + backups + " cases repair")
-        .assertFailure(2, "has 1 records that differ");
+        .assertFailure(1, "has 1 records that differ");
     JsonNode record = execute("get repair case").parseJson();
     assertThat(record.at("/fields/count").asInt()).isEqualTo(3);
     assertThat(record.at("/fields/symptoms")).hasToString("[\"cough\",\"fever\"]");

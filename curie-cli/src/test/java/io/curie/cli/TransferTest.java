@@ -427,7 +427,7 @@ final class TransferTest extends TransferFixture {
     }
     execute("update grown-copy fields --set text0=short --overwrite").assertSuccess();
     execute("backup restore-table " + backups + " grown grown-copy")
-        .assertFailure(1, "another value of text0");
+        .assertFailure(1, "has 1 records that differ");
   }
 
   @Test

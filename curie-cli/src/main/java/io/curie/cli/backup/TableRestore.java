@@ -98,7 +98,7 @@ public final class TableRestore {
                               batch.stream().map(TableRestore::toContent).toList()))));
     }
     if (foreignCount.sum() > 0) {
-      throw new IllegalArgumentException(
+      throw new IOException(
           "NEW_TABLE %s has %d records that differ from this backup; choose an unused name"
               .formatted(targetTable, foreignCount.sum()));
     }
