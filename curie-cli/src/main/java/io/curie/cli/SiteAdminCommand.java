@@ -165,6 +165,10 @@ final class SiteAdminCommand {
                     BackupCommand.describeBackup(manifest),
                     manifest.files().size(),
                     manifest.partitionCount()));
+        if (manifest.files().size() < manifest.partitionCount()) {
+          printRemark(
+              "If a backup has unreplicated writes of the other partitions, restore it before the rejoin.");
+        }
       }
       printRemark("Wipe and restart the site, then run `curie site rejoin`.");
     }
@@ -181,9 +185,22 @@ final class SiteAdminCommand {
 
     @Override
     void run() throws IOException {
-      long changedCount =
-          new SiteRejoin(connect(), new BackupDirectory(root)).run(this::printRemark);
-      printResult("Merged the salvage; it changed %d records.".formatted(changedCount));
+      var rejoin = new SiteRejoin(connect(), new BackupDirectory(root));
+      try {
+        printResult(
+            "Merged the salvage; it changed %d records.".formatted(rejoin.run(this::printRemark)));
+      } finally {
+        rejoin
+            .getIncompleteKeys()
+            .forEach(
+                key ->
+                    printResult(
+                        key.getTable() + "/" + key.getKey() + ": increments were not merged"));
+      }
+      if (!rejoin.getIncompleteKeys().isEmpty()) {
+        throw new IOException(
+            "no site knows the amounts that were removed from the listed records' counters; correct them from `curie backup restore-table`");
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Operations on actor ids. An actor is one incarnation of a site. Its id is a non-negative {@code
@@ -12,6 +13,7 @@ public final class Actor {
 
   private static final int INCARNATION_BITS = 27;
   private static final int SALVAGE_STRIDE = 41_475_559;
+  private static final int MAX_SUCCESSOR_DISTANCE = 256;
 
   private Actor() {}
 
@@ -32,6 +34,14 @@ public final class Actor {
   public static int getNextSalvageActor(int salvageActor) {
     int mask = (1 << INCARNATION_BITS) - 1;
     return (salvageActor & ~mask) | ((salvageActor + 2 * SALVAGE_STRIDE) & mask);
+  }
+
+  /** Returns whether a rejoin may have given writes of {@code actor} to {@code successor}. */
+  static boolean isSalvageSuccessor(int actor, int successor) {
+    return actor != successor
+        && IntStream.iterate(getSalvageActor(actor), Actor::getNextSalvageActor)
+            .limit(MAX_SUCCESSOR_DISTANCE)
+            .anyMatch(candidate -> candidate == successor);
   }
 
   /** Returns the counters of the salvage actors in {@code vector}. */

@@ -12,6 +12,7 @@ import static io.curie.crdt.RecordFlags.IS_SEGMENTED;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.CurieException;
+import io.curie.protocol.RecordContent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -190,14 +191,25 @@ public final class CrdtRecord {
    * @param siteNames the name of each site, by its index
    */
   public byte[] render(@Nullable Projection fields, List<String> siteNames) {
+    return render(
+        new Renderer(fields == null ? getSizeBytes() : 0, hasConflicts()), fields, siteNames);
+  }
+
+  private byte[] render(Renderer renderer, @Nullable Projection fields, List<String> siteNames) {
     EntryReader entries = openReader();
-    var renderer = new Renderer(fields == null ? getSizeBytes() : 0, hasConflicts());
     if (fields == null) {
       renderer.writeAllFields(entries, hasOrphanFloors());
     } else {
       renderer.writeFields(entries, fields);
     }
     return renderer.finish(hasConflicts() ? RecordFlags.findSurvivingEdit(this) : null, siteNames);
+  }
+
+  /** Returns all values of a present record. Unlike {@link #render}, it abbreviates no conflict. */
+  public RecordContent toContent() {
+    var renderer = new Renderer(getSizeBytes(), hasConflicts());
+    renderer.disableAbbreviation();
+    return RecordContent.fromBody(render(renderer, null, List.of()));
   }
 
   /**

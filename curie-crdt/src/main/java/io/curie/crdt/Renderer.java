@@ -36,6 +36,11 @@ final class Renderer {
     collectsConflicts = hasConflicts;
   }
 
+  /** Makes every object of a conflict complete, whatever its size. */
+  void disableAbbreviation() {
+    repeatableBytes = Long.MAX_VALUE;
+  }
+
   /** Copies the plain entries, and decodes only the runs between them. */
   void writeAllFields(EntryReader reader, boolean hasOrphanFloors) {
     List<Entry> run = new ArrayList<>();

@@ -24,6 +24,14 @@ import org.jspecify.annotations.Nullable;
 final class ResolutionMerge {
   private record Choice(Entry entry, Resolution resolution) {}
 
+  /** A value, with its floor if it is a total that has one. */
+  private record Run(Entry entry, @Nullable Entry floor) {
+    long getFloorSequence() {
+      return floor == null ? 0 : Counters.getLastSequence(floor);
+    }
+  }
+
+  private final Map<ByteBuffer, List<Run>> totalsByPath = new HashMap<>();
   private final Map<ByteBuffer, List<Choice>> choicesByPath = new HashMap<>();
   private final List<Entry> visible = new ArrayList<>();
   private final NavigableSet<Entry> suppressed = new TreeSet<>();
@@ -37,13 +45,20 @@ final class ResolutionMerge {
     choicesByPath.replaceAll((_, choices) -> selectConcurrent(choices));
 
     List<Entry> values = Entries.filter(entries, entry -> !entry.isResolution());
+    List<Run> runs = new ArrayList<>(values.size());
     int index = 0;
     while (index < values.size()) {
       Entry entry = values.get(index++);
       boolean hasFloor =
           entry.isTotal() && index < values.size() && Counters.isSameRun(values.get(index), entry);
-      addEntry(entry, hasFloor ? values.get(index++) : null);
+      runs.add(new Run(entry, hasFloor ? values.get(index++) : null));
+      if (entry.isTotal()) {
+        totalsByPath
+            .computeIfAbsent(wrapPath(entry, entry.pathLength()), _ -> new ArrayList<>())
+            .add(runs.getLast());
+      }
     }
+    runs.forEach(run -> addEntry(run.entry, run.floor));
   }
 
   List<Entry> getVisibleEntries() {
@@ -90,7 +105,10 @@ final class ResolutionMerge {
       pathLength = EntryKey.skipName(entry.bytes(), entry.offset() + pathLength) - entry.offset();
       List<Choice> observers =
           new ArrayList<>(choicesByPath.getOrDefault(wrapPath(entry, pathLength), List.of()));
-      observers.removeIf(choice -> !choice.resolution.observes(entry, floorSequence));
+      observers.removeIf(
+          choice ->
+              !choice.resolution.observes(entry, floorSequence)
+                  && !keepsStartOfRun(choice.resolution, entry));
       observers.forEach(choice -> suppressed.add(choice.entry));
       List<Choice> discarding =
           observers.stream().filter(choice -> choice.resolution.discards(entry)).toList();
@@ -100,6 +118,27 @@ final class ResolutionMerge {
       }
     }
     return discards;
+  }
+
+  /**
+   * Returns whether a {@link Fork} split {@code entry} off a counter run that {@code resolution}
+   * keeps. A resolution from before format version 3 has no kept ids, and keeps its meaning.
+   */
+  private boolean keepsStartOfRun(Resolution resolution, Entry entry) {
+    if (!entry.isTotal()
+        || !Actor.isSalvageActor(Counters.getRunOwner(entry))
+        || resolution.keptIds().isEmpty()) {
+      return false;
+    }
+    Dot continuation = Counters.getRun(entry);
+    return requireNonNull(totalsByPath.get(wrapPath(entry, entry.pathLength()))).stream()
+        .anyMatch(
+            start ->
+                Counters.getRun(start.entry).sequence() == continuation.sequence()
+                    && Actor.isSalvageSuccessor(
+                        Counters.getRunOwner(start.entry), continuation.actor())
+                    && resolution.observes(start.entry, start.getFloorSequence())
+                    && !resolution.discards(start.entry));
   }
 
   private static boolean keepCommonValue(List<Choice> choices) {

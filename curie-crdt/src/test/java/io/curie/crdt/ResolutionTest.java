@@ -15,6 +15,7 @@ import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -233,6 +234,38 @@ final class ResolutionTest {
 
     assertFields(siteB, Map.of("f", "kept"));
     assertThat(siteB.record.hasConflicts()).isFalse();
+  }
+
+  @Test
+  void keptCounterIncludesTheIncrementsThatAForkSplitsOff() {
+    siteB.update(builder().set("f", "text"));
+    siteA.update(builder().increment("f", 100));
+    converge();
+    siteA.save(builder().increment("f", 5), null);
+    keepValue(siteA, 1);
+    keepValue(siteB, 0);
+    var fork = new Fork(siteA.actor, 1, Actor.getSalvageActor(siteA.actor));
+
+    RecordDiff diff = Fork.rename(List.of(fork), siteA.record, siteB.record, Map.of());
+    siteB.record = siteB.record.join(siteB.sequences, diff, fork.rename(siteA.sequences));
+
+    assertFields(siteB, Map.of("f", 105));
+  }
+
+  @Test
+  void contentRepeatsLargeSharedMembersInEachObject() {
+    siteA.update(builder().set("f", Map.of("result", "A")));
+    siteB.update(builder().set("f", Map.of("result", "B")));
+    converge();
+    siteA.update(builder().set("f.scanA", "a".repeat(5 << 19)));
+    siteB.update(builder().set("f.scanB", "b".repeat(5 << 19)));
+    converge();
+
+    assertThat(
+            siteA.record.toContent().fields().get(FIELD).stream()
+                .map(object -> object.value().asMap().keySet()))
+        .hasSize(2)
+        .containsOnly(Set.of("result", "scanA", "scanB"));
   }
 
   private static void keepValue(Replica site, int index) {

@@ -186,7 +186,9 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
         state.apply(command);
       }
       case Command.Write write when !group.hasState() ->
-          result = salvagedRemovals.applyWrite(state, write);
+          result = salvagedRemovals.applyWrite(state, services.records(), partition, write);
+      case Command.StageRows stage when !group.hasState() ->
+          salvagedRemovals.applyRows(state, stage);
       case Command.Scrub step -> scrub.applyStep(step);
       case Command.Discard discard -> scrub.applyDiscard(discard);
       default -> result = state.apply(command);

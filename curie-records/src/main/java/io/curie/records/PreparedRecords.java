@@ -104,6 +104,11 @@ public final class PreparedRecords {
     return after;
   }
 
+  /** Returns the record that {@link #publish} would put in the place of {@code current}. */
+  public CrdtRecord readPrepared(int partition, RecordKey key, CrdtRecord current) {
+    return contains(partition, key) ? getVersions(partition, key, current).prepared() : current;
+  }
+
   /** Makes the prepared versions visible, in constant time. */
   public void publish(int partition) {
     endGeneration(partition, Phase.PUBLISHED);

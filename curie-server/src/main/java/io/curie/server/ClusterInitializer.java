@@ -102,22 +102,26 @@ public final class ClusterInitializer {
   public static List<NodeFile> addSite(
       Path directory, List<Path> existingFiles, ClusterConfig.Site site) throws IOException {
     NodeConfig template = NodeConfig.read(existingFiles.getFirst());
-    ClusterConfig before = template.cluster();
-    List<ClusterConfig.Site> sites = new ArrayList<>(before.sites());
-    if (sites.getLast().name().equals(site.name())) {
-      sites.removeLast(); // An interrupted attempt has already rewritten the template.
-    }
-    sites.add(site);
-    ClusterConfig after = before.withSites(sites);
+    ClusterConfig after = appendSite(template.cluster(), site);
     // Writing the new nodes validates the site before any existing file changes.
     List<NodeFile> nodes = new ArrayList<>();
     for (ClusterConfig.Node node : site.nodes()) {
-      nodes.add(addNode(directory, template.withCluster(after), sites.size() - 1, node));
+      nodes.add(addNode(directory, template.withCluster(after), after.sites().size() - 1, node));
     }
     for (Path file : existingFiles) {
-      NodeConfig.read(file).withCluster(after).write(file);
+      NodeConfig config = NodeConfig.read(file);
+      config.withCluster(appendSite(config.cluster(), site)).write(file);
     }
     return nodes;
+  }
+
+  private static ClusterConfig appendSite(ClusterConfig cluster, ClusterConfig.Site site) {
+    List<ClusterConfig.Site> sites = new ArrayList<>(cluster.sites());
+    if (sites.getLast().name().equals(site.name())) {
+      sites.removeLast(); // An interrupted attempt has already rewritten the file.
+    }
+    sites.add(site);
+    return cluster.withSites(sites);
   }
 
   /**

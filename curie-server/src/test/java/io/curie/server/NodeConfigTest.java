@@ -57,6 +57,20 @@ final class NodeConfigTest {
   }
 
   @Test
+  void siteAdditionKeepsTheFoundersOfARebuiltSite() throws IOException {
+    List<ClusterConfig.Site> sites = TestSupport.createSites(3, 4);
+    List<Path> files =
+        ClusterInitializer.initialize(directory, sites.subList(0, 2), 2, 1, false).nodes().stream()
+            .map(ClusterInitializer.NodeFile::file)
+            .toList();
+    ClusterInitializer.setFounders(files.subList(4, 7));
+
+    ClusterInitializer.addSite(directory, files.subList(0, 7), sites.getLast());
+
+    assertThat(NodeConfig.read(files.get(4)).cluster().sites().get(1).nodes()).hasSize(3);
+  }
+
+  @Test
   void writesAPrivateFileThatReadsBackEqual() throws IOException {
     NodeConfig config =
         readConfig(VALID_FILE)

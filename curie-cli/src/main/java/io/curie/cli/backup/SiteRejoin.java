@@ -25,6 +25,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -45,6 +47,7 @@ public final class SiteRejoin {
   private final BackupDirectory workDirectory;
   private final SiteRestore restore;
   private final AtomicLong changedCount = new AtomicLong();
+  private final Set<RecordKey> incompleteKeys = new ConcurrentSkipListSet<>();
   private List<Integer> finalActors = List.of();
   private String lastPendingStep = "";
   private final Stopwatch divergenceTime = Stopwatch.createUnstarted();
@@ -83,6 +86,11 @@ public final class SiteRejoin {
     }
     FileTrees.deleteTree(workDirectory.root());
     return changedCount.get();
+  }
+
+  /** Returns the keys with salvaged increments that {@link #run} could not merge. */
+  public Set<RecordKey> getIncompleteKeys() {
+    return incompleteKeys;
   }
 
   private RejoinPlan mergeSalvage(Manifest salvage, Consumer<String> progress) throws IOException {
@@ -218,12 +226,13 @@ public final class SiteRejoin {
             merge == null ? VersionVector.EMPTY : merge.salvagedSequences(),
             /* isFullSync= */ false);
     if (merge != null) {
-      merge.writeRows(
-          records,
-          row -> {
-            changedCount.addAndGet(row.key().getTable().startsWith("_") ? 0 : 1);
-            restore.sendChunk(chunks.add(row));
-          });
+      incompleteKeys.addAll(
+          merge.writeRows(
+              records,
+              row -> {
+                changedCount.addAndGet(row.key().getTable().startsWith("_") ? 0 : 1);
+                restore.sendChunk(chunks.add(row));
+              }));
     }
     restore.sendChunk(chunks.finish());
   }

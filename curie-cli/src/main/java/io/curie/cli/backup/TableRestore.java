@@ -7,7 +7,6 @@ import io.curie.cli.transfer.KeyedContent;
 import io.curie.cli.transfer.WritePolicy;
 import io.curie.client.CurieClient;
 import io.curie.protocol.AdminOperation;
-import io.curie.protocol.RecordContent;
 import io.curie.records.KeyedRecord;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -105,8 +104,7 @@ public final class TableRestore {
   }
 
   private static KeyedContent toContent(KeyedRecord keyed) {
-    return new KeyedContent(
-        keyed.key().getKey(), RecordContent.fromBody(keyed.record().render(null, List.of())));
+    return new KeyedContent(keyed.key().getKey(), keyed.record().toContent());
   }
 
   @FunctionalInterface

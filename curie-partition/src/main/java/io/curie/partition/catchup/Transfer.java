@@ -57,7 +57,7 @@ public final class Transfer {
   }
 
   /** Returns the causal context of the last accepted chunk. It covers those of all others. */
-  VersionVector getSequences() {
+  public VersionVector getSequences() {
     return sequences;
   }
 

@@ -80,11 +80,15 @@ public record SalvageMerge(
     return !current.getSequences().covers(salvagedSequences);
   }
 
-  /** Writes the row of each key that the salvage changes. */
-  public <E extends Exception> void writeRows(RecordSource<E> records, RowSink<E> sink) throws E {
+  /**
+   * Writes the row of each key that the salvage changes, and returns the keys that lack increments.
+   */
+  public <E extends Exception> List<RecordKey> writeRows(RecordSource<E> records, RowSink<E> sink)
+      throws E {
     if (!hasChanges()) {
-      return;
+      return List.of();
     }
+    List<RecordKey> incompleteKeys = new ArrayList<>();
     List<PrunedFloor> bases = new ArrayList<>();
     records.forEachKey(
         (_, salvaged, existing) ->
@@ -96,6 +100,10 @@ public record SalvageMerge(
           while (!archiveRows.isEmpty() && archiveRows.getFirst().key().compareTo(key) < 0) {
             sink.addRow(archiveRows.removeFirst());
           }
+          if (Fork.dropsIncrements(
+              forks, salvaged, existing, current.getSequences(), current.getPrunedFloors())) {
+            incompleteKeys.add(key);
+          }
           Row row = createRow(key, salvaged, existing);
           if (row != null) {
             sink.addRow(row);
@@ -104,6 +112,7 @@ public record SalvageMerge(
     for (Row row : archiveRows) {
       sink.addRow(row);
     }
+    return incompleteKeys;
   }
 
   /**

@@ -13,6 +13,7 @@ import io.curie.records.RecordStore;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +29,18 @@ public final class SalvagedRemovals {
   private static final int REMOVALS_PER_RECORD = 4096;
 
   private final Map<RecordKey, RemovedEntries> entriesByKey = new TreeMap<>();
+  private final CatchUpRemovals catchUpRemovals = new CatchUpRemovals();
   private VersionVector startSequences = VersionVector.EMPTY;
 
-  public @Nullable ApplyResult applyWrite(PartitionState state, Command.Write command) {
+  public @Nullable ApplyResult applyWrite(
+      PartitionState state, RecordStore records, int partition, Command.Write command) {
     if (entriesByKey.isEmpty()) {
       startSequences = state.getDeltas().getAppliedSequences();
     }
     RecordKey key = command.write().key();
     CrdtRecord before = state.getRecord(key);
+    catchUpRemovals.trackRecord(
+        state.getRows(), key, before, records.getPrepared().readPrepared(partition, key, before));
     long previousSequence = state.getLocalSequence();
     ApplyResult result = state.apply(command);
     if (state.getLocalSequence() > previousSequence) {
@@ -44,6 +49,14 @@ public final class SalvagedRemovals {
           .recordWrite(state.getLocalSequence(), before, state.getRecord(key));
     }
     return result;
+  }
+
+  public void applyRows(PartitionState state, Command.StageRows command) {
+    long byteCount = state.getRows().getTransfer().getByteCount();
+    state.apply(command);
+    if (state.getRows().getTransfer().getByteCount() != byteCount) {
+      catchUpRemovals.recordChunk(state, command.chunk().chunk());
+    }
   }
 
   /** Adds the removals to the stopped partition's records, once its whole log is applied. */
@@ -65,8 +78,13 @@ public final class SalvagedRemovals {
                 Objects.requireNonNull(deltas.findDelta(dot.actor(), dot.sequence(), key)));
           }
         });
+    Set<RemovedEntries.EntryId> removedByCatchUp =
+        catchUpRemovals.collectRemovedIds(state.getRows());
     List<Removal> removals =
-        entriesByKey.values().stream().flatMap(entries -> entries.listRemovals().stream()).toList();
+        entriesByKey.values().stream()
+            .flatMap(entries -> entries.listRemovals().stream())
+            .filter(removal -> !removedByCatchUp.contains(removal.id()))
+            .toList();
     entriesByKey.clear();
 
     int index = 0;

@@ -194,7 +194,7 @@ final class SalvageMergeTest {
       var healed = new PartitionCopy();
 
       for (PartitionCopy salvage : salvages) {
-        cluster.rejoin(salvage, Long.MAX_VALUE);
+        assertThat(cluster.rejoin(salvage, Long.MAX_VALUE)).isEmpty();
         healed.join(salvage);
         assertThat(cluster.read(SHARED_KEY).fields())
             .as("seed=%d", seed)
@@ -206,18 +206,25 @@ final class SalvageMergeTest {
   @Test
   @ExpectedToFail("release 0.1.0 pruned a retired site's floors without archiving their amounts")
   void incrementAfterAFloorThatWasNotArchivedIsMerged() {
-    var salvage = new PartitionCopy();
     var cluster = new PartitionCopy();
+    rejoinAfterUnarchivedFloor(cluster);
+    assertThat(cluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(5));
+  }
+
+  @Test
+  void incrementAfterAFloorThatWasNotArchivedIsReported() {
+    assertThat(rejoinAfterUnarchivedFloor(new PartitionCopy())).containsExactly(SHARED_KEY);
+  }
+
+  private static List<RecordKey> rejoinAfterUnarchivedFloor(PartitionCopy cluster) {
+    var salvage = new PartitionCopy();
     salvage.startBranch(SALVAGED_ACTOR, 1);
     salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().set("name", "A").increment("count", 100));
     cluster.join(salvage);
     salvage.update(SALVAGED_ACTOR, SHARED_KEY, builder().increment("count", 5));
     cluster.update(SECOND_DEAD_ACTOR, SHARED_KEY, builder().unset("count"));
     cluster.records.replaceAll((_, record) -> record.pruneFloors((_, _) -> true));
-
-    cluster.rejoin(salvage, Long.MAX_VALUE);
-
-    assertThat(cluster.read(SHARED_KEY).fields().get("count")).isEqualTo(Value.of(5));
+    return cluster.rejoin(salvage, Long.MAX_VALUE);
   }
 
   @Test
@@ -266,20 +273,22 @@ final class SalvageMergeTest {
       sequences = sequences.max(source.sequences);
     }
 
-    void rejoin(PartitionCopy salvage, long committedSequence) {
+    List<RecordKey> rejoin(PartitionCopy salvage, long committedSequence) {
       var merge =
           SalvageMerge.create(
               finalActors, SALVAGED_ACTOR, committedSequence, salvage.toCopy(), toCopy());
       Set<RecordKey> keys = new TreeSet<>(records.keySet());
       keys.addAll(salvage.records.keySet());
-      merge.<RuntimeException>writeRows(
-          visitor ->
-              keys.forEach(key -> visitor.visit(key, salvage.getRecord(key), getRecord(key))),
-          row -> joinRecord(row.key(), row.diff(), merge.salvagedSequences()));
+      List<RecordKey> incompleteKeys =
+          merge.<RuntimeException>writeRows(
+              visitor ->
+                  keys.forEach(key -> visitor.visit(key, salvage.getRecord(key), getRecord(key))),
+              row -> joinRecord(row.key(), row.diff(), merge.salvagedSequences()));
       finalActors.addAll(
           RejoinPlan.create(SALVAGED_ACTOR, finalActors, VersionVector.EMPTY, List.of(merge))
               .retiredActors());
       sequences = sequences.max(merge.salvagedSequences());
+      return incompleteKeys;
     }
 
     RecordBody read(RecordKey key) {

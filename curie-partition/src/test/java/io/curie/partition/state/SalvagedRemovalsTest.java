@@ -3,6 +3,7 @@ package io.curie.partition.state;
 import static io.curie.protocol.Update.builder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.control.api.CatchUp;
 import io.curie.control.api.Epoch;
 import io.curie.control.api.Pin;
 import io.curie.crdt.CrdtRecord;
@@ -12,6 +13,9 @@ import io.curie.crdt.RecordKey;
 import io.curie.crdt.RemovedEntries.Removal;
 import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.PinnedState;
+import io.curie.partition.catchup.PlannedChunk;
+import io.curie.partition.catchup.RestoreChunks;
+import io.curie.partition.catchup.Row;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Update;
@@ -20,6 +24,8 @@ import io.curie.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SalvagedRemovalsTest implements PartitionState.Listener {
   private static final int ACTOR = 2;
@@ -44,20 +50,56 @@ final class SalvagedRemovalsTest implements PartitionState.Listener {
         .encode(entry);
 
     var removals = new SalvagedRemovals();
-    removals.applyWrite(state, createWrite(builder().unset("phone").set("ward", "B")));
+    removals.applyWrite(state, records, 0, createWrite(builder().unset("phone").set("ward", "B")));
     state.apply(
         new Command.StageDeltas(
             new DeltaRun(REMOTE_ACTOR, 1, List.of(entry.toByteArray())), /* branchId= */ 0));
     advanceTo(VersionVector.EMPTY.with(ACTOR, 2).with(REMOTE_ACTOR, 1));
     removals.saveRecords(state, records, 0, 1);
 
-    List<Removal> saved =
-        state.getRows().listKeys(null, 10).stream()
-            .filter(SalvagedRemovals.RECORDS::contains)
-            .flatMap(key -> SalvagedRemovals.RECORDS.readList(state.getRecord(key)).stream())
-            .toList();
+    List<Removal> saved = listSavedRemovals();
     assertThat(saved).map(Removal::sequence).containsExactly(3L);
     assertThat(saved.getFirst().id().dot()).isEqualTo(new Dot(ACTOR, 2));
+  }
+
+  @ParameterizedTest(name = "isStagedFirst={0} isAdmitted={1}")
+  @CsvSource({"true,true", "false,true", "true,false", "false,false"})
+  void omitsTheEntriesThatAnAdmittedCatchUpRemoves(boolean isStagedFirst, boolean isAdmitted) {
+    advanceTo(VersionVector.EMPTY.with(ACTOR, 1));
+    state.apply(createWrite(builder().set("diagnosis", "measles").set("ward", "A")));
+    CrdtRecord committed = state.getRecord(KEY);
+    Mutation unset = Mutation.of(builder().unset("diagnosis").build());
+    CrdtRecord remote =
+        committed.apply(committed.evaluate(unset, null, new Dot(REMOTE_ACTOR, 1), 0));
+    VersionVector source = VersionVector.EMPTY.with(ACTOR, 1).with(REMOTE_ACTOR, 1);
+    var catchUp = new CatchUp(7, 1, 0, VersionVector.EMPTY, source);
+    Epoch transferring = advanceTo(VersionVector.EMPTY.with(ACTOR, 2), catchUp);
+    var chunks = new RestoreChunks(0, catchUp.id(), source, /* isFullSync= */ false);
+    chunks.add(new Row(KEY, remote.diff(VersionVector.EMPTY)));
+    var stage = new Command.StageRows(PlannedChunk.withoutPlans(chunks.finish()));
+    var removals = new SalvagedRemovals();
+
+    if (isStagedFirst) {
+      state.apply(stage);
+    }
+    removals.applyWrite(state, records, 0, createWrite(builder().unset("diagnosis").unset("ward")));
+    if (!isStagedFirst) {
+      removals.applyRows(state, stage);
+    }
+    if (isAdmitted) {
+      CatchUp admitted = catchUp.admitAfter(transferring);
+      advanceTo(admitted.vectorAfter(), admitted);
+    }
+    removals.saveRecords(state, records, 0, 1);
+
+    assertThat(listSavedRemovals()).hasSize(isAdmitted ? 1 : 2);
+  }
+
+  private List<Removal> listSavedRemovals() {
+    return state.getRows().listKeys(null, 10).stream()
+        .filter(SalvagedRemovals.RECORDS::contains)
+        .flatMap(key -> SalvagedRemovals.RECORDS.readList(state.getRecord(key)).stream())
+        .toList();
   }
 
   @Override
@@ -75,7 +117,13 @@ final class SalvagedRemovalsTest implements PartitionState.Listener {
   }
 
   private void advanceTo(VersionVector vector) {
-    var epoch = new Epoch(vector.get(ACTOR), ACTOR, vector, List.of(), null, List.of(), List.of());
+    advanceTo(vector, null);
+  }
+
+  private Epoch advanceTo(VersionVector vector, CatchUp catchUp) {
+    var epoch =
+        new Epoch(vector.get(ACTOR), ACTOR, vector, List.of(), catchUp, List.of(), List.of());
     state.apply(new Command.Advance(epoch, /* isVersion1= */ false));
+    return epoch;
   }
 }
