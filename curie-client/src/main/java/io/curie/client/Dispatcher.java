@@ -24,6 +24,9 @@ final class Dispatcher implements EventLoop.Handler {
   /** A node waits this long for a version before it answers {@code site_behind}. */
   private static final long VERSION_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** A node refuses a request after 4 s, so a long poll that it held for longer was served. */
+  private static final long SERVED_POLL_NANOS = TimeUnit.SECONDS.toNanos(6);
+
   private static final String CLOSED_REASON = "client is closed";
 
   private final EventLoop loop;
@@ -125,6 +128,12 @@ final class Dispatcher implements EventLoop.Handler {
     return request instanceof Request.Admin || request instanceof Request.GetTopology;
   }
 
+  private void moveToNextSite(long nowNanos) {
+    currentSiteIndex = (currentSiteIndex + 1) % sites.size();
+    outage.reset(nowNanos);
+    reportFailover(FailoverEvent.Type.SITE_CHANGED, currentSiteIndex);
+  }
+
   private void reportFailover(FailoverEvent.Type type, int siteIndex) {
     var event = new FailoverEvent(type, siteIndex);
     System.Logger logger = System.getLogger(CurieClient.class.getName());
@@ -202,6 +211,9 @@ final class Dispatcher implements EventLoop.Handler {
         siteIndex = currentSiteIndex;
         node = null;
         failureCount = 0;
+        if (outcome instanceof Response.BulkResults) {
+          outcome = null; // The new site may accept an operation that the previous one refused.
+        }
         suspectedVersions = List.of();
         skipsVersions = false;
       }
@@ -348,24 +360,23 @@ final class Dispatcher implements EventLoop.Handler {
           || loop.isClosed()) {
         return isFault;
       }
-      if (isBehind || provesService(response)) {
+      boolean wasHeld =
+          request.unwrap() instanceof Request.ReadChanges read
+              && read.waitMillis() > 0
+              && nowNanos - waitStartNanos > SERVED_POLL_NANOS;
+      if (isBehind || wasHeld || provesService(response)) {
         outage.reset(nowNanos);
+      } else if (siteIndex > 0 && hasCode(response, ErrorCode.UNAUTHENTICATED)) {
+        moveToNextSite(nowNanos); // A token that was created during a split is unknown here.
       } else if (isFault
           ? !isVersionTimeout(response, nowNanos)
           : isOverloaded && outage.getOutageNanos() > 0) {
         // The last node of a site fills up with requests that wait for a majority, so an overload
         // continues an outage. One slow request does not make one.
         long maxNanos = options.failoverDelayNanos() / 2 + 1;
-        long pollNanos =
-            request.unwrap() instanceof Request.ReadChanges read && failureCount == 0
-                ? TimeUnit.MILLISECONDS.toNanos(read.waitMillis())
-                : 0;
-        outage.recordFailure(
-            nowNanos - Math.min(nowNanos - waitStartNanos - pollNanos, maxNanos), nowNanos);
+        outage.recordFailure(nowNanos - Math.min(nowNanos - waitStartNanos, maxNanos), nowNanos);
         if (outage.getOutageNanos() >= options.failoverDelayNanos()) {
-          currentSiteIndex = (siteIndex + 1) % sites.size();
-          outage.reset(nowNanos);
-          reportFailover(FailoverEvent.Type.SITE_CHANGED, currentSiteIndex);
+          moveToNextSite(nowNanos);
         }
       }
       return isFault;

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -237,6 +238,50 @@ final class FailoverTest {
           ErrorCode.OUTCOME_UNKNOWN, () -> mixed.getTable("cases").update("a", UPDATE));
     }
     assertThat(sites).filteredOn(site -> site.exchanges.isEmpty()).hasSize(1);
+  }
+
+  @Test
+  void reportsResultsOfBulkFromTheSiteThatAppliedIt() {
+    var refused =
+        new Response.BulkResults(
+            List.of(
+                new Response.Failure(ErrorCode.PRECONDITION_FAILED, "injected"),
+                new Response.Failure(ErrorCode.NO_QUORUM, "injected")));
+    firstSite.handler =
+        exchange ->
+            exchange.respond(firstSite.exchanges.size() == 1 ? refused : refused.results().get(1));
+    secondSite.handler =
+        exchange ->
+            exchange.respond(
+                new Response.BulkResults(
+                    List.of(MockSite.createWritten(1), MockSite.createWritten(1))));
+    assertThat(table.createBulk().delete("a").delete("b").executeAsync().join().countFailures())
+        .isZero();
+  }
+
+  @Test
+  void leavesFailoverSiteThatLacksItsToken() {
+    firstSite.handler = exchange -> exchange.fail(ErrorCode.NO_QUORUM);
+    secondSite.handler = exchange -> exchange.fail(ErrorCode.UNAUTHENTICATED);
+    ClientAssertions.assertFails(ErrorCode.UNAUTHENTICATED, () -> table.update("a", UPDATE));
+    firstSite.handler = exchange -> exchange.respond(MockSite.createWritten(2));
+    assertThat(table.update("a", UPDATE)).containsExactly(2);
+  }
+
+  @Test
+  void staysInSiteThatHeldItsLongPollBetweenFailures() {
+    var holdMillis = List.of(100, 6100).iterator();
+    firstSite.handler =
+        exchange -> {
+          if (holdMillis.hasNext()) {
+            CompletableFuture.delayedExecutor(holdMillis.next(), TimeUnit.MILLISECONDS)
+                .execute(() -> exchange.fail(ErrorCode.NO_QUORUM));
+          } else {
+            exchange.respond(new Response.ChangePage(List.of(), new byte[1]));
+          }
+        };
+    client.execute(new Request.ReadChanges("cases", 1, null, 300_000));
+    assertThat(events).isEmpty();
   }
 
   /** Returns a handler that accepts the writes which await no version. */
