@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A case registry over the HTTP API. See examples/README.md."""
 
+import base64
 import json
 import os
 import sys
@@ -40,7 +41,8 @@ class Table:
         self._site_urls = site_urls
         self._token = token
         self._name = name
-        self._last_version: str | None = None
+        self._newest_versions: dict[int, str] = {}
+        self._written_versions: dict[int, str] = {}
 
     def get_record(self, key: str) -> Json:
         return self.send_request("GET", f"/records/{urllib.parse.quote(key, safe='')}")
@@ -53,15 +55,17 @@ class Table:
         headers = {"Authorization": f"Bearer {self._token}"}
         if method == "PATCH":
             headers["Idempotency-Key"] = str(uuid.uuid4())
-        if self._last_version is not None:
+        versions = {*self._newest_versions.values(), *self._written_versions.values()}
+        if versions:
             # Another site answers only once it has everything that this session saw.
-            headers["Curie-After"] = self._last_version
+            headers["Curie-After"] = ", ".join(versions)
         may_have_applied = False
         while True:
             for _ in range(ATTEMPT_COUNT_PER_SITE):
                 try:
                     response = self._send_once(method, path, body, headers)
-                    self._last_version = response.get("version", self._last_version)
+                    if "version" in response:
+                        self._record_version(response["version"], method == "PATCH")
                     return response
                 except CurieError as error:
                     if not (error.is_unavailable() or error.is_outcome_unknown()):
@@ -70,7 +74,8 @@ class Table:
                     if error.code == "site_behind" and "Curie-After" in headers:
                         del headers["Curie-After"]
                         print("this site lacks recent changes", file=sys.stderr)
-                        self._last_version = None
+                        self._newest_versions.clear()
+                        self._written_versions.clear()
                     last_error = error
                     time.sleep(RETRY_DELAY_SECONDS)
             # Only the site that received an idempotency key can recognize it.
@@ -79,6 +84,16 @@ class Table:
             if self.site_index + 1 == len(self._site_urls):
                 raise last_error
             self.site_index += 1
+
+    def _record_version(self, version: str, is_write: bool) -> None:
+        """A read can return an old version. A site's versions sort by their bytes."""
+        self._newest_versions[self.site_index] = max(
+            version,
+            self._newest_versions.get(self.site_index, version),
+            key=lambda text: base64.urlsafe_b64decode(text + "=="),
+        )
+        if is_write:
+            self._written_versions[self.site_index] = version
 
     def _send_once(
         self, method: str, path: str, body: Json | None, headers: dict[str, str]
