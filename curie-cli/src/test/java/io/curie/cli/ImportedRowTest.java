@@ -144,6 +144,74 @@ final class ImportedRowTest extends TransferFixture {
         .toList();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "jsonl"})
+  void columnOptionsDoNotEditAnExport(String format) {
+    String name = "options-" + format;
+    createTable(name);
+    Path file = exportCase(name, format);
+    assertThat(
+            execute("import %s %s -t phone=number --missing Ann".formatted(name, file)).getLines())
+        .containsExactly("0 created, 0 updated, 1 unchanged, 0 rejected");
+  }
+
+  @Test
+  void removalThatMeetsAnotherChangeRejectsTheRow() throws IOException {
+    Table table = createTable("both");
+    Path file = exportCase("both", "jsonl");
+    table.get("k").orElseThrow().edit().unset("visits").set("phone", "222").save();
+
+    replaceInFile(file, "70000", "70001");
+    execute("import both " + file).assertFailure(2, "the counter visits changed both");
+    replaceInFile(file, "\"phone\":\"111\",", "");
+    execute("import both --skip visits " + file).assertFailure(2, "phone was cleared in the file");
+  }
+
+  @Test
+  @ExpectedToFail("an edited export applies to a record that was deleted and created again")
+  void rowOfRecreatedRecordIsRejected() throws IOException {
+    Table table = createTable("recreated");
+    Path file = exportCase("recreated", "jsonl");
+    table.forceDelete("k");
+    table.update("k", Update.builder().set("name", "Bob").set("status", "open").build());
+    replaceInFile(file, "\"open\"", "\"deceased\"");
+
+    execute("import recreated " + file);
+
+    assertThat(table.get("k").orElseThrow().getField("status")).contains(Value.of("open"));
+  }
+
+  @Test
+  void siteThatLacksTheExportedValuesRefusesTheFile() throws IOException {
+    createTable("lagging").update("k", Update.builder().set("name", "Ann").build());
+    execute("verify --scan lagging --wait 60").assertSuccess();
+    execute("dev cut 0").assertSuccess();
+    try {
+      Path file = exportCase("lagging", "jsonl");
+      replaceInFile(file, "\"phone\":\"111\",", "");
+      String command = "import lagging --site 1 --timeout 4 " + file;
+      assertThat(execute(command).exitCode()).isEqualTo(4);
+      Files.writeString(file, "{\"key\":\"new\"}\n" + Files.readString(file));
+      assertThat(execute(command).exitCode()).isEqualTo(5);
+    } finally {
+      execute("dev heal").assertSuccess();
+    }
+  }
+
+  @Test
+  void emptyJsonValuesClearFields() throws IOException {
+    createTable("blank")
+        .update("k", Update.builder().add("signs", "rash").set("lab.result", 1).build());
+    Path file =
+        Files.writeString(
+            directory.resolve("blank.jsonl"), "{\"key\":\"k\",\"signs\":[],\"lab\":\"NA\"}");
+
+    execute("import blank --overwrite --empty clear -t signs=set --missing NA " + file)
+        .assertSuccess();
+
+    assertThat(readRecord("blank", "k").fields()).isEmpty();
+  }
+
   @Test
   void overlappingImportsSetCounters() throws IOException {
     createTable("overlap");

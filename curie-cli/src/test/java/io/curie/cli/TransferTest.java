@@ -121,7 +121,7 @@ final class TransferTest extends TransferFixture {
     assertThat(execute("import rejects " + rejects + " -t n=counter --overwrite").getLines())
         .containsExactly("1 created, 1 updated, 0 unchanged, 0 rejected");
     assertThat(execute("export rejects - --format csv").getLines())
-        .map(line -> line.replaceFirst("\"b[\\w-]+\"", "BASE"))
+        .map(line -> line.replaceFirst("\"b[\\w.-]+\"", "BASE"))
         .containsExactlyInAnyOrder(
             "\uFEFF\"key\",\"n:counter\",\"_base\",\"_extra\"",
             "\"a\",\"3\",BASE,",
@@ -166,12 +166,37 @@ final class TransferTest extends TransferFixture {
     assertThatThrownBy(() -> exporter.exportToFile(output))
         .isInstanceOf(CancellationException.class);
     assertThat(output).doesNotExist();
+    Path otherOutput = directory.resolve("other-site.jsonl");
+    Files.copy(Path.of(output + ".checkpoint"), Path.of(otherOutput + ".checkpoint"));
+    Files.copy(Path.of(output + ".partial"), Path.of(otherOutput + ".partial"));
+    execute("table create resumed --site 1").assertSuccess();
+    assertThat(execute("export resumed --site 1 " + otherOutput).assertSuccess().errors())
+        .doesNotContain("resuming");
     assertThat(execute("export resumed " + output).assertSuccess().errors())
         .contains("resuming after ");
     assertThat(Files.readAllLines(output))
         .hasSize(6998)
         .doesNotHaveDuplicates()
         .allMatch(line -> line.contains("{\"n\":5}"));
+  }
+
+  @Test
+  void secondExportToOneFileIsRefused() throws IOException {
+    Path file = directory.resolve("locked.jsonl");
+    List<CommandResult> results = new ArrayList<>();
+    var output =
+        new PrintWriter(Writer.nullWriter()) {
+          @Override
+          public void print(String text) {
+            results.add(execute("export source " + file));
+          }
+        };
+    var progress = new Progress(output, true);
+    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
+
+    new Exporter(client, "source", null, Format.JSONL, progress).exportToFile(file);
+
+    results.getFirst().assertFailure(2, "another export");
   }
 
   @Test

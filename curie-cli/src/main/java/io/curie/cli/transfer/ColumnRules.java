@@ -24,7 +24,7 @@ final class ColumnRules {
    * What the options say about one column.
    *
    * @param declaredName the column's name as {@code --type} spells it
-   * @param missingMarkers compares without regard to letter case
+   * @param missingMarkers ordered by {@link #compareMarkers}
    */
   record Rule(
       boolean isSkipped,
@@ -130,7 +130,7 @@ final class ColumnRules {
     String newName = renamedPath == null ? oldName : getMatchKey(renamedPath.toString());
     Declaration declaration =
         declarations.get(declarations.containsKey(oldName) ? oldName : newName);
-    Set<String> markers = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    Set<String> markers = new TreeSet<>(ColumnRules::compareMarkers);
     markers.addAll(commonMarkers);
     markers.addAll(markersByName.getOrDefault(oldName, List.of()));
     markers.addAll(markersByName.getOrDefault(newName, List.of()));
@@ -140,6 +140,12 @@ final class ColumnRules {
         declaration == null ? null : declaration.name(),
         declaration == null ? null : declaration.type(),
         markers);
+  }
+
+  /** Ignores letter case, except in a word: Na and Null are names. */
+  private static int compareMarkers(String left, String right) {
+    int order = left.compareToIgnoreCase(right);
+    return order == 0 && left.chars().allMatch(Character::isLetter) ? left.compareTo(right) : order;
   }
 
   /** Returns the key of the row {@code rowNumber}, which counts the rows with data from 1. */

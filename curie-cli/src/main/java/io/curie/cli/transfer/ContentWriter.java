@@ -20,6 +20,7 @@ import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -114,6 +115,7 @@ public final class ContentWriter {
   private final Map<String, RecordContent> simulatedRecords = new ConcurrentHashMap<>();
 
   private Predicate<String> mayRepeat = _ -> true;
+  private volatile boolean hasWritten;
 
   public ContentWriter(CurieClient client, String table, WritePolicy policy, boolean isDryRun)
       throws IOException {
@@ -228,6 +230,9 @@ public final class ContentWriter {
         Responses.isTooLarge(response)
             ? List.of(response)
             : Responses.cast(response, Response.BulkResults.class).results();
+    if (results.stream().anyMatch(Response.Written.class::isInstance)) {
+      hasWritten = true;
+    }
     for (int index = 0; index < tasks.size(); index++) {
       Task task = tasks.get(index);
       if (results.get(index) instanceof Response.Failure failure) {
@@ -271,7 +276,7 @@ public final class ContentWriter {
     var copyCount = new LongAdder();
     readRecords(
         records,
-        KeyedContent::key,
+        Function.identity(),
         (record, stored) ->
             copyCount.add(
                 stored != null && RowMerge.isPartOf(stored.decodeContent(), record.content())
@@ -282,13 +287,14 @@ public final class ContentWriter {
 
   /** Passes each of {@code items} to {@code action} with its stored record. */
   private <T> void readRecords(
-      List<T> items, Function<T, String> keyGetter, BiConsumer<T, @Nullable RecordData> action)
+      List<T> items,
+      Function<T, KeyedContent> rowGetter,
+      BiConsumer<T, @Nullable RecordData> action)
       throws IOException {
-    List<String> keys = items.stream().map(keyGetter).toList();
-    Response response = client.execute(new Request.MultiGet(table, keys, null));
+    Response response = fetchRecords(items.stream().map(rowGetter).toList());
     if (Responses.isTooLarge(response) && items.size() > 1) {
-      readRecords(items.subList(0, items.size() / 2), keyGetter, action);
-      readRecords(items.subList(items.size() / 2, items.size()), keyGetter, action);
+      readRecords(items.subList(0, items.size() / 2), rowGetter, action);
+      readRecords(items.subList(items.size() / 2, items.size()), rowGetter, action);
       return;
     }
     List<@Nullable RecordData> records = Responses.cast(response, Response.Records.class).records();
@@ -297,10 +303,39 @@ public final class ContentWriter {
     }
   }
 
+  /** A site that lacks the exported values would overlook the edits of them. */
+  private Response fetchRecords(List<KeyedContent> rows) {
+    var read = new Request.MultiGet(table, rows.stream().map(KeyedContent::key).toList(), null);
+    List<byte[]> versions =
+        rows.stream()
+            .filter(row -> findAncestor(row) != null)
+            .map(row -> Objects.requireNonNull(row.baseline()).getVersion())
+            .filter(version -> version.length > 0)
+            .toList();
+    if (versions.isEmpty()) {
+      return client.execute(read);
+    }
+    return switch (client.execute(new Request.After(versions, read))) {
+      // The secret was rotated since the export.
+      case Response.Failure failure when failure.code() == ErrorCode.INVALID_REQUEST ->
+          client.execute(read);
+      case Response.Failure failure when failure.code() == ErrorCode.SITE_BEHIND ->
+          new Response.Failure(
+              failure.code(),
+              "this site lacks changes that the export has; repeat the command later, or edit a new export");
+      case Response response -> response;
+    };
+  }
+
+  /** Returns whether a write of this instance has succeeded. */
+  boolean hasWritten() {
+    return hasWritten;
+  }
+
   private void planMerges(List<Task> tasks) throws IOException {
     readRecords(
         tasks,
-        task -> task.record.key(),
+        task -> task.record,
         (task, stored) -> {
           RecordContent simulated = simulatedRecords.get(task.record.key());
           task.needsRead = false;

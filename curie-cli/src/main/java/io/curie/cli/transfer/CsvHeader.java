@@ -30,6 +30,7 @@ final class CsvHeader {
   private final Map<String, Integer> reservedIndexes = new HashMap<>();
   private final Map<String, Column> columnsByName = new HashMap<>();
   private final Map<FieldPath, Column> columnsByPath = new HashMap<>();
+  private final List<Column> unconvertedColumns = new ArrayList<>();
   private final Set<FieldPath> skippedPaths = new HashSet<>();
   private final Set<String> matchKeys = new HashSet<>();
 
@@ -97,6 +98,11 @@ final class CsvHeader {
 
   List<Column> getFieldColumns() {
     return fieldColumns;
+  }
+
+  /** Returns the exported columns that an option converts, as they would be without it. */
+  List<Column> getUnconvertedColumns() {
+    return unconvertedColumns;
   }
 
   /** Returns a view of the row {@code cells} by field. */
@@ -171,6 +177,11 @@ final class CsvHeader {
         throw createDuplicateError(index);
       }
       fieldColumns.add(column);
+      if (isExport()
+          && titleType != null
+          && (rule.type() != null || !rule.missingMarkers().isEmpty())) {
+        unconvertedColumns.add(new Column(index, path, titleType, Set.of()));
+      }
       if (rule.renamedPath() != null) {
         matchKeys.add(getMatchKey(path.toString()));
       }

@@ -1,14 +1,16 @@
 package io.curie.cli.transfer;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -20,21 +22,23 @@ final class CsvReader implements RowReader {
   private final int skippedLineCount;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
-  private final List<String> headerCells;
+  private final List<String> normalizedTitles;
   private final CsvHeader header;
   private final CsvRowParser rowParser;
   private long rowCount;
 
   CsvReader(TextInput input, ColumnRules rules, Consumer<String> remarks) throws IOException {
     this.input = input;
-    HeaderSearch.Line headerLine = HeaderSearch.findHeader(input, rules);
+    HeaderSearch.Result search = HeaderSearch.findHeader(input, rules);
+    HeaderSearch.Line headerLine = search.header();
     skippedLineCount = headerLine.number() - 1;
     for (int index = 0; index < skippedLineCount; index++) {
       input.getReader().readLine();
     }
     parser = headerLine.format().parse(input.getReader());
     records = parser.iterator();
-    headerCells = Objects.requireNonNull(readCells(headerLine.number()));
+    List<String> headerCells = Objects.requireNonNull(readCells(headerLine.number()));
+    normalizedTitles = headerCells.stream().map(CsvReader::normalizeTitle).toList();
     List<String> titles = new ArrayList<>(headerCells);
     for (int index = 0; index < titles.size(); index++) {
       String name = ColumnNames.UNTITLED_PREFIX + (index + 1);
@@ -47,7 +51,7 @@ final class CsvReader implements RowReader {
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("line " + headerLine.number() + ": " + e.getMessage(), e);
     }
-    rowParser = new CsvRowParser(header, rules);
+    rowParser = new CsvRowParser(header, rules, Math.max(titles.size(), search.usualCellCount()));
     remarks.accept("header in line " + headerLine.number() + ": " + header.describeFields());
   }
 
@@ -60,7 +64,7 @@ final class CsvReader implements RowReader {
         return null;
       }
       if (cells.stream().allMatch(cell -> CsvText.stripPadding(cell).isEmpty())
-          || isRepeatedHeader(cells)) {
+          || isRepeatedHeader(cells, lineNumber)) {
         continue;
       }
       long rowNumber = ++rowCount;
@@ -84,14 +88,36 @@ final class CsvReader implements RowReader {
     return formatWithError(row.source(), row.generatedKey(), error);
   }
 
-  /** After the byte order mark of a concatenated file, a cell's quotes are read as text. */
-  private boolean isRepeatedHeader(List<String> cells) {
-    return cells.size() == headerCells.size()
-        && IntStream.range(0, cells.size())
-            .allMatch(
-                index -> stripQuotes(cells.get(index)).equals(stripQuotes(headerCells.get(index))));
+  /** Throws for the header of a concatenated file whose columns differ. */
+  private boolean isRepeatedHeader(List<String> cells, long lineNumber) {
+    String firstTitle =
+        normalizedTitles.stream().filter(title -> !title.isEmpty()).findFirst().orElse("");
+    if (cells.stream().noneMatch(cell -> stripQuotes(cell).equalsIgnoreCase(firstTitle))) {
+      return false;
+    }
+    List<String> texts = cells.stream().map(CsvReader::normalizeTitle).toList();
+    if (String.join("\n", texts)
+        .stripTrailing()
+        .equals(String.join("\n", normalizedTitles).stripTrailing())) {
+      return true;
+    }
+    Set<String> commonTitles = new HashSet<>(texts);
+    commonTitles.remove("");
+    int filledCount = commonTitles.size();
+    commonTitles.retainAll(new HashSet<>(normalizedTitles));
+    if (commonTitles.size() > 1 && 2 * commonTitles.size() > filledCount) {
+      throw new IllegalArgumentException(
+          "line %d is a header with other columns than the first; split the file there, and import both parts"
+              .formatted(lineNumber));
+    }
+    return false;
   }
 
+  private static String normalizeTitle(String cell) {
+    return Ascii.toLowerCase(stripQuotes(cell));
+  }
+
+  /** After the byte order mark of a concatenated file, a cell's quotes are read as text. */
   private static String stripQuotes(String cell) {
     return CharMatcher.is('"').trimFrom(CsvText.stripPadding(cell));
   }

@@ -31,10 +31,12 @@ final class CsvRowParser {
   private final CsvHeader header;
   private final ColumnRules rules;
   private final MemberMapper extraMapper;
+  private final int maxCellCount;
   private final boolean isExport;
   private final boolean usesBaseline;
 
-  CsvRowParser(CsvHeader header, ColumnRules rules) {
+  CsvRowParser(CsvHeader header, ColumnRules rules, int maxCellCount) {
+    this.maxCellCount = maxCellCount;
     this.header = header;
     this.rules = rules;
     extraMapper = new MemberMapper(rules);
@@ -78,6 +80,7 @@ final class CsvRowParser {
         new RecordContent(fields, isDeletedConcurrently),
         baseline,
         header.mapCells(cells),
+        parseUnconvertedFields(cells),
         header::explainAbsence);
   }
 
@@ -139,6 +142,21 @@ final class CsvRowParser {
     }
   }
 
+  private Map<FieldPath, List<TypedValue>> parseUnconvertedFields(List<String> cells) {
+    Map<FieldPath, List<TypedValue>> fields = new TreeMap<>();
+    for (Column column : header.getUnconvertedColumns()) {
+      try {
+        TypedValue value = parseCell(column, cells);
+        if (value != null) {
+          fields.put(column.path(), List.of(value));
+        }
+      } catch (CurieException _) {
+        // The cell is not the exported one, and only the declared type reads it.
+      }
+    }
+    return fields;
+  }
+
   private @Nullable RowBaseline parseBaseline(List<String> cells) {
     if (!usesBaseline) {
       return null;
@@ -168,6 +186,11 @@ final class CsvRowParser {
             "cell %d has no column name; name the column, set --skip column%1$d, or quote values that contain the separator"
                 .formatted(index + 1));
       }
+    }
+    if (cells.size() > maxCellCount) {
+      throw CurieException.invalidRequest(
+          "the row has %d cells, but the others have %d; quote values that contain the separator, or remove the last separators"
+              .formatted(cells.size(), maxCellCount));
     }
   }
 

@@ -13,8 +13,11 @@ import io.curie.protocol.Response;
 import io.curie.server.PrivateFiles;
 import io.curie.storage.FileSync;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -73,6 +76,29 @@ public final class Exporter {
   /** Creates or replaces {@code file} once it is complete, and returns the number of records. */
   public long exportToFile(Path file) throws IOException {
     Responses.checkTable(client, table);
+    Path lockFile = Path.of(file + ".lock");
+    try (FileChannel channel =
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (!tryLock(channel) || !Files.exists(lockFile)) {
+        throw new IllegalArgumentException("another export is writing " + file);
+      }
+      try {
+        return writeFile(file);
+      } finally {
+        Files.deleteIfExists(lockFile);
+      }
+    }
+  }
+
+  private static boolean tryLock(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
+  }
+
+  private long writeFile(Path file) throws IOException {
     Path partialFile = Path.of(file + ".partial");
     var checkpointFile = new CheckpointFile<>(Path.of(file + ".checkpoint"), Checkpoint.class);
     Checkpoint start = chooseStart(checkpointFile.read(), partialFile);
@@ -107,7 +133,14 @@ public final class Exporter {
   }
 
   private Checkpoint chooseStart(@Nullable Checkpoint saved, Path partialFile) throws IOException {
-    String job = Responses.fetchOrigin(client, table).getId() + " " + format + " " + fields;
+    String job =
+        Responses.fetchOrigin(client, table).getId()
+            + " "
+            + Responses.fetchSiteName(client)
+            + " "
+            + format
+            + " "
+            + fields;
     if (saved != null
         && job.equals(saved.job())
         && AppendFile.canResume(partialFile, saved.outputSize())) {
@@ -149,7 +182,8 @@ public final class Exporter {
           var text = new StringBuilder();
           for (RecordData data : records) {
             RecordContent content = data.decodeContent();
-            RowBaseline baseline = RowBaseline.create(origin, data.key(), content, fields, format);
+            RowBaseline baseline =
+                RowBaseline.create(origin, data.key(), content, data.version(), fields, format);
             text.append(
                 switch (format) {
                   case CSV -> layout.formatRecord(data.key(), content, baseline);

@@ -30,10 +30,13 @@ final class HeaderSearch {
     }
   }
 
+  /** A header, and the number of cells that at least half of the first rows do not exceed. */
+  record Result(Line header, int usualCellCount) {}
+
   private HeaderSearch() {}
 
   /** Returns the header without consuming {@code input}. */
-  static Line findHeader(TextInput input, ColumnRules rules) throws IOException {
+  static Result findHeader(TextInput input, ColumnRules rules) throws IOException {
     List<String> allTexts = peekLines(input.getReader());
     List<String> texts = allTexts.subList(0, Math.min(allTexts.size(), MAX_HEADER_LINE_NUMBER));
     List<String> names =
@@ -75,10 +78,18 @@ final class HeaderSearch {
     }
     if (!candidates.isEmpty()) {
       Line header = candidates.getFirst();
+      List<Line> lines = linesByFormat.getOrDefault(header.format(), List.of());
       if (names.isEmpty()) {
-        checkTitleRows(linesByFormat.getOrDefault(header.format(), List.of()), header);
+        checkTitleRows(lines, header);
       }
-      return header;
+      int[] cellCounts =
+          lines.stream()
+              .filter(line -> line.number() > header.number() && line.countFilledCells() > 0)
+              .mapToInt(line -> line.cells().size())
+              .sorted()
+              .toArray();
+      return new Result(
+          header, cellCounts.length == 0 ? 0 : cellCounts[(cellCounts.length - 1) / 2]);
     }
     throw new IllegalArgumentException(
         texts.stream().allMatch(String::isBlank)

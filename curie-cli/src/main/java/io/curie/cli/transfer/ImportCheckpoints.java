@@ -6,7 +6,6 @@ import io.curie.client.CurieClient;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
-import io.curie.protocol.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -172,7 +171,7 @@ final class ImportCheckpoints {
 
   private Checkpoint chooseStart(ImportOptions options, Progress progress) throws IOException {
     Checkpoint saved = file.read();
-    String site = Responses.cast(client.execute(new Request.GetTopology()), Topology.class).site();
+    String site = Responses.fetchSiteName(client);
     Path input = paths.input();
     String job =
         input == null

@@ -2,9 +2,12 @@ package io.curie.cli.transfer;
 
 import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
+import io.curie.cli.api.ApiException;
 import io.curie.cli.transfer.ContentWriter.Outcome;
 import io.curie.cli.transfer.ContentWriter.Status;
 import io.curie.client.CurieClient;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Response;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -156,6 +159,16 @@ public final class Importer {
         }
         parses.finishAll();
         writes.finishAll();
+      } catch (ApiException e) {
+        throw writer.hasWritten()
+                && (e.isTransient() || e.getStatus() == ErrorCode.DISK_FULL.getHttpStatus())
+            ? Responses.toException(
+                new Response.Failure(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "only some rows were written; repeat the command in this site ("
+                        + e.getMessage()
+                        + ")"))
+            : e;
       }
     }
 

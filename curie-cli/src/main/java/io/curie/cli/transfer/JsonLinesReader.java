@@ -1,5 +1,6 @@
 package io.curie.cli.transfer;
 
+import com.google.common.collect.Maps;
 import io.curie.cli.transfer.KeyedContent.Absence;
 import io.curie.protocol.CurieException;
 import io.curie.protocol.FieldPath;
@@ -103,12 +104,11 @@ final class JsonLinesReader implements RowReader {
         members.containsKey(RecordJson.FIELDS)
             && (rules.hasDefaultKey() || members.containsKey(RowBaseline.NAME));
     Set<FieldPath> missingPaths = new HashSet<>();
-    RecordContent content =
-        mapper.mapFields(
-            isExport
-                ? RecordJson.parse(object)
-                : new RecordContent(RecordJson.listLeaves(members), false),
-            missingPaths::add);
+    RecordContent original =
+        isExport
+            ? RecordJson.parse(object)
+            : new RecordContent(RecordJson.listLeaves(members), false);
+    RecordContent content = mapper.mapFields(original, missingPaths::add);
     RowBaseline baseline =
         isExport && usesBaseline ? parseBaseline(members.get(RowBaseline.NAME)) : null;
     boolean isWholeRecord = baseline != null && !baseline.isMissing();
@@ -117,11 +117,16 @@ final class JsonLinesReader implements RowReader {
         content,
         baseline,
         /* cells= */ null,
+        isWholeRecord && rules.changesFields()
+            ? Maps.filterKeys(original.fields(), path -> !mapper.isSkippedOrRenamed(path))
+            : Map.of(),
         path -> {
           if (!missingPaths.contains(path) && mapper.isSkippedOrRenamed(path)) {
             return Absence.SKIPPED;
           }
-          return isWholeRecord || missingPaths.contains(path) ? Absence.EMPTY : Absence.UNMENTIONED;
+          return isWholeRecord || FieldPaths.startsWithAny(path, missingPaths)
+              ? Absence.EMPTY
+              : Absence.UNMENTIONED;
         });
   }
 

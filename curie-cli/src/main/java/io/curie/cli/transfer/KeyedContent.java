@@ -3,6 +3,8 @@ package io.curie.cli.transfer;
 import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.RecordContent;
+import io.curie.protocol.TypedValue;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param baseline null unless the row was exported
  * @param cells the text of each field's cell; null unless the row is from a CSV file
+ * @param unconvertedFields what fields of an exported row would be without declared types and
+ *     missing markers
  * @param absences tells why {@code content} has no value at a path
  */
 public record KeyedContent(
@@ -19,6 +23,7 @@ public record KeyedContent(
     RecordContent content,
     @Nullable RowBaseline baseline,
     @Nullable Map<FieldPath, String> cells,
+    Map<FieldPath, List<TypedValue>> unconvertedFields,
     Function<FieldPath, Absence> absences) {
 
   /** The reason why a row has no value for a field. */
@@ -36,10 +41,10 @@ public record KeyedContent(
   }
 
   public KeyedContent(String key, RecordContent content) {
-    this(key, content, null, null, _ -> Absence.UNMENTIONED);
+    this(key, content, null, null, Map.of(), _ -> Absence.UNMENTIONED);
   }
 
   KeyedContent withContent(RecordContent newContent) {
-    return new KeyedContent(key, newContent, baseline, cells, absences);
+    return new KeyedContent(key, newContent, baseline, cells, unconvertedFields, absences);
   }
 }

@@ -89,7 +89,7 @@ final class MemberMapper {
               }
               TypedValue value =
                   values.size() == 1 ? convertValue(path, values.getFirst()) : values.getFirst();
-              if (value == null) {
+              if (value == null || (values.size() == 1 && ColumnType.isEmptySet(List.of(value)))) {
                 onMissing.accept(target);
               } else if (fields.put(target, values.size() == 1 ? List.of(value) : values) != null) {
                 throw CurieException.invalidRequest(

@@ -6,6 +6,7 @@ import io.curie.protocol.CurieException;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
+import io.curie.protocol.Topology;
 import io.curie.protocol.Value;
 import java.io.IOException;
 
@@ -36,6 +37,10 @@ final class Responses {
       throw new IOException("the site runs an older version than this command; upgrade it first");
     }
     return new RowBaseline.Origin(fingerprint.asString(), table);
+  }
+
+  static String fetchSiteName(CurieClient client) throws ApiException {
+    return cast(client.execute(new Request.GetTopology()), Topology.class).site();
   }
 
   static boolean isTooLarge(Response response) {

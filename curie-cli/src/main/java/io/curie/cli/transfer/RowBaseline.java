@@ -2,6 +2,7 @@ package io.curie.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.curie.protocol.ByteWriter;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * do not depend on the table, so that its cells can be checked in any table of the cluster.
  *
  * <pre>
- * baseline = "b" base64url(48-bit digest* 48-bit checksum), the digests in ascending order
+ * baseline = "b" base64url(48-bit digest* 48-bit checksum) ["." base64url(version)], the digests in ascending order
  * </pre>
  */
 final class RowBaseline {
@@ -35,7 +36,7 @@ final class RowBaseline {
   static final String NAME = "_base";
 
   /** Stands for the baseline of a row that has the form of an export, but none of its own. */
-  static final RowBaseline MISSING = new RowBaseline(new long[0]);
+  static final RowBaseline MISSING = new RowBaseline(new long[0], new byte[0]);
 
   /** Keeps a spreadsheet from reading the text as a number or formula. */
   private static final String PREFIX = "b";
@@ -75,6 +76,11 @@ final class RowBaseline {
 
     boolean hasValues(FieldPath path, List<TypedValue> values) {
       return contains(digester.digestValues(path, values));
+    }
+
+    /** Is always false in an export of version 0.1.0. */
+    boolean hasField(FieldPath path) {
+      return hasValues(path, List.of());
     }
 
     boolean hasElement(FieldPath path, Value element) {
@@ -122,7 +128,11 @@ final class RowBaseline {
 
   private final long[] digests;
 
-  private RowBaseline(long[] digests) {
+  /** Of the read; empty in an export of version 0.1.0. */
+  private final byte[] version;
+
+  private RowBaseline(long[] digests, byte[] version) {
+    this.version = version;
     this.digests = digests;
   }
 
@@ -131,6 +141,7 @@ final class RowBaseline {
       Origin origin,
       String key,
       RecordContent content,
+      byte[] version,
       @Nullable List<FieldPath> selection,
       Format format) {
     boolean hasTraits = format == Format.CSV;
@@ -145,7 +156,9 @@ final class RowBaseline {
         .fields()
         .forEach(
             (path, values) -> {
-              digests.add(digester.digestValues(path, values));
+              digests
+                  .add(digester.digestValues(path, values))
+                  .add(digester.digestValues(path, List.of()));
               if (hasTraits) {
                 SpreadsheetConversions.listTraits(EditedCells.formatText(values.getFirst()))
                     .forEach(trait -> digests.add(digester.digestTrait(path, trait)));
@@ -160,17 +173,19 @@ final class RowBaseline {
       digests.add(SELECTION_MARKER);
       selection.forEach(path -> digests.add(computeDigest(UNKEYED_HASH, encodePath(path))));
     }
-    return new RowBaseline(digests.build().sorted().toArray());
+    return new RowBaseline(digests.build().sorted().toArray(), version);
   }
 
   /** Reads what {@link #format} wrote. */
   static RowBaseline parse(String text) {
+    List<String> parts =
+        Splitter.on('.')
+            .splitToList(text.startsWith(PREFIX) ? text.substring(PREFIX.length()) : "");
     ByteBuffer bytes;
+    byte[] version = {};
     try {
-      bytes =
-          ByteBuffer.wrap(
-              Base64.getUrlDecoder()
-                  .decode(text.startsWith(PREFIX) ? text.substring(PREFIX.length()) : ""));
+      bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(parts.getFirst()));
+      version = parts.size() > 1 ? Base64.getUrlDecoder().decode(parts.get(1)) : version;
     } catch (IllegalArgumentException e) {
       bytes = ByteBuffer.allocate(0);
     }
@@ -179,7 +194,7 @@ final class RowBaseline {
       digests[index] =
           (long) bytes.getChar() << Integer.SIZE | Integer.toUnsignedLong(bytes.getInt());
     }
-    var baseline = new RowBaseline(digests);
+    var baseline = new RowBaseline(digests, version);
     if (!baseline.format().equals(text)) {
       throw CurieException.invalidRequest(
           NAME + " was changed or truncated; copy it from the export, or export the record again");
@@ -192,8 +207,22 @@ final class RowBaseline {
     for (long digest : digests) {
       putDigest(digest, bytes);
     }
-    putDigest(UNKEYED_HASH.hashBytes(bytes.array(), 0, bytes.position()).asLong(), bytes);
-    return PREFIX + Base64.getUrlEncoder().encodeToString(bytes.array());
+    putDigest(
+        UNKEYED_HASH
+            .newHasher()
+            .putBytes(bytes.array(), 0, bytes.position())
+            .putBytes(version)
+            .hash()
+            .asLong(),
+        bytes);
+    Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
+    return PREFIX
+        + encoder.encodeToString(bytes.array())
+        + (version.length == 0 ? "" : "." + encoder.encodeToString(version));
+  }
+
+  byte[] getVersion() {
+    return version;
   }
 
   boolean isMissing() {

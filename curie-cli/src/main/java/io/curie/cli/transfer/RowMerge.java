@@ -69,6 +69,15 @@ final class RowMerge {
     rowFields = new TreeMap<>(row.content().fields());
     storedFields = new TreeMap<>(stored.fields());
     this.ancestor = ancestor;
+    row.unconvertedFields()
+        .forEach(
+            (path, values) -> {
+              // What an option makes of an unedited value is no edit.
+              if (ancestor != null && ancestor.hasValues(path, values)) {
+                getSubtree(rowFields, path).clear();
+                rowFields.put(path, values);
+              }
+            });
   }
 
   /** Returns the plan, or throws {@link CurieException} if the policy forbids the row. */
@@ -229,7 +238,11 @@ final class RowMerge {
         return;
       }
     }
-    if (ancestor != null && !isInAncestor(overlap)) {
+    // Writing a counter that was unset would bring its removed increments back.
+    boolean mayRestoreCounter =
+        overlap.isEmpty() && findOnlyValue(field, path, TypedValue.Type.COUNTER) != null;
+    if (ancestor != null
+        && (!isInAncestor(overlap) || (mayRestoreCounter && ancestor.hasField(path)))) {
       addConflict(path, field);
       return;
     }
@@ -341,6 +354,10 @@ final class RowMerge {
         clearedPaths.add(path);
       } else if (set != null) {
         mergeElements(path, List.of(), set.asList());
+      } else if (ancestor.hasField(path)) {
+        throw CurieException.invalidRequest(
+            "%s was cleared in the file but changed in the table; edit a new export, or set --skip %1$s to import the other fields"
+                .formatted(path));
       } else {
         isOutdated = true;
       }

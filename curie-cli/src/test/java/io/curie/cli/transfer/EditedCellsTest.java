@@ -127,7 +127,12 @@ final class EditedCellsTest {
     census.addRecord(content);
     RowBaseline baseline =
         RowBaseline.create(
-            new RowBaseline.Origin("cluster", "cases"), exportedKey, content, null, Format.CSV);
+            new RowBaseline.Origin("cluster", "cases"),
+            exportedKey,
+            content,
+            new byte[1],
+            null,
+            Format.CSV);
     String text =
         new CsvLayout(census.chooseTypes()).formatHeader()
             + CsvText.formatRow(List.of(key, cell, baseline.format(), ""));

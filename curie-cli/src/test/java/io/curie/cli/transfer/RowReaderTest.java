@@ -277,6 +277,36 @@ final class RowReaderTest {
   }
 
   @Test
+  void lineBreakInTitleDoesNotShiftColumns() throws IOException {
+    byte[] bytes = "name,\"Contact of\ncase\",id,notes\nAnn,c7,c1,\n".getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, bytes, "--key", "id"))
+        .containsExactly(
+            "{\"key\":\"c1\",\"fields\":{\"contact_of_case\":\"c7\",\"name\":\"Ann\"}}");
+  }
+
+  @Test
+  void trailingSeparatorsDoNotDisplaceTheHeader() throws IOException {
+    byte[] bytes = "key,age\nAnn,41,\nBo,7,\n".getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, bytes)).allMatch(row -> row.contains("\"age\""));
+    assertThatThrownBy(() -> readRows(Format.CSV, bytes, "--generate-keys", "m-"))
+        .hasMessageContaining("the header may be in line 1 or 2");
+  }
+
+  @Test
+  void shiftedCellsAreRefused() throws IOException {
+    byte[] bytes = "key,name,notes\na,Smith, John,\nb,Bo,\n".getBytes(UTF_8);
+    assertThat(readRows(Format.CSV, bytes).getFirst()).contains("has 4 cells");
+    assertThatThrownBy(() -> readRows(Format.CSV, "key,a,b\nk,1,2\nkey,b,a\n".getBytes(UTF_8)))
+        .hasMessageContaining("line 3 is a header");
+  }
+
+  @Test
+  void missingMarkerMatchesNoName() throws IOException {
+    assertThat(readRows(Format.CSV, "key,a,b\nk,Na,NA".getBytes(UTF_8), "--missing", "NA"))
+        .containsExactly("{\"key\":\"k\",\"fields\":{\"a\":\"Na\"}}");
+  }
+
+  @Test
   void shortRowsDoNotDisplaceTheHeader() {
     byte[] bytes = "name,status,note\nAnn,open\nBo,open\nCy,open\n".getBytes(UTF_8);
     assertThatThrownBy(() -> readRows(Format.CSV, bytes, "--generate-keys", "m-"))
