@@ -219,7 +219,9 @@ final class ReadGate {
       return lacksAdmission()
           || (state.hasUnfinishedCommand()
               && (requiredEpochNumber > previousEpochNumber || state.isBetweenEpochs())
-              && (readsPostings() || !state.mayMergeInAnyOrder()));
+              && (readsPostings()
+                  || !state.mayMergeInAnyOrder()
+                  || (key == null && state.hasUnloadedDeltas())));
     }
   }
 }

@@ -45,6 +45,7 @@ import io.curie.shard.routing.TermDirectory;
 import io.curie.shard.routing.TermExecutor;
 import io.curie.shard.rpc.CallClient;
 import io.curie.shard.rpc.CallServer;
+import io.curie.shard.rpc.ClientCallback;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.ReplicaSelector;
@@ -267,10 +268,12 @@ public final class RequestRouter {
     longPollCount++;
     dispatch(
         request,
-        response -> {
-          longPollCount--;
-          callback.accept(response);
-        });
+        new ClientCallback(
+            response -> {
+              longPollCount--;
+              callback.accept(response);
+            },
+            () -> ClientCallback.hasClientClosed(callback)));
   }
 
   private void dispatch(Request request, Consumer<Response> callback) {

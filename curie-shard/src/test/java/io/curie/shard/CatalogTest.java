@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Limits;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class CatalogTest {
   private static final Request COUNT_ALL = new Request.Count(TABLE, "index", Where.ALL, null);
@@ -64,6 +66,39 @@ final class CatalogTest {
     assertThat(site.executeFailing(COUNT_ALL)).isEqualTo(ErrorCode.UNKNOWN_INDEX);
     assertThat(site.execute(new Request.ListIndexes(TABLE), Response.Indexes.class).indexes())
         .isEmpty();
+  }
+
+  @Test
+  void gatewayThatMissedAReplacementDoesNotReportAnUnknownIndex() {
+    site.putIndex("index", "a");
+    site.stoppedNodes.add(4);
+    site.submit(0, new Request.PutIndex(TABLE, "index", FieldPath.parseAll(List.of("b"))));
+    site.runFor(Duration.ofMillis(100));
+    site.stoppedNodes.clear();
+
+    assertThat(((Response.Failure) site.execute(4, COUNT_ALL)).code())
+        .isEqualTo(ErrorCode.INDEX_BUILDING);
+  }
+
+  @Test
+  void listOfTablesChecksDroppedOnesTogether() {
+    IntStream.range(0, 200).forEach(number -> createAndDropTable("import-" + number));
+    long startNanos = site.getMonotonicNanos();
+
+    assertThat(site.execute(new Request.ListTables(), Response.Tables.class).tables()).hasSize(1);
+
+    assertThat(Duration.ofNanos(site.getMonotonicNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(200));
+  }
+
+  @Test
+  @ExpectedToFail("the marker of a dropped table is never removed")
+  void droppedTableIsForgotten() {
+    createAndDropTable("import");
+
+    site.runFor(Duration.ofMinutes(30));
+
+    assertThat(site.getRouter(0).getCatalog().getDroppedTables()).isEmpty();
   }
 
   @Test
@@ -200,5 +235,10 @@ final class CatalogTest {
         .isEqualTo(report.get("diverged_partitions"));
     assertThat(verifySite(TABLE).get("index_mismatches")).isEqualTo(report.get("index_mismatches"));
     assertThat(verifySite("absent")).containsEntry("consistent", Value.TRUE);
+  }
+
+  private void createAndDropTable(String table) {
+    site.execute(new Request.PutTable(table, false), Response.Done.class);
+    site.execute(createAdmin("table.drop", Map.of("table", table)), Response.Admin.class);
   }
 }

@@ -8,10 +8,13 @@ import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.ChangePage;
 import io.curie.protocol.Update;
+import io.curie.shard.rpc.ClientCallback;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,5 +93,27 @@ final class ChangeFeedTest {
 
     assertThat(site.executeFailing(new Request.ReadChanges(TABLE, 10, cursor, 0)))
         .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+  }
+
+  @Test
+  void longPollsOfClosedConnectionsReleaseTheirSlots() {
+    byte[] cursor = readChanges(10, null).cursor();
+    RequestRouter router = site.getRouter(0);
+    var isClosed = new AtomicBoolean();
+    for (int index = 0; index < 1024; index++) {
+      router.submit(
+          new Request.ReadChanges(TABLE, 10, cursor, 300_000),
+          new ClientCallback(_ -> {}, isClosed::get));
+    }
+    var poll = new Request.ReadChanges(TABLE, 10, cursor, 1);
+    List<Response> responses = new ArrayList<>();
+    router.submit(poll, responses::add);
+
+    isClosed.set(true);
+    site.runFor(Duration.ofMillis(500));
+    router.submit(poll, responses::add);
+    site.runUntil(() -> responses.size() == 2);
+
+    assertThat(responses).hasExactlyElementsOfTypes(Response.Failure.class, ChangePage.class);
   }
 }

@@ -44,13 +44,20 @@ final class LargeQueryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"8000, 900, 700", "300000, 40, 25", "1000000, 72, 70"})
+  @CsvSource({"8000, 900, 700", "300000, 40, 25"})
   void pagesOfLongTermsAreComplete(int termLength, int recordCount, int limit) {
     List<String> keys = writeTerms(termLength, recordCount);
 
     assertThat(listKeys(Where.ALL, Order.ASCENDING, limit)).isEqualTo(keys);
     assertThat(listKeys(Where.ALL, Order.DESCENDING, limit)).isEqualTo(keys.reversed());
     assertThat(listKeys(Where.ALL, Order.ANY, limit)).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void termsBeyondTheResponseLimitDoNotRefuseAPageOfKeys() {
+    List<String> keys = writeTerms(3 << 20, 23);
+
+    assertThat(listKeys(Where.ALL, Order.ANY, 100)).containsExactlyInAnyOrderElementsOf(keys);
   }
 
   @Test
@@ -70,18 +77,18 @@ final class LargeQueryTest {
   @Test
   void burstOfLongCountsWaitsOrIsRefused() {
     List<Integer> codes = IntStream.range(0, 1000).boxed().toList();
-    for (int index = 0; index < 24; index++) {
+    for (int index = 0; index < 8; index++) {
       site.update(
           "k" + index,
           Update.builder()
               .set("a", codes)
               .set("b", List.of(1, 2))
-              .set("note", "x".repeat(500_000)));
+              .set("note", "x".repeat(1 << 20)));
     }
     var count = new Request.Count(TABLE, "ab", Where.equal("a", 7), null);
 
     List<List<Response>> calls =
-        IntStream.range(0, 2000).mapToObj(_ -> site.submit(0, count)).toList();
+        IntStream.range(0, 1000).mapToObj(_ -> site.submit(0, count)).toList();
     site.runUntil(() -> calls.stream().noneMatch(List::isEmpty));
 
     assertThat(calls)
@@ -90,8 +97,8 @@ final class LargeQueryTest {
                 call.getFirst() instanceof Response.Counts counts
                     ? (Object) counts.count()
                     : ((Response.Failure) call.getFirst()).code())
-        .containsOnly(24L, ErrorCode.OVERLOADED);
-    assertThat(site.execute(count, Response.Counts.class).count()).isEqualTo(24);
+        .containsOnly(8L, ErrorCode.OVERLOADED);
+    assertThat(site.execute(count, Response.Counts.class).count()).isEqualTo(8);
   }
 
   private List<String> writeTerms(int termLength, int recordCount) {

@@ -3,6 +3,10 @@ package io.curie.shard;
 import static io.curie.shard.FakeSite.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordKey;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.FieldEdit;
 import io.curie.protocol.FieldPath;
@@ -61,6 +65,33 @@ final class RequestLimitsTest {
   }
 
   @Test
+  void counterThatCouldOutgrowTheLongestNumberIsRefused() {
+    assertThat(site.executeFailing(createWrite(createCounter(1000))))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    site.execute(createWrite(createCounter(25)), Response.Written.class);
+  }
+
+  @Test
+  void groupOfStoredOversizedCounterFailsOnlyItsCount() {
+    site.putIndex("by_a", "a");
+    var write = (Request.UpdateRecord) createWrite(createCounter(1000));
+    CrdtRecord record = CrdtRecord.EMPTY;
+    for (int actor : List.of(16, 17)) {
+      record =
+          record.apply(
+              CrdtRecord.EMPTY.evaluate(Mutation.of(write.update()), null, new Dot(actor, 1), 0));
+    }
+    int partition = site.getPartition("k");
+    for (int node = 0; node < 3; node++) {
+      site.getRecords(node, partition)
+          .put(partition, RecordKey.of(TABLE, "k"), CrdtRecord.EMPTY, record);
+    }
+
+    assertThat(site.executeFailing(new Request.Count(TABLE, "by_a", Where.ALL, FieldPath.of("a"))))
+        .isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
   void oversizedOperationOfABulkFailsAlone() {
     var hugePath = FieldPath.of("x".repeat(1 << 20));
     List<Request.RecordWrite> operations =
@@ -101,5 +132,11 @@ final class RequestLimitsTest {
   private static Request.RecordWrite createWrite(FieldEdit edit) {
     return new Request.UpdateRecord(
         TABLE, "k", new Update(List.of(edit), false, null, Requirement.NONE), null);
+  }
+
+  private static FieldEdit createCounter(int digitCount) {
+    var value =
+        new TypedValue(TypedValue.Type.COUNTER, new Value.NumberValue("9".repeat(digitCount)));
+    return new FieldEdit.Put(FieldPath.of("a"), value, true);
   }
 }

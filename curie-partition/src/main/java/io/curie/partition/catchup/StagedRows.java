@@ -2,6 +2,7 @@ package io.curie.partition.catchup;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
 import io.curie.crdt.RecordDiff;
 import io.curie.crdt.RecordKey;
 import io.curie.crdt.VersionVector;
@@ -319,8 +320,8 @@ public final class StagedRows implements StagedRowsView {
   }
 
   /** Must precede {@link #applyDeltas}. Unlike that, it needs the same order on all replicas. */
-  public void recordDelta(RecordKey key, Delta delta) {
-    if (isPrepared(key, delta)) {
+  public void recordDelta(RecordKey key, Dot dot) {
+    if (isPrepared(key, dot)) {
       // The key may have no row, if the source has deleted the record since.
       listener.onPrepared(key);
       recordJoin(key);
@@ -332,7 +333,7 @@ public final class StagedRows implements StagedRowsView {
     CrdtRecord record = before;
     int start = 0;
     for (int index = 0; index < keyDeltas.size(); index++) {
-      if (isPrepared(key, keyDeltas.get(index))) {
+      if (isPrepared(key, keyDeltas.get(index).getDot())) {
         record = records.apply(partition, key, record, keyDeltas.subList(start, index));
         record = records.getPrepared().applyToCurrent(partition, key, record, keyDeltas.get(index));
         start = index + 1;
@@ -401,13 +402,13 @@ public final class StagedRows implements StagedRowsView {
   }
 
   /**
-   * Returns whether the prepared version of {@code key} already includes {@code delta}. {@link
+   * Returns whether the prepared version of {@code key} already includes {@code dot}. {@link
    * Version1Rows} have no prepared versions.
    */
-  private boolean isPrepared(RecordKey key, Delta delta) {
+  private boolean isPrepared(RecordKey key, Dot dot) {
     return !isAdmitted
         && version1Rows == null
-        && delta.getDot().isCoveredBy(transfer.getReceivedSequences(key));
+        && dot.isCoveredBy(transfer.getReceivedSequences(key));
   }
 
   private boolean accept(RowChunk chunk) {

@@ -18,6 +18,7 @@ import io.curie.partition.catchup.PinnedState;
 import io.curie.partition.catchup.StagedRows;
 import io.curie.partition.catchup.StagedRowsView;
 import io.curie.partition.state.OutcomeGroup.Outcome;
+import io.curie.partition.state.PendingAdvance.Stage;
 import io.curie.partition.stream.BranchTip;
 import io.curie.partition.stream.BranchTipCodec;
 import io.curie.partition.stream.DeltaLog;
@@ -34,8 +35,6 @@ import io.curie.runtime.Tuning;
 import io.curie.storage.Store;
 import io.curie.storage.StoreReader;
 import io.curie.storage.StoreTable;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -55,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionState implements PartitionView {
   private static final int MIN_RETAINED_RESTART_COUNT = 256;
+  private static final int MAX_LOADED_CHUNK_COUNT = 32;
 
   /** Receives the effects of commands on what is local to one replica. */
   public interface Listener {
@@ -67,26 +67,6 @@ public final class PartitionState implements PartitionView {
     /** Reports that the replica's logs or files may hold data of an erased record. */
     void onErasedData();
   }
-
-  /**
-   * An advance to {@code next} that waits for the merge of the deltas within {@code vector}.
-   *
-   * @param stageIndex the first stage of {@link #listStages} that has not run
-   */
-  private record PendingAdvance(Epoch next, int stageIndex, VersionVector vector) {
-    static PendingAdvance decode(ByteReader reader) {
-      return new PendingAdvance(
-          EpochCodec.decode(reader), reader.readVarInt(), VersionVector.decode(reader));
-    }
-
-    void encode(ByteWriter writer) {
-      EpochCodec.encode(next, writer);
-      vector.encode(writer.writeVarInt(stageIndex));
-    }
-  }
-
-  /** A part of an advance: {@code action} runs once all deltas within {@code vector} are merged. */
-  private record Stage(VersionVector vector, Runnable action) {}
 
   private final int partition;
   private final int partitionCount;
@@ -101,7 +81,10 @@ public final class PartitionState implements PartitionView {
   private final ChangeFeed feed;
   private final FeedLineage feedLineage;
   private final AppliedBranches branches;
-  private final AdmittedDeltas admittedDeltas = new AdmittedDeltas(this::mergeDeltas);
+  private final AdmittedDeltas admittedDeltas;
+
+  /** The largest admission that is held in memory. One shard may have all partitions. */
+  private final long maxLoadedBytes;
 
   /**
    * The epoch of the current log position. It lags behind the site's while nothing happens here.
@@ -131,6 +114,11 @@ public final class PartitionState implements PartitionView {
     byte[] row = store.get(StoreTable.METADATA, getMetadataKey(partition));
     ByteReader saved = row == null ? null : new ByteReader(row);
     deltas = new DeltaLog(store, partition, tuning.chunkBytes(), saved);
+    admittedDeltas = new AdmittedDeltas(deltas, this::mergeDeltas);
+    maxLoadedBytes =
+        Math.min(
+            tuning.getMemory().getAdmittedDeltaBytes() / partitionCount,
+            (long) MAX_LOADED_CHUNK_COUNT * tuning.chunkBytes());
     changes = new ChangeIndex(store, partition, tuning, deltas, saved);
     rows =
         new StagedRows(
@@ -186,15 +174,23 @@ public final class PartitionState implements PartitionView {
 
   /**
    * Drops the backlog that {@code sequences} covers. It is the only change outside the log, and
-   * like a compaction of that log it affects no record and no command's result.
+   * like a compaction of that log it affects no record and no command's result. It does nothing
+   * while {@link #hasUnloadedDeltas}.
    */
   public void trimBacklog(VersionVector sequences) {
-    changes.dropBacklog(sequences);
+    if (!hasUnloadedDeltas()) {
+      changes.dropBacklog(sequences);
+    }
   }
 
   @Override
   public boolean hasUnfinishedCommand() {
     return !admittedDeltas.isEmpty() || isBetweenEpochs();
+  }
+
+  @Override
+  public boolean hasUnloadedDeltas() {
+    return admittedDeltas.hasUnloadedDeltas();
   }
 
   @Override
@@ -233,11 +229,8 @@ public final class PartitionState implements PartitionView {
         && !isBetweenEpochs()
         && !rows.hasUnfinishedStep()
         && switch (Command.fromBytes(command)) {
-          case Command.Write _,
-              Command.StartBranch _,
-              Command.StageDeltas _,
-              Command.PruneBacklog _ ->
-              true;
+          case Command.Write _, Command.StartBranch _, Command.StageDeltas _ -> true;
+          case Command.PruneBacklog _ -> !hasUnloadedDeltas();
           case Command.Advance(Epoch next, boolean isVersion1) ->
               !isVersion1 && !needsAdvance(next);
           default -> false;
@@ -514,7 +507,7 @@ public final class PartitionState implements PartitionView {
       return rejection;
     }
     if (!delta.isEmpty()) {
-      rows.recordDelta(key, delta);
+      rows.recordDelta(key, delta.getDot());
       if (applyDeltas(key, before, List.of(delta))) {
         feed.append(key);
       }
@@ -535,19 +528,27 @@ public final class PartitionState implements PartitionView {
   }
 
   private void runStages(Epoch next, int firstIndex) {
-    List<Stage> stages = listStages(next);
+    List<Stage> stages = PendingAdvance.listStages(next, getPins(), findAdmittedCatchUp(next));
     BooleanSupplier hasBudget = rows.createPartBudget();
     VersionVector vector = getVersion();
     for (int index = firstIndex; index < stages.size(); index++) {
       Stage stage = stages.get(index);
-      vector = vector.max(stage.vector());
-      startAdmission(stage.vector());
-      admittedDeltas.merge(hasBudget);
-      if (!admittedDeltas.isEmpty()) {
-        pendingAdvance = new PendingAdvance(next, index, vector);
-        return;
+      // An advance that admits nothing may overtake the running admission, and must not wait for
+      // it.
+      if (stage.vector().size() > 0) {
+        vector = vector.max(stage.vector());
+        startAdmission(stage.vector());
+        admittedDeltas.merge(hasBudget);
+        if (!admittedDeltas.isEmpty()) {
+          pendingAdvance = new PendingAdvance(next, index, vector);
+          return;
+        }
       }
-      stage.action().run();
+      switch (stage) {
+        case Stage.TakePin(Pin pin) -> takePin(pin);
+        case Stage.AdmitCatchUp(CatchUp catchUp) -> admitCatchUp(catchUp);
+        case Stage.StartTransfer _ -> startTransfer(next.catchUp());
+      }
     }
     pendingAdvance = null;
     startAdmission(next.vector());
@@ -555,25 +556,6 @@ public final class PartitionState implements PartitionView {
       dropUnapplied(next.closedActors());
     }
     setEpoch(next);
-  }
-
-  /** Depends only on the two epochs, so a pending advance can resume after a restart. */
-  private List<Stage> listStages(Epoch next) {
-    List<Pin> newPins = new ArrayList<>(next.pins());
-    newPins.removeAll(getPins());
-    newPins.sort(Comparator.comparingLong(Pin::epoch));
-    List<Stage> stages = new ArrayList<>();
-    newPins.forEach(pin -> stages.add(new Stage(pin.vector(), () -> takePin(pin))));
-
-    CatchUp admitted = findAdmittedCatchUp(next);
-    CatchUp listed = next.catchUp();
-    if (admitted != null) {
-      long index = newPins.stream().filter(pin -> pin.epoch() < admitted.admittedEpoch()).count();
-      stages.add((int) index, new Stage(admitted.vectorBefore(), () -> admitCatchUp(admitted)));
-    } else if (listed == null || !listed.isAdmitted()) {
-      stages.add(new Stage(VersionVector.EMPTY, () -> startTransfer(listed)));
-    }
-    return stages;
   }
 
   private void admitCatchUp(CatchUp admitted) {
@@ -632,11 +614,12 @@ public final class PartitionState implements PartitionView {
   }
 
   private void startAdmission(VersionVector epochs) {
-    List<StreamEntry> entries = deltas.admit(epochs);
-    admittedDeltas.addAll(entries);
-    entries.forEach(entry -> rows.recordDelta(entry.key(), entry.delta()));
+    List<StreamEntry.Header> entries = deltas.admit(epochs);
+    // The change feed of format version 1 depends on the order of the merges.
+    admittedDeltas.addAll(entries, isVersion1Admission ? Long.MAX_VALUE : maxLoadedBytes);
+    entries.forEach(entry -> rows.recordDelta(entry.key(), entry.dot()));
     if (!isVersion1Admission) {
-      entries.stream().map(StreamEntry::key).distinct().forEach(feed::append);
+      entries.stream().map(StreamEntry.Header::key).distinct().forEach(feed::append);
     }
   }
 

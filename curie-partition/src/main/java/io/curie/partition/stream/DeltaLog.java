@@ -189,8 +189,8 @@ public final class DeltaLog implements DeltaLogView {
   /**
    * Marks the staged entries that {@code epochs} covers as applied; returns them causally sorted.
    */
-  public List<StreamEntry> admit(VersionVector epochs) {
-    List<StreamEntry> admitted = new ArrayList<>();
+  public List<StreamEntry.Header> admit(VersionVector epochs) {
+    List<StreamEntry.Header> admitted = new ArrayList<>();
     for (int index = 0; index < epochs.size(); index++) {
       int actor = epochs.getActor(index);
       SequenceLog log = getLog(actor);
@@ -198,7 +198,7 @@ public final class DeltaLog implements DeltaLogView {
       long stagedSequence = log.getContiguousEnd(sequence);
       while (sequence < stagedSequence
           && getEpoch(actor, sequence + 1) <= epochs.getCounter(index)) {
-        StreamEntry entry = StreamEntry.decode(log.read(++sequence));
+        StreamEntry.Header entry = readHeader(new Dot(actor, ++sequence));
         admitted.add(entry);
         if (sequence > uncounted.get(actor)) {
           unappliedCounts[getBucket(entry.key())]--;
@@ -208,8 +208,16 @@ public final class DeltaLog implements DeltaLogView {
       appliedSequences = appliedSequences.with(actor, sequence);
     }
     // The sort is stable, so each actor's entries of equal rank stay in sequence.
-    admitted.sort(Comparator.comparingLong(StreamEntry::rank));
+    admitted.sort(Comparator.comparingLong(StreamEntry.Header::rank));
     return admitted;
+  }
+
+  public StreamEntry.Header readHeader(Dot dot) {
+    return StreamEntry.readHeader(getLog(dot.actor()).read(dot.sequence()), dot);
+  }
+
+  public Delta readDelta(Dot dot) {
+    return StreamEntry.decode(getLog(dot.actor()).read(dot.sequence())).delta();
   }
 
   /** Continues each actor's stream after {@code sequences}, which a catch-up will supply. */

@@ -1,6 +1,7 @@
 package io.curie.partition.stream;
 
 import io.curie.crdt.Delta;
+import io.curie.crdt.Dot;
 import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
@@ -13,6 +14,15 @@ import io.curie.protocol.ByteWriter;
  *     higher rank than each of its causes from other actors.
  */
 public record StreamEntry(long epoch, long rank, RecordKey key, Delta delta) {
+  /** An entry without its delta. */
+  public record Header(long rank, RecordKey key, Dot dot, int sizeBytes) {}
+
+  static Header readHeader(ByteReader reader, Dot dot) {
+    int sizeBytes = reader.remaining();
+    readEpoch(reader);
+    return new Header(reader.readVarLong(), RecordKey.decode(reader), dot, sizeBytes);
+  }
+
   byte[] toBytes() {
     var writer = new ByteWriter(delta.estimateSize() + key.toBytes().length + 32);
     key.encode(writer.writeVarLong(epoch).writeVarLong(rank));

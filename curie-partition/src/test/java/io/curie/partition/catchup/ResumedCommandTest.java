@@ -57,6 +57,25 @@ final class ResumedCommandTest implements PartitionState.Listener {
   }
 
   @Test
+  void largeEpochStaysInTheDeltaLogAndServesReads() {
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      stageDelta(sequence, 1);
+    }
+    restart();
+
+    advance(1, 1, List.of(), null);
+    state.trimBacklog(state.getDeltas().getAppliedSequences());
+    state.save();
+
+    assertThat(store.getBufferedBytes()).isLessThan(1 << 20);
+    assertThat(state.mayHavePendingChange(getKey(90))).isTrue();
+    assertThat(state.getRecord(getKey(90)).isPresent()).isTrue();
+    restart();
+    assertThat(state.continueCommand(() -> true)).isEqualTo(99);
+    verifyRecords(100);
+  }
+
+  @Test
   void deltaThatVersion1RowsCoverLeavesThemIntact() {
     VersionVector empty = VersionVector.EMPTY;
     var catchUp = new CatchUp(CATCH_UP_ID, 1, 0, empty, empty);

@@ -46,6 +46,11 @@ public record MemoryBudget(long heapBytes) {
     return getWriteBufferBytes() / 2;
   }
 
+  /** Returns the encoded size of the admitted deltas that are held in memory for their merge. */
+  public long getAdmittedDeltaBytes() {
+    return heapBytes / 16;
+  }
+
   /** Returns the size of the log records that may wait for a slow or stalled disk. */
   public long getMaxUnsyncedLogBytes() {
     return getShare(12, 24 * MIB, 64 * MIB);

@@ -12,6 +12,7 @@ import io.curie.server.net.StallDetector;
 import io.curie.shard.catalog.Credential;
 import io.curie.shard.catalog.Role;
 import io.curie.shard.rpc.CallServer;
+import io.curie.shard.rpc.ClientCallback;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +128,7 @@ public final class Gateway {
     if (refusal != null) {
       call.accept(refusal);
     } else {
-      loop.runGuarded(() -> backend.submit(request, call));
+      loop.runGuarded(() -> backend.submit(request, new ClientCallback(call, session::isClosed)));
     }
   }
 

@@ -2,14 +2,15 @@ package io.curie.server.api;
 
 import io.curie.shard.catalog.Credential;
 import io.netty.channel.Channel;
+import io.netty.channel.socket.DuplexChannel;
 import java.net.InetSocketAddress;
 
 /** A token presented on one connection. */
 public final class Session {
   private final String token;
-  private final Channel channel;
   private final String clientAddress;
   private final String tokenHash;
+  private final Channel channel;
 
   public Session(String token, Channel channel) {
     this.token = token;
@@ -32,6 +33,12 @@ public final class Session {
 
   Channel getChannel() {
     return channel;
+  }
+
+  /** A client that closes its connection cannot be told from one that only stops sending. */
+  boolean isClosed() {
+    return !channel.isOpen()
+        || (channel instanceof DuplexChannel duplex && duplex.isInputShutdown());
   }
 
   String getClientAddress() {

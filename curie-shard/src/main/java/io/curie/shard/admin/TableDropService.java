@@ -8,6 +8,7 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.query.QueryService;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * write that the drop did not see, in any site, brings the table back with its indexes.
  */
 public record TableDropService(CatalogService catalogService, QueryService queries) {
+  private static final int CONCURRENT_SCAN_COUNT = 64;
+
   /** Drops a table through {@code requestService}, which has the request's idempotency key. */
   public void dropTable(
       CatalogService requestService, AdminArguments arguments, Consumer<Response> callback) {
@@ -54,15 +57,36 @@ public record TableDropService(CatalogService catalogService, QueryService queri
     catalogService.withCurrentCatalog(
         callback,
         catalog -> {
-          String table =
-              catalog.getDroppedTables().stream().filter(tables).findFirst().orElse(null);
-          if (table == null) {
+          List<String> dropped = catalog.getDroppedTables().stream().filter(tables).toList();
+          if (dropped.isEmpty()) {
             action.accept(catalog);
           } else {
-            Predicate<String> otherTables = tables.and(Predicate.not(table::equals));
-            resolveDrop(table, callback, () -> withResolvedDrops(otherTables, callback, action));
+            resolveDrops(
+                dropped, callback, () -> catalogService.withCurrentCatalog(callback, action));
           }
         });
+  }
+
+  private void resolveDrops(List<String> tables, Consumer<Response> onFailure, Runnable onSuccess) {
+    List<String> batch = tables.subList(0, Math.min(tables.size(), CONCURRENT_SCAN_COUNT));
+    List<Response> results = new ArrayList<>();
+    Consumer<Response> onResult =
+        result -> {
+          results.add(result);
+          if (results.size() < batch.size()) {
+            return;
+          }
+          results.removeIf(Response.Done.class::isInstance);
+          if (!results.isEmpty()) {
+            onFailure.accept(results.getFirst());
+          } else if (batch.size() == tables.size()) {
+            onSuccess.run();
+          } else {
+            resolveDrops(tables.subList(batch.size(), tables.size()), onFailure, onSuccess);
+          }
+        };
+    batch.forEach(
+        table -> resolveDrop(table, onResult, () -> onResult.accept(new Response.Done())));
   }
 
   private void resolveDrop(String table, Consumer<Response> onFailure, Runnable onSuccess) {

@@ -26,9 +26,13 @@ public final class RequestSize {
 
   private static final long OBJECT_BYTES = 48;
 
+  /** Covers the exports of merged counters, and keeps sums far below the longest number. */
+  private static final int MAX_COUNTER_LENGTH = 40;
+
   private final Request request;
   private long decodedBytes = 2 * OBJECT_BYTES;
   private long entryPathBytes;
+  private boolean hasOversizedCounter;
 
   private RequestSize(Request request) {
     this.request = request;
@@ -54,6 +58,11 @@ public final class RequestSize {
 
   /** Returns null if the request is within its limit. */
   public @Nullable Failure findViolation() {
+    if (hasOversizedCounter) {
+      return new Failure(
+          ErrorCode.INVALID_REQUEST,
+          "a counter has more than " + MAX_COUNTER_LENGTH + " characters");
+    }
     return switch (request) {
       case Request.RecordWrite _ -> findViolation("update", Limits.MAX_EXPANDED_UPDATE_BYTES);
       case Request.Bulk _ -> findViolation("bulk", Limits.MAX_EXPANDED_BULK_BYTES);
@@ -126,6 +135,10 @@ public final class RequestSize {
   }
 
   private void addTypedField(long pathBytes, TypedValue typed) {
+    hasOversizedCounter |=
+        typed.type() == TypedValue.Type.COUNTER
+            && typed.value() instanceof Value.NumberValue number
+            && number.text().length() > MAX_COUNTER_LENGTH;
     if (typed.type() == TypedValue.Type.SET) {
       addElements(pathBytes, typed.value().asList());
     } else {

@@ -10,6 +10,7 @@ import io.curie.protocol.Response;
 import io.curie.protocol.Response.Change;
 import io.curie.shard.replica.ChangeExecutor;
 import io.curie.shard.replica.Tokens;
+import io.curie.shard.rpc.ClientCallback;
 import io.curie.shard.rpc.PageSource;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +51,7 @@ public final class ChangeFeedRead {
   private final Request.ReadChanges request;
   private final Consumer<Response> callback;
   private final Reservation reservation;
-  private final long deadlineNanos;
+  private final BooleanSupplier isWaitOver;
   private final Map<String, Change> changesByKey = new LinkedHashMap<>();
   private List<Long> positions = List.of();
 
@@ -76,7 +78,9 @@ public final class ChangeFeedRead {
     this.request = request;
     reservation = siteClient.replies().createReservation();
     this.callback = reservation.releaseBefore(callback);
-    deadlineNanos = siteClient.getDeadlineNanos(Duration.ofMillis(request.waitMillis()));
+    long deadlineNanos = siteClient.getDeadlineNanos(Duration.ofMillis(request.waitMillis()));
+    isWaitOver =
+        () -> siteClient.hasPassed(deadlineNanos) || ClientCallback.hasClientClosed(callback);
     if (request.isFromCurrentPosition()) {
       return;
     }
@@ -174,7 +178,7 @@ public final class ChangeFeedRead {
 
   /** An empty page means that the feed is drained, so changes of other tables are skipped first. */
   private void respondOrPoll(boolean hasMore) {
-    if (!changesByKey.isEmpty() || (!hasMore && siteClient.hasPassed(deadlineNanos))) {
+    if (!changesByKey.isEmpty() || (!hasMore && isWaitOver.getAsBoolean())) {
       ByteWriter payload =
           new ByteWriter()
               .writeInt(actor)

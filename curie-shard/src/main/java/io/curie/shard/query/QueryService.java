@@ -190,8 +190,12 @@ public final class QueryService {
       router.recordResult(query.index(), query.where(), counts.total());
     }
     List<Response.Group> groups = new ArrayList<>(counts.groups().size());
-    for (ReplicaReply.Group group : counts.groups()) {
-      groups.add(new Response.Group(IndexTerms.decodeGroup(group.term()), group.count()));
+    try {
+      for (ReplicaReply.Group group : counts.groups()) {
+        groups.add(new Response.Group(IndexTerms.decodeGroup(group.term()), group.count()));
+      }
+    } catch (CurieException e) {
+      return Response.Failure.of(e); // A sum or a canonical text can exceed the longest number.
     }
     return new Response.Counts(
         counts.total(), groups, /* indexing= */ false, nameSites(asOfMillis));

@@ -1,0 +1,65 @@
+package io.curie.partition.state;
+
+import io.curie.control.api.CatchUp;
+import io.curie.control.api.Epoch;
+import io.curie.control.api.EpochCodec;
+import io.curie.control.api.Pin;
+import io.curie.crdt.VersionVector;
+import io.curie.protocol.ByteReader;
+import io.curie.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An advance to {@code next} that waits for the merge of the deltas within {@code vector}.
+ *
+ * @param stageIndex the first stage of {@link #listStages} that has not run
+ */
+record PendingAdvance(Epoch next, int stageIndex, VersionVector vector) {
+  /** A part of an advance, which runs once all deltas within its {@link #vector} are merged. */
+  sealed interface Stage {
+    record TakePin(Pin pin) implements Stage {}
+
+    record AdmitCatchUp(CatchUp catchUp) implements Stage {}
+
+    record StartTransfer() implements Stage {}
+
+    default VersionVector vector() {
+      return switch (this) {
+        case TakePin(Pin pin) -> pin.vector();
+        case AdmitCatchUp(CatchUp catchUp) -> catchUp.vectorBefore();
+        case StartTransfer _ -> VersionVector.EMPTY;
+      };
+    }
+  }
+
+  /** Depends only on the two epochs, so a pending advance can resume after a restart. */
+  static List<Stage> listStages(Epoch next, List<Pin> currentPins, @Nullable CatchUp admitted) {
+    List<Pin> newPins = new ArrayList<>(next.pins());
+    newPins.removeAll(currentPins);
+    newPins.sort(Comparator.comparingLong(Pin::epoch));
+    List<Stage> stages = new ArrayList<>();
+    newPins.forEach(pin -> stages.add(new Stage.TakePin(pin)));
+
+    CatchUp listed = next.catchUp();
+    if (admitted != null) {
+      long index = newPins.stream().filter(pin -> pin.epoch() < admitted.admittedEpoch()).count();
+      stages.add((int) index, new Stage.AdmitCatchUp(admitted));
+    } else if (listed == null || !listed.isAdmitted()) {
+      stages.add(new Stage.StartTransfer());
+    }
+    return stages;
+  }
+
+  static PendingAdvance decode(ByteReader reader) {
+    return new PendingAdvance(
+        EpochCodec.decode(reader), reader.readVarInt(), VersionVector.decode(reader));
+  }
+
+  void encode(ByteWriter writer) {
+    EpochCodec.encode(next, writer);
+    vector.encode(writer.writeVarInt(stageIndex));
+  }
+}
