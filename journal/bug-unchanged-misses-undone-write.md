@@ -1,0 +1,8 @@
+# A precondition missed a write that was undone
+
+- **Found by:** an independent tester of the data model.
+- **Symptom:** `require: unchanged` and `If-Match` passed after an add and its removal.
+- **Cause:** Only a digest of the remaining entries was compared.
+- **Fix:** A context must also cover the record's frontier, and an `ETag` includes the frontier's sum.
+- **Cost:** Converged sites can have different frontiers, so another site may refuse an `ETag` until the client reads there.
+- **Tests:** `ReadScopeTest.additionAndItsRemovalAreAChange`.
