@@ -164,10 +164,16 @@ final class Baseline {
     }
   }
 
-  /** Returns whether the record still has something that it had at the read. */
-  boolean hasRemainingEntry() {
-    return reader.scan(EntryKey.ROOT_PATH, entry -> !existedAtRead(entry)) != null
-        || record.getSuppressedEntries().entries().stream().anyMatch(this::existedAtRead);
+  /**
+   * Returns whether a delete may have followed the read. One that removed everything leaves no
+   * trace.
+   */
+  boolean mayBeDeleted() {
+    boolean hasRemainingEntry =
+        reader.scan(EntryKey.ROOT_PATH, entry -> !existedAtRead(entry)) != null
+            || record.getSuppressedEntries().entries().stream().anyMatch(this::existedAtRead);
+    return !hasRemainingEntry
+        || (!scope.isDeletedConcurrently() && RecordFlags.isDeletedConcurrently(reader));
   }
 
   /** For a total, returns whether it has increments from before the read that are not removed. */

@@ -1,5 +1,6 @@
 package io.curie.crdt;
 
+import com.google.common.base.CharMatcher;
 import io.curie.protocol.ByteReader;
 import io.curie.protocol.ByteWriter;
 import io.curie.protocol.Value;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class CanonicalNumbers {
   /** A number of at most this scale is written without an exponent. */
   private static final int MAX_PLAIN_SCALE = 20;
+
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
   private final ByteReader reader;
   private final ByteWriter output = new ByteWriter(0);
@@ -66,6 +69,9 @@ final class CanonicalNumbers {
   private void rewriteNumber() {
     int startOffset = reader.position();
     String text = reader.readString();
+    if (isShortInteger(text)) {
+      return;
+    }
     BigDecimal number = new Value.NumberValue(text).toBigDecimal().stripTrailingZeros();
     String canonical =
         Math.abs(number.scale()) <= MAX_PLAIN_SCALE ? number.toPlainString() : number.toString();
@@ -74,6 +80,10 @@ final class CanonicalNumbers {
       output.writeString(canonical);
       copiedOffset = reader.position();
     }
+  }
+
+  private static boolean isShortInteger(String text) {
+    return text.length() <= MAX_PLAIN_SCALE && DIGIT.matchesAllOf(text);
   }
 
   private void copyUntil(int offset) {

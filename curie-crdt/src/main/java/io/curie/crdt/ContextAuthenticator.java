@@ -76,7 +76,7 @@ public final class ContextAuthenticator {
     byte[] token =
         new ByteWriter(CONTEXT_OFFSET + contextLength + Long.BYTES)
             .writeByte(TOKEN_VERSION)
-            .writeLong(context.getStateDigest() ^ hashKey(key))
+            .writeLong(context.getStateTag() ^ hashKey(key))
             .writeRaw(message.array(), contextOffset, contextLength)
             .writeLong(computeMac(message))
             .toByteArray();
@@ -109,9 +109,8 @@ public final class ContextAuthenticator {
               ErrorCode.PRECONDITION_FAILED,
               "context is from version 0.1.0; read the record again");
         }
-        if (readLong(token, 1) == (context.getStateDigest() ^ hashKey(key))) {
-          return context;
-        }
+        // The state tag is part of the IV, so the MAC has verified it too.
+        return context;
       }
     }
     if (alternate != null) {
@@ -122,7 +121,7 @@ public final class ContextAuthenticator {
 
   /**
    * Returns the entity tag of the read of {@code fields} that issued {@code token}; null or empty
-   * {@code fields} are all. It changes only with the record, in any site.
+   * {@code fields} are all. It changes only with the record.
    */
   public static byte[] getEntityTag(byte[] token, @Nullable List<FieldPath> fields) {
     if (fields != null && fields.size() > MAX_ENTITY_TAG_FIELD_COUNT) {

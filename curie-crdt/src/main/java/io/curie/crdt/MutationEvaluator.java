@@ -102,8 +102,7 @@ final class MutationEvaluator {
           case ABSENT -> record.isPresent() ? "require=absent, but the record exists" : null;
           case UNCHANGED ->
               context != null
-                      && context.isUnchanged(record)
-                      && (isLegacy || context.isEntityTag() || context.coversAllWrites(record))
+                      && (isLegacy ? context.isUnchanged(record) : context.isCurrent(record))
                   ? null
                   : "require=unchanged, but the record changed since the context was read";
         };
@@ -124,7 +123,7 @@ final class MutationEvaluator {
       throw new CurieException(
           ErrorCode.PRECONDITION_FAILED,
           record.isPresent()
-              ? "keep=true, but all that its read returned was deleted or replaced since"
+              ? "keep=true, but the record was deleted or wholly replaced since its read"
               : "keep=true, but the record was deleted since its read");
     }
     // A context comes from a read that found the record, so its update follows a concurrent delete.
@@ -161,11 +160,10 @@ final class MutationEvaluator {
     return delta.build();
   }
 
-  /** A delete leaves no trace, so a record with only newer values counts as deleted too. */
   private boolean isDeletedSinceRead(Mutation.Edit mutation) {
     return isLegacy
         ? mutation.edits().isEmpty() && protection != Protection.NONE && !record.isPresent()
-        : !baseline.hasRemainingEntry();
+        : baseline.mayBeDeleted();
   }
 
   /** An input that writes nothing is valid under an ancestor of any type. */

@@ -184,8 +184,16 @@ public final class ReadContext {
     return dot.isCoveredBy(sequences) && (oldest == 0 || dot.sequence() < oldest);
   }
 
-  long getStateDigest() {
-    return stateDigest;
+  /**
+   * Returns what an entity tag has instead of the state digest. Every write to the record changes
+   * it.
+   */
+  long getStateTag() {
+    return computeStateTag(stateDigest, frontier);
+  }
+
+  private static long computeStateTag(long stateDigest, VersionVector frontier) {
+    return stateDigest + Summary.mixBits(frontier.getSum());
   }
 
   /** Returns whether {@code record} is as the read found it. */
@@ -211,9 +219,13 @@ public final class ReadContext {
     return entry.getDot().isCoveredBy(frontier) && !scope.hides(entry);
   }
 
-  /** Returns whether the read followed every write to {@code record}, even one that was undone. */
-  boolean coversAllWrites(CrdtRecord record) {
-    return sequences.max(frontier).covers(record.getFrontier());
+  /**
+   * Returns whether {@code record} has had no write since the read, not even one that was undone.
+   */
+  boolean isCurrent(CrdtRecord record) {
+    return isEntityTag()
+        ? stateDigest == computeStateTag(record.getStateDigest(), record.getFrontier())
+        : isUnchanged(record) && sequences.max(frontier).covers(record.getFrontier());
   }
 
   ReadScope getScope() {

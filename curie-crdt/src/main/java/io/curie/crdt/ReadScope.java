@@ -18,14 +18,20 @@ import org.jspecify.annotations.Nullable;
  * record had, so only this tells the returned entries from the others. Immutable.
  *
  * <pre>
- * scope = byte(extent) boolean(has competing values) list(long(fingerprint))
+ * scope = byte(extent) boolean(has competing values) boolean(is deleted concurrently)
+ * list(long(fingerprint))
  * </pre>
  *
  * @param hasCompetingValues whether the record had a conflict or a discarded value
+ * @param isDeletedConcurrently whether the record was marked so
  * @param fingerprints for {@link Extent#SELECTED}: of each selected path that had entries, of its
  *     ancestors, and of each hidden object that had another value at that path
  */
-record ReadScope(Extent extent, boolean hasCompetingValues, Set<Long> fingerprints) {
+record ReadScope(
+    Extent extent,
+    boolean hasCompetingValues,
+    boolean isDeletedConcurrently,
+    Set<Long> fingerprints) {
   enum Extent {
     ALL,
     SELECTED,
@@ -33,15 +39,17 @@ record ReadScope(Extent extent, boolean hasCompetingValues, Set<Long> fingerprin
     UNKNOWN
   }
 
-  static final ReadScope ALL = new ReadScope(Extent.ALL, true, Set.of());
-  static final ReadScope UNKNOWN = new ReadScope(Extent.UNKNOWN, true, Set.of());
+  static final ReadScope ALL = new ReadScope(Extent.ALL, true, false, Set.of());
+  static final ReadScope UNKNOWN = new ReadScope(Extent.UNKNOWN, true, false, Set.of());
 
   /** Returns the scope of a read of {@code fields}, or of all if that is null. */
   static ReadScope ofRead(CrdtRecord record, @Nullable Projection fields) {
 
     boolean hasCompetingValues = record.hasCompetingValues();
+    boolean isDeletedConcurrently =
+        record.hasConflicts() && RecordFlags.isDeletedConcurrently(record.openReader());
     if (fields == null) {
-      return new ReadScope(Extent.ALL, hasCompetingValues, Set.of());
+      return new ReadScope(Extent.ALL, hasCompetingValues, isDeletedConcurrently, Set.of());
     }
     EntryReader reader = record.openReader();
     var hiddenObjects = new HiddenObjects(reader);
@@ -61,14 +69,14 @@ record ReadScope(Extent extent, boolean hasCompetingValues, Set<Long> fingerprin
     }
     return fingerprints.size() > ObservedValues.MAX_COUNT
         ? UNKNOWN
-        : new ReadScope(Extent.SELECTED, hasCompetingValues, fingerprints);
+        : new ReadScope(Extent.SELECTED, hasCompetingValues, isDeletedConcurrently, fingerprints);
   }
 
   /** Returns a scope that is valid only for {@link #toProjection}. No hashes select all fields. */
   static ReadScope ofPathHashes(List<Long> pathHashes) {
     return pathHashes.isEmpty()
         ? ALL
-        : new ReadScope(Extent.SELECTED, true, new LinkedHashSet<>(pathHashes));
+        : new ReadScope(Extent.SELECTED, true, false, new LinkedHashSet<>(pathHashes));
   }
 
   static long hashPath(byte[] path) {
@@ -77,13 +85,14 @@ record ReadScope(Extent extent, boolean hasCompetingValues, Set<Long> fingerprin
 
   void encode(ByteWriter writer) {
     writer.writeEnum(extent);
-    writer.writeBoolean(hasCompetingValues);
+    writer.writeBoolean(hasCompetingValues).writeBoolean(isDeletedConcurrently);
     writer.writeList(List.copyOf(fingerprints), (hash, output) -> output.writeLong(hash));
   }
 
   static ReadScope decode(ByteReader reader) {
     return new ReadScope(
         reader.readEnum(Extent.values()),
+        reader.readBoolean(),
         reader.readBoolean(),
         ImmutableSet.copyOf(reader.readList(ByteReader::readLong)));
   }

@@ -102,6 +102,19 @@ final class ObjectConflictTest {
   }
 
   @Test
+  void formRemovesTheReadElementsOfADiscardedSet() {
+    siteA.update(builder().add("allergies", "latex", "nuts"));
+    ReadContext context = siteA.getContext();
+    siteB.update(builder().set("allergies", "unknown"));
+    converge();
+    discardValue(siteA, "allergies", List.of("latex", "nuts"));
+    siteA.save(builder().form(Map.of("allergies", List.of("nuts"))), context);
+    discardValue(siteB, "allergies", "unknown");
+    converge();
+    assertFields(siteA, Map.of("allergies", List.of("nuts")));
+  }
+
+  @Test
   void concurrentDiscardsThatKeepACommonValueBothApply() {
     setConcurrently("status", "a", "status", "b", "status", "c");
     discardValue(siteA, "status", "b");

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write removes only what its read returned, and a form writes exactly what its user changed. */
@@ -147,10 +148,40 @@ final class ReadScopeTest {
         .isTrue();
   }
 
+  @ParameterizedTest(name = "stored={0} input={1}")
+  @CsvSource({
+    "38, 38.0",
+    "0.00001, 1e-05",
+    "1.25E7, 12500000",
+    "1e30, 1000000000000000000000000000000",
+    "-0.0, 0"
+  })
+  void reformattedNumberIsUnchanged(String stored, String input) {
+    site.update(builder().set("value", new Value.NumberValue(stored)));
+    assertThat(
+            site.save(
+                    builder().form(Map.of("value", new Value.NumberValue(input))),
+                    site.getContext())
+                .isEmpty())
+        .isTrue();
+  }
+
   @Test
-  void additionAndItsRemovalAreAChange() {
+  void keepDoesNotClearAMarkThatItsReadLacked() {
     site.update(builder().set("status", "open"));
-    ReadContext context = site.getContext();
+    ReadContext deleteContext = site.getContext();
+    site.update(builder().set("phone", "0100"));
+    ReadContext keepContext = site.getContext();
+    site.write(Mutation.DELETE, deleteContext);
+    assertFailure(
+        ErrorCode.PRECONDITION_FAILED, () -> site.save(builder().keep(true), keepContext));
+  }
+
+  @ParameterizedTest(name = "usesEntityTag={0}")
+  @ValueSource(booleans = {true, false})
+  void additionAndItsRemovalAreAChange(boolean usesEntityTag) {
+    site.update(builder().set("status", "open"));
+    ReadContext context = usesEntityTag ? site.getEntityTag(List.of()) : site.getContext();
     site.update(builder().add("flags", "isolated"));
     site.update(builder().remove("flags", "isolated"));
     assertFailure(

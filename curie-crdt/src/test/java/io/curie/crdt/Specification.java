@@ -120,12 +120,20 @@ final class Specification {
     }
   }
 
-  /** Returns whether {@code mutation} keeps a record that has nothing left of its {@code read}. */
+  /**
+   * Returns whether {@code mutation} keeps a record that may have been deleted since its {@code
+   * read}.
+   */
   boolean isStaleKeep(Mutation mutation, BitSet known, @Nullable BitSet read) {
     return mutation instanceof Mutation.Edit update
         && update.keep()
         && read != null
-        && listSurvivors(known).stream().noneMatch(write -> read.get(write.origin().id()));
+        && (listSurvivors(known).stream().noneMatch(write -> read.get(write.origin().id()))
+            || (hasCreation(read) && !hasCreation(known)));
+  }
+
+  private boolean hasCreation(BitSet known) {
+    return listSurvivors(known).stream().anyMatch(write -> write.path().isEmpty());
   }
 
   boolean isTypeMismatch(Mutation mutation, BitSet known) {

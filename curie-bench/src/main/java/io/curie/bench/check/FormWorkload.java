@@ -48,7 +48,10 @@ final class FormWorkload {
                 input.forEachEntry(
                     (name, member) -> {
                       if (!member.equals(displayed.path(name))) {
-                        request.withObject("/set").set(field + "." + name, member);
+                        // A member that was not displayed replaces none of another object.
+                        request
+                            .withObject(displayed.has(name) ? "/set" : "/add")
+                            .set(field + "." + name, member);
                       }
                     });
               } else if (!input.equals(displayed)) {
