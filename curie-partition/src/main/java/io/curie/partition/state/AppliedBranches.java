@@ -2,6 +2,7 @@ package io.curie.partition.state;
 
 import io.curie.crdt.CrdtRecord;
 import io.curie.crdt.Dot;
+import io.curie.crdt.Mutation;
 import io.curie.crdt.ReadContext;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.stream.BranchTip;
@@ -51,9 +52,23 @@ final class AppliedBranches {
   }
 
   /** Returns whether a dot of {@code context}, all of which are applied, names another write. */
-  boolean hasDivergedFrom(ReadContext context) {
+  boolean hasDivergedFrom(ReadContext context, Mutation mutation) {
     return context.listBranches().stream()
-        .anyMatch(observed -> isOtherBranch(observed.dot(), observed.id()));
+        .anyMatch(
+            observed ->
+                acceptsUnknownBranch(mutation)
+                    ? isOtherBranch(observed.dot(), observed.id())
+                    : readHistory(observed.dot()).findBranchId(observed.dot().sequence())
+                        != observed.id());
+  }
+
+  /** Before format version 3, an id that only one side knew counted as a match. */
+  private static boolean acceptsUnknownBranch(Mutation mutation) {
+    return switch (mutation) {
+      case Mutation.Edit edit -> edit.rules() == Mutation.Rules.VERSION_2;
+      case Mutation.Delete delete -> delete.rules() == Mutation.Rules.VERSION_2;
+      case Mutation.Erase _ -> true;
+    };
   }
 
   /** Returns the key of the page that records the next branch of {@code actor}. */

@@ -447,7 +447,7 @@ public final class PartitionState implements PartitionView {
             ErrorCode.SITE_BEHIND,
             "context has changes to this record that this site has not received");
       }
-      if (context != null && branches.hasDivergedFrom(context)) {
+      if (context != null && branches.hasDivergedFrom(context, write.mutation())) {
         purgeIfErased(before);
         return ApplyResult.reject(
             ErrorCode.PRECONDITION_FAILED,
