@@ -148,6 +148,7 @@ final class Dispatcher implements EventLoop.Handler {
   /** One request's attempts. After construction it is confined to the event loop. */
   private final class Execution implements Runnable {
     private final Request request;
+    private final long startNanos = System.nanoTime();
     private final long deadlineNanos;
     private final boolean isBoundToFirstSite;
     private final Consumer<Response> callback;
@@ -201,6 +202,10 @@ final class Dispatcher implements EventLoop.Handler {
             RetryPolicy.combine(outcome, new Response.Failure(ErrorCode.NO_QUORUM, CLOSED_REASON)));
         return;
       }
+      if (outcome != null && plainCall.isExpired(System.nanoTime())) {
+        complete(outcome); // After a pause of this process, the idempotency key may have expired.
+        return;
+      }
       if (siteIndex != currentSiteIndex && !isBoundToFirstSite) {
         if (outcome != null && RetryPolicy.mayBeApplied(request.unwrap(), outcome)) {
           // Another site could apply it again, and more retries would keep the caller from going
@@ -227,7 +232,12 @@ final class Dispatcher implements EventLoop.Handler {
               : history.getUnconfirmedVersions(siteIndex);
       Call call;
       try {
-        call = awaitedVersions.isEmpty() ? plainCall : createCallAfter(awaitedVersions);
+        boolean isRepeatedPoll =
+            failureCount > 0 && request.unwrap() instanceof Request.ReadChanges;
+        call =
+            awaitedVersions.isEmpty() && !isRepeatedPoll
+                ? plainCall
+                : createCallAfter(awaitedVersions);
       } catch (CurieException e) {
         complete(outcome != null ? outcome : Response.Failure.of(e));
         return;
@@ -245,7 +255,18 @@ final class Dispatcher implements EventLoop.Handler {
         inner = after.request();
         allVersions.addAll(after.versions());
       }
-      return new Call(new Request.After(allVersions, inner), deadlineNanos, this::handleResponse);
+      if (inner instanceof Request.ReadChanges read && failureCount > 0) {
+        // Waiting the whole time again would exceed the deadline.
+        long waitMillis =
+            read.waitMillis() - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        inner =
+            new Request.ReadChanges(
+                read.table(), read.limit(), read.cursor(), Math.max(0, waitMillis));
+      }
+      return new Call(
+          allVersions.isEmpty() ? inner : new Request.After(allVersions, inner),
+          deadlineNanos,
+          this::handleResponse);
     }
 
     private void handleResponse(Response response) {

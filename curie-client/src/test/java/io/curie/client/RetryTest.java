@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,46 @@ final class RetryTest {
   void closeAll() throws IOException {
     client.close();
     site.close();
+  }
+
+  @Test
+  void repeatedLongPollWaitsOnlyForTheRemainingTime() {
+    site.handler =
+        exchange ->
+            exchange.fail(
+                site.exchanges.size() == 1 ? ErrorCode.NO_QUORUM : ErrorCode.CURSOR_EXPIRED);
+    client.execute(new Request.ReadChanges("cases", 1, null, 30_000));
+    assertThat(((Request.ReadChanges) site.getRequests().get(1)).waitMillis()).isLessThan(30_000);
+  }
+
+  @Test
+  void pausedClientSendsNoRetryAfterItsDeadline() throws InterruptedException {
+    site.waitUntilTopologyIsApplied();
+    site.handler = exchange -> {};
+    var write = new Request.UpdateRecord("cases", "a", UPDATE, null);
+    var retried = client.executeAsync(write, Duration.ofSeconds(2));
+    var pause =
+        client
+            .executeAsync(write)
+            .thenRun(
+                () -> new CompletableFuture<>().completeOnTimeout(0, 2, TimeUnit.SECONDS).join());
+    MockSite.waitUntil(() -> site.exchanges.size() == 2);
+    List<MockSite.Exchange> attempts = List.copyOf(site.exchanges);
+    var lateRetry = new CompletableFuture<Request>();
+    site.handler =
+        exchange -> {
+          if (pause.isDone() && exchange.request() instanceof Request.Write) {
+            lateRetry.complete(exchange.request());
+          }
+          exchange.fail(ErrorCode.NOT_FOUND);
+        };
+
+    attempts.get(0).fail(ErrorCode.OVERLOADED);
+    attempts.get(1).respond(MockSite.createWritten(1));
+    MockSite.waitUntil(() -> retried.isDone() && pause.isDone());
+
+    assertThat(table.get("a")).isEmpty();
+    assertThat(lateRetry).isNotDone();
   }
 
   @ParameterizedTest(name = "{0}")
