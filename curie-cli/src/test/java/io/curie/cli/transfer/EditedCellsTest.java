@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,9 +92,14 @@ final class EditedCellsTest {
 
   @Test
   @ExpectedToFail("the cells of another cluster's export are not checked")
-  void exportOfAnotherClusterCanBeChecked() {
-    RowBaseline baseline = parseRow("k", "\"02134\"", "k", "2134").record().baseline();
-    assertThat(baseline.findExport(new RowBaseline.Origin("other", "cases"), "k")).isNotNull();
+  void convertedCellIsRejectedInAnotherCluster() {
+    KeyedContent row = parseRow("k", "\"02134\"", "k", "2134").record();
+    Optional<RowBaseline.Ancestor> export =
+        Optional.ofNullable(
+            row.baseline().findExport(new RowBaseline.Origin("other", "cases"), "k"));
+    assertThatThrownBy(
+            () -> export.ifPresent(digests -> EditedCells.interpretRow(row, digests, null)))
+        .hasMessageContaining("--skip field");
   }
 
   @Test
