@@ -18,11 +18,8 @@ the displayed value of a register, as the truth:
 | Refuse until the first read after a start | Fixes the restart. A paused or cut-off node has the same window. |
 | Read the system table for each request | One more round trip, and every request of a site on one partition |
 | A copy expires after 2 s | The loss of partition 0 would stop the whole site |
-| **It expires, but unbroken contact with the control group extends it** | Chosen |
-
-While the system table is unavailable nobody can change it, so a node that never lost contact holds the newest copy. The price: a node that
-starts during such an outage serves nothing until it ends. A test required the opposite ("a restarted node serves known tables without the
-system partition"). It was the fault written down as a feature; two tests replace it, one for a running node and one for a restarted one.
+| It expires, but unbroken contact with the control group extends it | Wrong: [a node that cannot read the table missed revocations](bug-revoked-token-in-partial-cut.md) |
+| **It expires, and a majority of the control members holds each acknowledged change** | Chosen |
 
 The 2 s are on the monotonic clock, and decide only how long a revocation can take, never what data survives.
 

@@ -40,6 +40,8 @@ record ReplicaExecutor(
       case ReplicaRequest.ReadChanges read -> changes.readChanges(read, callback);
       case ReplicaRequest.ReadCatalog read -> catalog.readCatalog(read, callback);
       case ReplicaRequest.SyncCatalog sync -> catalog.syncCatalog(sync, callback);
+      case ReplicaRequest.ReadCatalogCopy read -> callback.accept(catalog.readCopy(read));
+      case ReplicaRequest.StoreCatalogCopy store -> catalog.storeCopy(store, callback);
       case ReplicaRequest.VerifyShard verify -> verifier.verifyShard(verify, callback);
       case ReplicaRequest.ReadBackupPage read -> maintenance.readBackupPage(read, callback);
       case ReplicaRequest.StageRestoredChunk stage -> maintenance.stageChunk(stage, callback);

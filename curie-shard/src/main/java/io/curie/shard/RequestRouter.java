@@ -93,12 +93,14 @@ public final class RequestRouter {
   /**
    * Loads the stored catalog and defines its indexes, so it must run before any log is replayed.
    *
+   * @param checkpointRequester runs its argument once the writes to {@code store} are durable
    * @param controlHandler serves the administrative operations that are not about requests
    */
   public RequestRouter(
       Environment environment,
       WorkScheduler work,
       Store store,
+      Consumer<Runnable> checkpointRequester,
       RecordStore records,
       Partitions partitions,
       Maintenance maintenance,
@@ -127,7 +129,8 @@ public final class RequestRouter {
     versionWaiter = new VersionWaiter(siteClient, epochs);
     firstSyncGate = new FirstSyncGate(siteClient, directory, controlHandler);
     indexBuilder = new IndexBuilder(scheduler, work, records.getIndexes());
-    catalogs = new CatalogCache(siteClient, directory, epochs, store, indexBuilder);
+    catalogs =
+        new CatalogCache(siteClient, directory, epochs, store, checkpointRequester, indexBuilder);
 
     List<String> siteNames = cluster.sites().stream().map(ClusterConfig.Site::name).toList();
     var renderer =

@@ -86,6 +86,7 @@ public final class Shard {
             environment,
             work,
             store,
+            this::requestCheckpoint,
             records,
             replicas,
             replicas,
@@ -215,6 +216,10 @@ public final class Shard {
   private int getActor() {
     SiteDirectory directory = control.getDirectory();
     return directory.hasLayout() ? directory.getLayout().actor() : LocalMessage.NO_ACTOR;
+  }
+
+  private void requestCheckpoint(Runnable onDurable) {
+    groups.requestCheckpoint(onDurable);
   }
 
   private boolean isStoreBehind() {

@@ -125,7 +125,7 @@ final class CatalogTest {
 
   @Test
   void restartedNodeUsesNoStoredDefinitionForARequest() {
-    site.stoppedNodes.addAll(List.of(0, 1));
+    site.stoppedNodes.addAll(List.of(0, 1, 4));
     site.startRouters(3);
 
     assertThat(

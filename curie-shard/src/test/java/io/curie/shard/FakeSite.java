@@ -60,6 +60,9 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   /** Pairs of node and partition whose replica cannot be read. */
   final Set<List<Integer>> damagedReplicas = new HashSet<>();
 
+  /** Pairs of source and destination node whose messages are lost. */
+  final Set<List<Integer>> cutLinks = new HashSet<>();
+
   double lossProbability;
   double duplicateProbability;
   double leadershipLossProbability;
@@ -73,6 +76,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
 
   private final SiteLayout layout;
   private final Map<Address, RequestRouter> routers = new HashMap<>();
+  private final Map<Address, MemoryStorage> storages = new HashMap<>();
   private final Map<Address, Store> stores = new HashMap<>();
   private final Map<Address, RecordStore> recordStores = new HashMap<>();
   private final List<Consumer<Epoch>> listeners = new ArrayList<>();
@@ -98,7 +102,9 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
       groups.add(new FakeGroup(this, partition, replicas));
     }
     List<List<Integer>> placement = groups.stream().map(group -> group.nodes).toList();
-    var register = new SiteLayout.RegisterConfig(1, List.of(0, 1, 2));
+    var register =
+        new SiteLayout.RegisterConfig(
+            1, IntStream.range(0, nodeCount < 5 ? 3 : 5).boxed().toList());
     layout =
         new SiteLayout(
             ACTOR,
@@ -122,8 +128,8 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
   void startRouters(int node) {
     for (int shard = 0; shard < cluster.shardCount(); shard++) {
       var address = new Address(0, node, shard);
-      Store store =
-          stores.computeIfAbsent(address, _ -> new MemoryStorage().openStore(Runnable::run));
+      MemoryStorage storage = storages.computeIfAbsent(address, _ -> new MemoryStorage());
+      Store store = stores.computeIfAbsent(address, _ -> storage.openStore(Runnable::run));
       RecordStore records =
           recordStores.computeIfAbsent(address, _ -> new RecordStore(store, 1 << 20));
       Partition[] replicas = new Partition[groups.size()];
@@ -139,6 +145,7 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
               environment,
               new WorkScheduler(this, scheduler, () -> false),
               store,
+              store::checkpoint,
               records,
               partition -> replicas[partition],
               /* maintenance= */ null,
@@ -148,6 +155,14 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
       routers.put(address, router);
       router.start(_ -> {});
     }
+  }
+
+  /** Restarts {@code node} from its last checkpoints, or from empty disks if {@code isWiped}. */
+  void crashNode(int node, boolean isWiped) {
+    storages.keySet().removeIf(address -> isWiped && address.node() == node);
+    stores.keySet().removeIf(address -> address.node() == node);
+    recordStores.keySet().removeIf(address -> address.node() == node);
+    startRouters(node);
   }
 
   RequestRouter getRouter(int node) {
@@ -331,12 +346,15 @@ final class FakeSite implements Clock, EpochService, SiteDirectory {
     public void send(Address destination, Message message) {
       if (message instanceof RequestMessage.Call call
           && !(call.request() instanceof ReplicaRequest.ReadCatalog)
+          && !(call.request() instanceof ReplicaRequest.ReadCatalogCopy)
           && !(call.request() instanceof ReplicaRequest.ReadTerms)) {
         callCount++;
       }
       var writer = new ByteWriter();
       RequestMessageCodec.encode((RequestMessage) message, writer);
-      if (!isLive(source.node()) || random.nextDouble() < lossProbability) {
+      if (!isLive(source.node())
+          || cutLinks.contains(List.of(source.node(), destination.node()))
+          || random.nextDouble() < lossProbability) {
         return;
       }
       runAfterLatency(() -> deliver(destination, writer.toByteArray()));

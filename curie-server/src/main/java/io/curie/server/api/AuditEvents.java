@@ -1,35 +1,112 @@
 package io.curie.server.api;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import io.curie.control.api.AdminArguments;
+import io.curie.crdt.RecordKey;
+import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.catchup.BackupPageCodec;
+import io.curie.partition.catchup.Row;
+import io.curie.protocol.AdminOperation;
+import io.curie.protocol.CurieException;
+import io.curie.protocol.Limits;
 import io.curie.protocol.RecordData;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Value;
 import io.curie.server.audit.AuditEvent;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Extracts from a request and its response what the audit log may hold. */
 final class AuditEvents {
   private AuditEvents() {}
 
-  static AuditEvent create(
+  /**
+   * Returns one event, or one for each table in a page of a backup or salvage. {@code response} is
+   * null while the request runs.
+   */
+  static List<AuditEvent> create(
       long timeMillis,
       String credential,
       String client,
       Operation operation,
       Request request,
-      Response response) {
-    String table =
-        request instanceof Request.TableRequest tableRequest ? tableRequest.table() : null;
-    return new AuditEvent(
-        timeMillis,
-        credential,
-        client,
-        operation.label,
-        table,
-        getTarget(request),
-        getResult(response),
-        getKeys(request, response));
+      @Nullable Response response) {
+    BiFunction<@Nullable String, List<String>, AuditEvent> eventFactory =
+        (table, keys) ->
+            new AuditEvent(
+                timeMillis,
+                credential,
+                client,
+                operation.label,
+                table,
+                getTarget(request),
+                getResult(response),
+                keys,
+                0);
+    Map<String, List<String>> pageKeys = getPageKeysByTable(request, response);
+    return pageKeys.isEmpty()
+        ? List.of(eventFactory.apply(getTable(request), getKeys(request, response)))
+        : pageKeys.entrySet().stream()
+            .map(entry -> eventFactory.apply(entry.getKey(), entry.getValue()))
+            .toList();
+  }
+
+  private static Map<String, List<String>> getPageKeysByTable(
+      Request request, @Nullable Response response) {
+    if (request instanceof Request.Admin admin
+        && (admin.findOperation() == AdminOperation.BACKUP_READ
+            || admin.findOperation() == AdminOperation.SALVAGE_READ)
+        && response instanceof Response.Admin(Value result)) {
+      BackupPage page = new AdminArguments(result).decode("page", BackupPageCodec::decode);
+      return Row.decodeKeys(page.rows()).stream()
+          .collect(
+              groupingBy(RecordKey::getTable, TreeMap::new, mapping(RecordKey::getKey, toList())));
+    }
+    return Map.of();
+  }
+
+  private static @Nullable String getTable(Request request) {
+    return switch (request) {
+      case Request.TableRequest tableRequest -> tableRequest.table();
+      case Request.Admin admin -> findName(admin, "table");
+      default -> null;
+    };
+  }
+
+  private static @Nullable String findName(Request.Admin admin, String argument) {
+    List<String> names = getValidStrings(admin, argument, name -> Limits.checkName(argument, name));
+    return names.isEmpty() ? null : names.getFirst();
+  }
+
+  /**
+   * Returns the string or the array of strings in {@code argument}, which nothing has validated, or
+   * no strings if {@code check} refuses any.
+   */
+  private static List<String> getValidStrings(
+      Request.Admin admin, String argument, Consumer<String> check) {
+    Value value =
+        admin.arguments() instanceof Value.ObjectValue arguments ? arguments.get(argument) : null;
+    if (value == null) {
+      return List.of();
+    }
+    try {
+      List<Value> elements =
+          value instanceof Value.ArrayValue array ? array.elements() : List.of(value);
+      Limits.checkItemCount(argument, elements.size());
+      List<String> strings = elements.stream().map(Value::asString).toList();
+      strings.forEach(check);
+      return strings;
+    } catch (CurieException _) {
+      return List.of();
+    }
   }
 
   private static @Nullable String getTarget(Request request) {
@@ -39,16 +116,19 @@ final class AuditEvents {
       case Request.Count count -> count.index();
       case Request.PutIndex definition -> definition.index();
       case Request.DropIndex drop -> drop.index();
-      case Request.Admin admin
-          when admin.arguments() instanceof Value.ObjectValue arguments
-              && arguments.get("name") instanceof Value.StringValue name ->
-          admin.operation() + " " + name.value();
-      case Request.Admin admin -> admin.operation();
+      case Request.GetIndex get -> get.index();
+      case Request.Admin admin -> {
+        String name = findName(admin, "name");
+        yield name == null ? admin.operation() : admin.operation() + " " + name;
+      }
       default -> null;
     };
   }
 
-  private static String getResult(Response response) {
+  private static String getResult(@Nullable Response response) {
+    if (response == null) {
+      return "started";
+    }
     if (response instanceof Response.Failure failure) {
       return failure.code().getWireName();
     }
@@ -57,22 +137,26 @@ final class AuditEvents {
         : "ok";
   }
 
-  private static List<String> getKeys(Request request, Response response) {
+  private static List<String> getKeys(Request request, @Nullable Response response) {
     return switch (request) {
       case Request.RecordRequest recordRequest -> List.of(recordRequest.key());
       case Request.MultiGet multiGet -> multiGet.keys();
       case Request.Bulk bulk -> bulk.operations().stream().map(Request.RecordWrite::key).toList();
+      case Request.Admin admin when admin.findOperation() == AdminOperation.ERASURE_STATUS ->
+          getValidStrings(admin, "key", Limits::checkKey);
+      case Request.Admin admin when admin.findOperation() == AdminOperation.ERASURE_FILTER ->
+          getValidStrings(admin, "keys", Limits::checkKey);
       default -> getDisclosedKeys(response);
     };
   }
 
-  private static List<String> getDisclosedKeys(Response response) {
+  private static List<String> getDisclosedKeys(@Nullable Response response) {
     return switch (response) {
       case Response.QueryPage page -> page.keys();
       case Response.KeyPage page -> page.keys();
       case Response.RecordPage page -> page.records().stream().map(RecordData::key).toList();
       case Response.ChangePage page -> page.changes().stream().map(Response.Change::key).toList();
-      default -> List.of();
+      case null, default -> List.of();
     };
   }
 }

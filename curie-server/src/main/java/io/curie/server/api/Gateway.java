@@ -2,11 +2,13 @@ package io.curie.server.api;
 
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
+import io.curie.protocol.ReadOnlyOperations;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.server.audit.AuditBuffer;
+import io.curie.server.audit.AuditEvent;
 import io.curie.server.net.ShardLoop;
 import io.curie.server.net.StallDetector;
 import io.curie.shard.catalog.Credential;
@@ -88,7 +90,8 @@ public final class Gateway {
       Session session, Consumer<Credential> onSuccess, Consumer<Failure> onFailure) {
     Consumer<Boolean> checkAgain =
         isCurrent -> {
-          Credential credential = isCurrent ? findCredential(session) : null;
+          Credential credential =
+              isCurrent ? findCredential(session) : findFreshCredential(session);
           if (credential != null) {
             onSuccess.accept(credential);
           } else {
@@ -128,6 +131,9 @@ public final class Gateway {
     if (refusal != null) {
       call.accept(refusal);
     } else {
+      if (audit != null && call.request instanceof Request.Bulk) {
+        audit.startWrite(call, () -> call.createEvents(null));
+      }
       loop.runGuarded(() -> backend.submit(request, new ClientCallback(call, session::isClosed)));
     }
   }
@@ -145,6 +151,24 @@ public final class Gateway {
   /** Counts the errors in a response that is being sent, including those of the protocol layer. */
   public void recordErrors(Response response) {
     metrics.recordErrors(response);
+  }
+
+  /** Records a request that could not be parsed, and so never reaches {@link #serve}. */
+  public void auditInvalidRequest(Session session, ErrorCode error) {
+    Credential credential = findCredential(session);
+    if (audit != null && credential != null && !audit.isFull()) {
+      audit.add(
+          new AuditEvent(
+              loop.getWallMillis(),
+              credential.name(),
+              session.getClientAddress(),
+              "unparsed",
+              null,
+              null,
+              error.getWireName(),
+              List.of(),
+              0));
+    }
   }
 
   public boolean isReady() {
@@ -191,7 +215,11 @@ public final class Gateway {
     @Nullable Failure findRefusal() {
       String table =
           request instanceof Request.TableRequest tableRequest ? tableRequest.table() : null;
-      if (!operation.isAllowed(credential, table)) {
+      boolean isAllowed = operation.isAllowed(credential, table);
+      if (audit != null && (operation != Operation.DESCRIBE || !isAllowed) && audit.isFull()) {
+        return OVERLOADED;
+      }
+      if (!isAllowed) {
         return new Failure(
             ErrorCode.FORBIDDEN,
             "%s needs role %s for %s"
@@ -206,9 +234,7 @@ public final class Gateway {
       if (isStopping) {
         return STOPPING;
       }
-      if (audit != null && operation != Operation.DESCRIBE && audit.isFull()) {
-        return OVERLOADED;
-      }
+
       return request instanceof Request.Count count
           ? CountPolicy.findRefusal(credential, count)
           : null;
@@ -216,21 +242,50 @@ public final class Gateway {
 
     @Override
     public void accept(Response result) {
+      // A read can wait for minutes, or through a pause, during which its token may be revoked.
+      if (isReadOnly() && findFreshCredential(session) == null) {
+        refreshCredential(session, _ -> respond(result), this::respond);
+      } else {
+        respond(result);
+      }
+    }
+
+    boolean isReadOnly() {
+      return request instanceof Request.Admin admin
+          ? ReadOnlyOperations.containsName(admin.operation())
+          : operation.requiredRole.compareTo(Role.READ) <= 0;
+    }
+
+    private void respond(Response result) {
       Response response = restrictResponse(result);
       activeRequestCount--;
       metrics.recordDuration(operation, loop.getMonotonicNanos() - startNanos);
-      // Requests that were shed are left out, so that a full audit queue cannot keep growing.
-      if (audit != null && operation != Operation.DESCRIBE && !response.equals(OVERLOADED)) {
-        audit.add(
-            AuditEvents.create(
-                loop.getWallMillis(),
-                credential.name(),
-                session.getClientAddress(),
-                operation,
-                request,
-                response));
+      if (audit != null) {
+        if (request instanceof Request.Bulk) {
+          audit.endWrite(this);
+        }
+        if (isAudited(response)) {
+          createEvents(response).forEach(audit::add);
+        }
       }
       callback.accept(response);
+    }
+
+    /** Requests that were shed are left out, so that a full audit queue cannot keep growing. */
+    private boolean isAudited(Response response) {
+      return operation == Operation.DESCRIBE
+          ? response instanceof Failure failure && failure.code() == ErrorCode.FORBIDDEN
+          : !response.equals(OVERLOADED);
+    }
+
+    private List<AuditEvent> createEvents(@Nullable Response response) {
+      return AuditEvents.create(
+          loop.getWallMillis(),
+          credential.name(),
+          session.getClientAddress(),
+          operation,
+          request,
+          response);
     }
 
     private Response restrictResponse(Response response) {
@@ -248,10 +303,7 @@ public final class Gateway {
       if (request instanceof Request.Count count && response instanceof Response.Counts counts) {
         return CountPolicy.restrictResponse(credential, count, counts);
       }
-      // A change feed request can wait for minutes, during which its token may be revoked.
-      return operation == Operation.CHANGES && findCredential(session) == null
-          ? UNAUTHENTICATED
-          : response;
+      return response;
     }
   }
 }

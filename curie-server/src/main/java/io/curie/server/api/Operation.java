@@ -25,7 +25,9 @@ enum Operation {
   PUT_INDEX(Role.ADMIN),
   DROP_INDEX(Role.ADMIN),
   ADMIN(Role.ADMIN),
-  /** Reads definitions, topology or status. It discloses no record and is not audited. */
+  /**
+   * Reads definitions, topology or status. It discloses no record and is audited only if forbidden.
+   */
   DESCRIBE(Role.COUNT);
 
   final Role requiredRole;

@@ -1,15 +1,27 @@
 package io.curie.server.audit;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 
 /** Collects one shard's events, so that the hand-off to the log's thread is rare. */
 public final class AuditBuffer {
   private static final int MAX_BATCH_ITEM_COUNT = 32_768;
 
+  /**
+   * A key counts as one more item for each multiple of this length, which bounds a queue's bytes.
+   */
+  private static final int ITEM_CHAR_COUNT = 64;
+
+  private final ForbiddenKeyQuota forbiddenKeys = new ForbiddenKeyQuota();
   private final AuditLog log;
   private List<AuditEvent> events = new ArrayList<>();
   private int itemCount;
+
+  /** The events of the writes that have started since the last period, and are still running. */
+  private final Map<Object, Supplier<List<AuditEvent>>> runningWrites = new LinkedHashMap<>();
 
   AuditBuffer(AuditLog log) {
     this.log = log;
@@ -21,14 +33,36 @@ public final class AuditBuffer {
   }
 
   public void add(AuditEvent event) {
-    events.add(event);
-    itemCount += 1 + event.keys().size();
+    AuditEvent bounded = forbiddenKeys.limitKeys(event);
+    events.add(bounded);
+    itemCount++;
+    for (String key : bounded.keys()) {
+      itemCount += 1 + key.length() / ITEM_CHAR_COUNT;
+    }
     if (itemCount >= MAX_BATCH_ITEM_COUNT) {
-      flush();
+      appendBatch();
     }
   }
 
+  /**
+   * Records {@code startEvents} at the next flush, unless {@link #endWrite} comes first. A crash
+   * may leave such a write applied.
+   */
+  public void startWrite(Object write, Supplier<List<AuditEvent>> startEvents) {
+    runningWrites.put(write, startEvents);
+  }
+
+  public void endWrite(Object write) {
+    runningWrites.remove(write);
+  }
+
   void flush() {
+    runningWrites.values().forEach(startEvents -> startEvents.get().forEach(this::add));
+    runningWrites.clear();
+    appendBatch();
+  }
+
+  private void appendBatch() {
     if (itemCount > 0) {
       log.append(events, itemCount);
       events = new ArrayList<>();

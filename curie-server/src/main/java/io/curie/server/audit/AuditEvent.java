@@ -6,13 +6,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One completed request. It holds no field value, not even those of a query's filter.
+ * One request. It holds no field value, not even those of a query's filter.
  *
  * @param credential the name of the caller's credential
  * @param client the caller's IP address
  * @param target the index, or the administrative operation, that the request names
- * @param result {@code ok}, {@code partial} for a bulk with failures, or an error code
+ * @param result {@code ok}, {@code partial} for a bulk with failures, {@code started}, or an error
+ *     code
  * @param keys the keys that the request named or the response disclosed
+ * @param omittedKeyCount the number of further keys that a forbidden request named
  */
 public record AuditEvent(
     long timeMillis,
@@ -22,7 +24,22 @@ public record AuditEvent(
     @Nullable String table,
     @Nullable String target,
     String result,
-    List<String> keys) {
+    List<String> keys,
+    int omittedKeyCount) {
+  /** Returns this event with only its first {@code keyCount} keys. */
+  AuditEvent truncateKeys(int keyCount) {
+    return new AuditEvent(
+        timeMillis,
+        credential,
+        client,
+        operation,
+        table,
+        target,
+        result,
+        List.copyOf(keys.subList(0, keyCount)),
+        omittedKeyCount + keys.size() - keyCount);
+  }
+
   /** Writes one line. The caller formats the time, which consecutive events mostly share. */
   void writeTo(JsonGenerator json, String time) throws IOException {
     json.writeStartObject();
@@ -42,6 +59,9 @@ public record AuditEvent(
       json.writeString(key);
     }
     json.writeEndArray();
+    if (omittedKeyCount > 0) {
+      json.writeNumberField("omitted_key_count", omittedKeyCount);
+    }
     json.writeEndObject();
     json.writeRaw('\n');
   }

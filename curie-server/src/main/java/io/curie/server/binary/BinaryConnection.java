@@ -133,6 +133,7 @@ final class BinaryConnection extends ChannelInboundHandlerAdapter {
     try {
       request = Frames.readRequest(new ByteReader(frame), gateway.getLimits().getMaxTokenCount());
     } catch (CurieException e) {
+      gateway.auditInvalidRequest(session, e.getCode());
       respond(requestId, Response.Failure.of(e));
       return;
     } finally {

@@ -346,6 +346,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
             request,
             response -> respond(arguments.completeResponse(response)));
       } catch (CurieException e) {
+        gateway.auditInvalidRequest(authenticatedCaller, e.getCode());
         respond(Failure.of(e));
       }
     }

@@ -33,7 +33,7 @@ public final class AuditLogTest {
 
   private static List<AuditEvent> createBatch(String key) {
     return List.of(
-        new AuditEvent(0, "clinic", "127.0.0.1", "get", "cases", null, "ok", List.of(key)));
+        new AuditEvent(0, "clinic", "127.0.0.1", "get", "cases", null, "ok", List.of(key), 0));
   }
 
   @Test

@@ -30,6 +30,10 @@ import java.util.function.Consumer;
  */
 public final class CatalogService {
   private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(2);
+  private static final Failure UNPUBLISHED =
+      new Failure(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the definitions are saved, but no majority of the control members has confirmed them");
 
   private final SiteClient siteClient;
   private final CatalogCache catalogs;
@@ -149,7 +153,7 @@ public final class CatalogService {
 
   /**
    * Writes {@code changes} in order up to the first failure, and responds once every reachable
-   * shard of the site uses them.
+   * shard of the site uses them, and no other can renew a copy without them.
    */
   void applyChanges(List<CatalogChange> changes, Consumer<Response> callback) {
     writer.writeChanges(changes, () -> syncAndRespond(callback), callback);
@@ -166,7 +170,19 @@ public final class CatalogService {
   }
 
   private void syncAndRespond(Consumer<Response> callback) {
-    syncAllShards(/* awaitsBuild= */ true, _ -> callback.accept(new Response.Done()));
+    syncAllShards(/* awaitsBuild= */ true, _ -> publishCatalog(callback));
+  }
+
+  private void publishCatalog(Consumer<Response> callback) {
+    catalogs.refresh(
+        isCurrent -> {
+          if (isCurrent) {
+            catalogs.publishCopy(
+                isStored -> callback.accept(isStored ? new Response.Done() : UNPUBLISHED));
+          } else {
+            callback.accept(UNPUBLISHED);
+          }
+        });
   }
 
   /** Calls back with the indexes that some shard is building. Shards that fail are left out. */

@@ -54,6 +54,10 @@ public final class CredentialService {
         callback,
         catalog -> {
           Credentials current = catalog.getCredentials();
+          if (operation == AdminOperation.CREDENTIAL_LIST) {
+            callback.accept(new Response.Admin(Value.from(describeAll(current))));
+            return;
+          }
           Plan plan =
               switch (operation) {
                 case CREDENTIAL_CREATE -> planCreation(current, arguments);
@@ -61,7 +65,6 @@ public final class CredentialService {
                 case CREDENTIAL_REVOKE -> planRevocation(current, arguments);
                 case CREDENTIAL_SUSPEND -> planSuspension(arguments);
                 case CREDENTIAL_ENABLE -> planEnabling(current, arguments);
-                case CREDENTIAL_LIST -> new Plan(List.of(), describeAll(current));
                 default ->
                     throw new IllegalArgumentException(
                         "another service has operation=" + operation);

@@ -36,8 +36,6 @@ public final class Catalog {
   /** A table's definition. */
   public record Table(String name, boolean requiresContext) {}
 
-  public static final Catalog EMPTY = new Catalog(Value.from(Map.of()));
-
   public static final String DEFINITION_FIELD = "definition";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Catalog.class);

@@ -57,7 +57,8 @@ public final class CatalogExecutor {
         replicas -> {
           Snapshot current = getSnapshot(replicas.get(CatalogCache.SYSTEM_PARTITION));
           boolean isKnown = current.digest() == request.knownDigest();
-          return new ReplicaReply.Definitions(isKnown ? null : current.definitions());
+          return new ReplicaReply.Definitions(
+              checkedPosition, isKnown ? null : current.definitions());
         });
   }
 
@@ -100,13 +101,20 @@ public final class CatalogExecutor {
     return new Value.ObjectValue(definitions);
   }
 
+  public ReplicaReply readCopy(ReplicaRequest.ReadCatalogCopy request) {
+    return catalogs.readCopy(request);
+  }
+
+  public void storeCopy(ReplicaRequest.StoreCatalogCopy request, Consumer<ReplicaReply> callback) {
+    catalogs.storeCopy(request.copy(), () -> callback.accept(new ReplicaReply.Confirmed()));
+  }
+
   public void syncCatalog(ReplicaRequest.SyncCatalog request, Consumer<ReplicaReply> callback) {
     Runnable reply =
         () -> callback.accept(new ReplicaReply.CatalogSynced(indexBuilder.listBuildingIndexes()));
     catalogs.refresh(
         isCurrent -> {
           if (!isCurrent) {
-            catalogs.expire();
             callback.accept(new ReplicaReply.Unknown());
           } else if (request.awaitsBuild()) {
             indexBuilder.awaitBuild(BUILD_TIMEOUT, reply);

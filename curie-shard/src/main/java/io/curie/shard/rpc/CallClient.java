@@ -46,6 +46,7 @@ public final class CallClient {
     final Address address;
     long channelId = NO_CHANNEL;
     long openSeconds;
+    long lastOpenNanos;
     long lastOpenedNanos;
     long nextOpenNanos;
     long lastReceiveNanos;
@@ -176,9 +177,13 @@ public final class CallClient {
     boolean hasServerRestarted =
         peer.channelId != NO_CHANNEL && peer.channelId != opened.channelId();
     recordActivity(peer);
+    // A confirmation may have waited through a pause, so it is no newer than the last request for
+    // one.
+    boolean isOvertaken =
+        peer.channelId == opened.channelId() && peer.openSeconds > opened.openSeconds();
+    peer.openSeconds = isOvertaken ? peer.openSeconds : opened.openSeconds();
+    peer.lastOpenedNanos = peer.lastOpenNanos;
     peer.channelId = opened.channelId();
-    peer.openSeconds = opened.openSeconds();
-    peer.lastOpenedNanos = getNowNanos();
     peer.isSuspected = false;
     for (PendingCall call : new ArrayList<>(pendingCalls.values())) {
       if (call.peer == peer && !call.isSent) {
@@ -250,6 +255,7 @@ public final class CallClient {
   private void openChannel(Peer peer) {
     long nowNanos = getNowNanos();
     if (nowNanos >= peer.nextOpenNanos) {
+      peer.lastOpenNanos = nowNanos;
       peer.nextOpenNanos = nowNanos + TICK.toNanos() / 2;
       environment.network().send(peer.address, new RequestMessage.Open(clientId));
     }

@@ -17,7 +17,6 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.records.IndexDefinition;
 import io.curie.records.IndexHit;
-import io.curie.shard.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -226,9 +225,9 @@ public interface ReplicaReply {
     }
   }
 
-  /** The content of a {@link Catalog}, or null if the caller's digest is current. */
+  /** A {@link CatalogCopy}, whose {@code definitions} are null if the caller does not need them. */
   @Tag(13)
-  record Definitions(@Nullable Value definitions) implements ReplicaReply {}
+  record Definitions(@Fixed long version, @Nullable Value definitions) implements ReplicaReply {}
 
   /** The indexes that the shard has yet to build. */
   @Tag(14)

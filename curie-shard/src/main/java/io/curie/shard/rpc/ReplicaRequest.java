@@ -127,6 +127,14 @@ public sealed interface ReplicaRequest {
   @Tag(8)
   record SyncCatalog(boolean awaitsBuild) implements ReplicaRequest {}
 
+  /** Reads the shard's own copy of the catalog; {@link ReplicaReply.Definitions}. */
+  @Tag(50)
+  record ReadCatalogCopy(@Fixed long knownVersion) implements ReplicaRequest {}
+
+  /** Makes {@code copy}, or a newer one, durable on the shard; {@link ReplicaReply.Confirmed}. */
+  @Tag(51)
+  record StoreCatalogCopy(CatalogCopy copy) implements ReplicaRequest {}
+
   /** Reads from the state that {@code pinId} keeps; {@link ReplicaReply.BackedUp}. */
   @Tag(20)
   record ReadBackupPage(

@@ -62,7 +62,7 @@ public record SiteClient(
   }
 
   /** Repeats the call if {@code shard} has restarted since the last one, and so did not run it. */
-  private void callAcrossRestart(
+  public void callAcrossRestart(
       Address shard, ReplicaRequest request, long deadlineNanos, Consumer<ReplicaReply> callback) {
     calls.callFixedShard(
         shard,

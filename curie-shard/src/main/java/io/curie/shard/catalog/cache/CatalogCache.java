@@ -7,6 +7,7 @@ import io.curie.protocol.ByteWriter;
 import io.curie.protocol.MalformedDataException;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
+import io.curie.shard.rpc.CatalogCopy;
 import io.curie.shard.rpc.ReplicaReply;
 import io.curie.shard.rpc.ReplicaRequest;
 import io.curie.shard.rpc.Scatter;
@@ -16,6 +17,8 @@ import io.curie.storage.StoreTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -23,17 +26,22 @@ import java.util.function.Consumer;
  * the first log entry on.
  *
  * <p>Requests may use the copy only while it is fresh. A read of the system table makes it fresh
- * for {@link #MAX_AGE}. While that table is unavailable nobody can change it, so unbroken contact
- * with the control group keeps a fresh copy fresh. After a start, a pause or a cut, only a read
- * does.
+ * for {@link #MAX_AGE}. A shard that cannot read that table takes the newest copy of the {@link
+ * CatalogQuorum} instead, which has every acknowledged change.
  */
 public final class CatalogCache {
   public static final int SYSTEM_PARTITION = 0;
 
   private static final Duration MAX_AGE = Duration.ofSeconds(2);
   private static final byte[] STORE_KEY = {'k'};
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+  private static final int FIRST_VERSIONED_FORMAT = 3;
   private static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);
+
+  /** The quorum is read once the copy expires within this time. */
+  private static final Duration QUORUM_READ_MARGIN = Duration.ofMillis(800);
+
+  private static final Duration QUORUM_READ_PERIOD = Duration.ofMillis(200);
 
   /** Bounds the load that requests for unknown names put on the system partition. */
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(5);
@@ -44,41 +52,62 @@ public final class CatalogCache {
   private final SiteDirectory directory;
   private final Store store;
   private final IndexBuilder indexBuilder;
-  private final EpochService epochs;
+  private final CatalogQuorum quorum;
+  private final Consumer<Runnable> checkpointRequester;
+
   private Catalog catalog;
+
+  /** What the store holds of {@link #catalog}. */
+  private CatalogCopy stored;
+
+  private boolean isDurable = true;
+
+  /** The last version at which {@link #catalog} is known to have been current. */
+  private long checkedVersion;
+
+  private boolean isReadingQuorum;
   private long expiryNanos = Long.MIN_VALUE;
   private List<Consumer<Boolean>> waiters = new ArrayList<>();
   private boolean isRefreshing;
 
+  /** {@code checkpointRequester} runs its argument once the writes to {@code store} are durable. */
   public CatalogCache(
       SiteClient siteClient,
       SiteDirectory directory,
       EpochService epochs,
       Store store,
+      Consumer<Runnable> checkpointRequester,
       IndexBuilder indexBuilder) {
-    this.epochs = epochs;
+    quorum = new CatalogQuorum(siteClient, directory, epochs);
+    this.checkpointRequester = checkpointRequester;
     this.siteClient = siteClient;
     this.directory = directory;
     this.store = store;
     this.indexBuilder = indexBuilder;
-    byte[] stored = store.get(StoreTable.METADATA, STORE_KEY);
-    catalog = stored == null ? Catalog.EMPTY : decode(new ByteReader(stored));
+    byte[] bytes = store.get(StoreTable.METADATA, STORE_KEY);
+    stored =
+        bytes == null
+            ? new CatalogCopy(CatalogCopy.NO_VERSION, Value.from(Map.of()))
+            : decode(new ByteReader(bytes));
+    catalog = new Catalog(stored.definitions());
+    checkedVersion = stored.version();
     indexBuilder.setDefinitions(catalog.getIndexes());
   }
 
-  private static Catalog decode(ByteReader reader) {
+  private static CatalogCopy decode(ByteReader reader) {
     int format = reader.readByte();
     if (format < 1 || format > FORMAT) {
       throw new MalformedDataException(
           "stored catalog has format=" + format + ", not 1 to " + FORMAT);
     }
-    return new Catalog(Value.decode(reader));
+    long version = format < FIRST_VERSIONED_FORMAT ? CatalogCopy.NO_VERSION : reader.readVarLong();
+    return new CatalogCopy(version, Value.decode(reader));
   }
 
   /** Starts the periodic refresh, which also notices definitions from other sites. */
   public void start() {
     siteClient.environment().scheduler().repeat(REFRESH_PERIOD, this::startRefresh);
-    siteClient.environment().scheduler().repeat(REFRESH_PERIOD.dividedBy(2), this::extendIfOverdue);
+    siteClient.environment().scheduler().repeat(QUORUM_READ_PERIOD, this::extendIfOverdue);
   }
 
   /** Returns whether requests may use {@link #get} without a {@link #refresh}. */
@@ -86,21 +115,56 @@ public final class CatalogCache {
     return !siteClient.hasPassed(expiryNanos);
   }
 
-  /** Reports that other shards can use the system table although this one cannot. */
-  public void expire() {
-    expiryNanos = Long.MIN_VALUE;
+  private void extendIfOverdue() {
+    if (isReadingQuorum
+        || !directory.hasLayout()
+        || siteClient.getDeadlineNanos(QUORUM_READ_MARGIN) < expiryNanos) {
+      return;
+    }
+    isReadingQuorum = true;
+    long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
+    quorum.readCopies(
+        checkedVersion,
+        this::installIfNewer,
+        hasMajority -> {
+          isReadingQuorum = false;
+          if (hasMajority) {
+            expiryNanos = Math.max(expiryNanos, newExpiryNanos);
+          }
+        });
   }
 
-  private void extendIfOverdue() {
-    if (isFresh() && siteClient.hasPassed(expiryNanos - MAX_AGE.toNanos() / 3)) {
-      long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
-      epochs.readCurrentEpoch(
-          epoch -> {
-            if (epoch != null && isFresh()) {
-              expiryNanos = Math.max(expiryNanos, newExpiryNanos);
-            }
-          });
+  /** Tells {@code callback} whether the quorum has stored this copy, or a newer one. */
+  public void publishCopy(Consumer<Boolean> callback) {
+    quorum.writeCopy(stored, callback);
+  }
+
+  /** Answers as a member of the quorum. */
+  public ReplicaReply readCopy(ReplicaRequest.ReadCatalogCopy request) {
+    return new ReplicaReply.Definitions(
+        checkedVersion, checkedVersion > request.knownVersion() ? stored.definitions() : null);
+  }
+
+  /** Runs {@code onDurable} once {@code copy}, or a newer one, would survive a restart. */
+  public void storeCopy(CatalogCopy copy, Runnable onDurable) {
+    installIfNewer(copy);
+    if (stored.version() < copy.version()) {
+      install(new CatalogCopy(checkedVersion, stored.definitions()));
     }
+    awaitDurable(onDurable);
+  }
+
+  private void awaitDurable(Runnable onDurable) {
+    if (isDurable) {
+      onDurable.run();
+      return;
+    }
+    CatalogCopy written = stored;
+    checkpointRequester.accept(
+        () -> {
+          isDurable |= written.equals(stored);
+          onDurable.run();
+        });
   }
 
   /** Returns the latest copy, whether or not it is fresh. */
@@ -130,14 +194,18 @@ public final class CatalogCache {
     List<Consumer<Boolean>> batch = waiters;
     waiters = new ArrayList<>();
     long newExpiryNanos = siteClient.getDeadlineNanos(MAX_AGE);
+    CatalogCopy known = stored;
     Scatter.start(
         siteClient,
         SYSTEM_PARTITION,
         ReplicaReply.Definitions.class,
         new ReplicaRequest.ReadCatalog(catalog.getDigest()),
         reply -> {
-          if (reply.definitions() != null) {
-            install(reply.definitions());
+          // The quorum may have supplied a newer copy during the read.
+          if (reply.version() >= checkedVersion || known.equals(stored)) {
+            Value definitions =
+                Objects.requireNonNullElse(reply.definitions(), known.definitions());
+            updateCopy(new CatalogCopy(reply.version(), definitions));
           }
           expiryNanos = Math.max(expiryNanos, newExpiryNanos);
           finishRefresh(batch, true);
@@ -145,12 +213,33 @@ public final class CatalogCache {
         _ -> finishRefresh(batch, false));
   }
 
-  private void install(Value definitions) {
-    catalog = new Catalog(definitions);
-    var encoded = new ByteWriter().writeByte(FORMAT);
-    definitions.encode(encoded);
+  private void installIfNewer(CatalogCopy copy) {
+    if (copy.version() > checkedVersion) {
+      updateCopy(copy);
+    }
+  }
+
+  /** The version rises with each write to the partition, which alone is no reason to store it. */
+  private void updateCopy(CatalogCopy copy) {
+    checkedVersion = copy.version();
+    if (stored.version() == CatalogCopy.NO_VERSION
+        || stored.version() > copy.version()
+        || !stored.definitions().equals(copy.definitions())) {
+      install(copy);
+    }
+  }
+
+  private void install(CatalogCopy copy) {
+    stored = copy;
+    isDurable = false;
+    catalog = new Catalog(copy.definitions());
+    var encoded = new ByteWriter().writeByte(FORMAT).writeVarLong(copy.version());
+    copy.definitions().encode(encoded);
     store.put(StoreTable.METADATA, STORE_KEY, encoded.toByteArray());
     indexBuilder.setDefinitions(catalog.getIndexes());
+    if (quorum.isLocalShardMember()) {
+      awaitDurable(() -> {}); // No shard publishes the changes of other sites.
+    }
   }
 
   private void finishRefresh(List<Consumer<Boolean>> batch, boolean isCurrent) {

@@ -1,0 +1,214 @@
+package io.curie.server.api;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.control.api.AdminArguments;
+import io.curie.crdt.CrdtRecord;
+import io.curie.crdt.RecordKey;
+import io.curie.crdt.VersionVector;
+import io.curie.partition.catchup.BackupPage;
+import io.curie.partition.catchup.BackupPageCodec;
+import io.curie.partition.catchup.Row;
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.runtime.memory.MemoryBudget;
+import io.curie.server.audit.AuditLog;
+import io.curie.server.audit.AuditLogTest;
+import io.curie.server.net.ShardLoop;
+import io.curie.server.net.StallDetector;
+import io.curie.shard.catalog.Credential;
+import io.curie.shard.catalog.Role;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class GatewayTest implements Backend {
+  private static final Response PAGE = new Response.KeyPage(List.of("case-17"), null);
+
+  @TempDir private Path directory;
+  private final List<Throwable> fatalErrors = new ArrayList<>();
+  private final ShardLoop loop = new ShardLoop(0, fatalErrors::add);
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final Session session = new Session("token", channel);
+  private final List<Response> responses = new ArrayList<>();
+  private AuditLog auditLog;
+  private Gateway gateway;
+  private Role role = Role.ADMIN;
+  private boolean isCatalogFresh = true;
+  private Consumer<Response> responder;
+  private Consumer<Boolean> refreshCallback;
+
+  @BeforeEach
+  void createGateway() {
+    new StallDetector(List.of(), Duration.ofHours(1), () -> 0).trackChannel(channel);
+    var registry = new PrometheusRegistry();
+    auditLog = new AuditLog(directory, 1 << 30, registry);
+    runOnLoop(
+        () ->
+            gateway =
+                new Gateway(
+                    loop,
+                    this,
+                    null,
+                    auditLog.createBuffer(loop.getScheduler()),
+                    new RequestMetrics(registry),
+                    new ConnectionLimits(loop, new MemoryBudget(256 << 20), Duration.ofHours(1))));
+  }
+
+  @AfterEach
+  void stopGateway() {
+    if (!loop.isShutdown()) {
+      loop.shutdownGracefully(0, 0, SECONDS).syncUninterruptibly();
+      auditLog.close();
+    }
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  /** Waits for {@code task}, and for the tasks that it has queued. */
+  private void runOnLoop(Runnable task) {
+    loop.submit(task).syncUninterruptibly();
+    loop.submit(() -> {}).syncUninterruptibly();
+  }
+
+  private void startRequest(Request request) {
+    runOnLoop(() -> gateway.serve(session, request, responses::add));
+  }
+
+  private void runAdmin(String operation, Map<String, ?> arguments, Map<String, ?> result) {
+    startRequest(new Request.Admin(operation, Value.from(arguments)));
+    runOnLoop(() -> responder.accept(new Response.Admin(Value.from(result))));
+  }
+
+  private List<String> readAuditLog() throws IOException {
+    stopGateway();
+    return AuditLogTest.readLines(directory);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"READ, true,", ", true, UNAUTHENTICATED", "READ, false, NO_QUORUM"})
+  void withholdsResultOfReadUntilCatalogIsFresh(
+      Role currentRole, boolean isRefreshed, ErrorCode expectedError) {
+    startRequest(new Request.Scan("cases", 1, null, null));
+    isCatalogFresh = false;
+    runOnLoop(() -> responder.accept(PAGE));
+    assertThat(responses).isEmpty();
+
+    role = currentRole;
+    runOnLoop(() -> refreshCallback.accept(isRefreshed));
+    assertThat(responses)
+        .<Object>map(
+            response -> response instanceof Response.Failure failure ? failure.code() : response)
+        .containsExactly(expectedError == null ? PAGE : expectedError);
+  }
+
+  @Test
+  void acknowledgesWriteWhoseTokenWasRevokedMeanwhile() {
+    startRequest(new Request.PutTable("cases", false));
+    role = null;
+    runOnLoop(() -> responder.accept(new Response.Done()));
+    assertThat(responses).containsExactly(new Response.Done());
+  }
+
+  @Test
+  void boundsTheAuditEventsOfForbiddenRequests() throws IOException {
+    role = Role.COUNT;
+    String text = "x".repeat(1 << 20);
+    for (int index = 0; index < 10; index++) {
+      startRequest(
+          new Request.Admin(
+              "erasure.status", Value.from(Map.of("name", text, "table", text, "key", text))));
+      startRequest(
+          new Request.MultiGet("cases", Collections.nCopies(1000, "k".repeat(1024)), null));
+    }
+    startRequest(new Request.Get("cases", "case-17", null));
+
+    List<String> lines = readAuditLog();
+    assertThat(lines.stream().mapToInt(String::length).sum()).isLessThan(300_000);
+    assertThat(lines).hasSize(21);
+    assertThat(lines.get(19)).endsWith("\"keys\":[],\"omitted_key_count\":1000}");
+    assertThat(lines.getLast()).endsWith("\"forbidden\",\"keys\":[\"case-17\"]}");
+  }
+
+  @Test
+  void auditsAdministrativeAndRefusedRequests() throws IOException {
+    var row = new Row(RecordKey.of("cases", "case-17"), CrdtRecord.EMPTY.diff(VersionVector.EMPTY));
+    var page = new BackupPage(VersionVector.EMPTY, 1, Row.encodeAll(List.of(row)), 0, null);
+    runAdmin(
+        "backup.read",
+        Map.of(),
+        Map.of("page", AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer))));
+    runAdmin("erasure.status", Map.of("table", "cases", "key", "case-18"), Map.of());
+    runAdmin("table.drop", Map.of("table", "contacts"), Map.of());
+    role = Role.COUNT;
+    startRequest(new Request.ListIndexes("cases"));
+    runOnLoop(() -> gateway.auditInvalidRequest(session, ErrorCode.TOO_LARGE));
+
+    assertThat(readAuditLog())
+        .map(line -> line.substring(line.indexOf("operation")).replace("\"", ""))
+        .containsExactly(
+            "operation:admin,table:cases,target:backup.read,result:ok,keys:[case-17]}",
+            "operation:admin,table:cases,target:erasure.status,result:ok,keys:[case-18]}",
+            "operation:admin,table:contacts,target:table.drop,result:ok,keys:[]}",
+            "operation:describe,table:cases,result:forbidden,keys:[]}",
+            "operation:unparsed,result:too_large,keys:[]}");
+  }
+
+  @Test
+  void auditsWriteThatIsStillRunning() throws IOException {
+    var write =
+        new Request.UpdateRecord("cases", "case-17", Update.builder().set("a", 1).build(), null);
+    startRequest(new Request.Bulk("cases", List.of(write), null));
+    assertThat(readAuditLog())
+        .singleElement()
+        .asString()
+        .endsWith("\"started\",\"keys\":[\"case-17\"]}");
+  }
+
+  @Override
+  public void submit(Request request, Consumer<Response> callback) {
+    responder = callback;
+  }
+
+  @Override
+  public Credential findCredential(String tokenHash, long nowMillis) {
+    List<String> tables = role == Role.COUNT ? List.of("statistics") : List.of();
+    return role == null ? null : new Credential("clinic", role, tables, List.of(), tokenHash);
+  }
+
+  @Override
+  public boolean isCatalogFresh() {
+    return isCatalogFresh;
+  }
+
+  @Override
+  public void refreshCatalog(Consumer<Boolean> callback) {
+    refreshCallback = callback;
+  }
+
+  @Override
+  public boolean isReady() {
+    return true;
+  }
+
+  @Override
+  public boolean isSlow() {
+    return false;
+  }
+}

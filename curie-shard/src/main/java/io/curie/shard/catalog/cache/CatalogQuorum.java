@@ -1,0 +1,112 @@
+package io.curie.shard.catalog.cache;
+
+import io.curie.control.api.EpochService;
+import io.curie.control.api.SiteDirectory;
+import io.curie.protocol.Value;
+import io.curie.runtime.Address;
+import io.curie.shard.rpc.CatalogCopy;
+import io.curie.shard.rpc.ReplicaReply;
+import io.curie.shard.rpc.ReplicaRequest;
+import io.curie.shard.rpc.SiteClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The copies of the catalog on the first shards of the control members. A change is acknowledged
+ * only once a majority has it on disk, so the newest copy of any majority has every such change.
+ */
+record CatalogQuorum(SiteClient siteClient, SiteDirectory directory, EpochService epochs) {
+  private static final Duration READ_TIMEOUT = Duration.ofMillis(400);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(10);
+
+  boolean isLocalShardMember() {
+    return directory.hasLayout() && listMembers().contains(siteClient.environment().address());
+  }
+
+  /**
+   * Tells {@code callback} whether a majority has a copy. If so, {@code onCopy} first receives
+   * those that are newer than {@code knownVersion}. A minority's are withheld, or a wiped member
+   * would vouch for one.
+   */
+  void readCopies(long knownVersion, Consumer<CatalogCopy> onCopy, Consumer<Boolean> callback) {
+    // This fails for a shard that reaches only former members, or those with rolled-back disks.
+    epochs.readCurrentEpoch(
+        epoch -> {
+          if (epoch == null) {
+            callback.accept(false);
+          } else {
+            readMembers(knownVersion, onCopy, callback);
+          }
+        });
+  }
+
+  private void readMembers(
+      long knownVersion, Consumer<CatalogCopy> onCopy, Consumer<Boolean> callback) {
+    List<Address> members = listMembers();
+    List<Boolean> results = new ArrayList<>();
+    List<CatalogCopy> copies = new ArrayList<>();
+    callMembers(
+        members,
+        new ReplicaRequest.ReadCatalogCopy(knownVersion),
+        READ_TIMEOUT,
+        reply -> {
+          boolean hasCopy = false;
+          if (reply instanceof ReplicaReply.Definitions(long version, Value definitions)) {
+            hasCopy = version != CatalogCopy.NO_VERSION;
+            if (definitions != null) {
+              copies.add(new CatalogCopy(version, definitions));
+            }
+          }
+          results.add(hasCopy);
+          if (results.size() == members.size()) {
+            if (hasMajority(results, members)) {
+              copies.forEach(onCopy);
+            }
+            callback.accept(hasMajority(results, members));
+          }
+        });
+  }
+
+  /** Tells {@code callback} whether a majority has {@code copy}, or a newer one, on disk. */
+  void writeCopy(CatalogCopy copy, Consumer<Boolean> callback) {
+    List<Address> members = listMembers();
+    List<Boolean> results = new ArrayList<>();
+    callMembers(
+        members,
+        new ReplicaRequest.StoreCatalogCopy(copy),
+        WRITE_TIMEOUT,
+        reply -> {
+          if (hasMajority(results, members)) {
+            return;
+          }
+          results.add(reply instanceof ReplicaReply.Confirmed);
+          if (hasMajority(results, members) || results.size() == members.size()) {
+            callback.accept(hasMajority(results, members));
+          }
+        });
+  }
+
+  private static boolean hasMajority(List<Boolean> results, List<Address> members) {
+    return Collections.frequency(results, true) > members.size() / 2;
+  }
+
+  private void callMembers(
+      List<Address> members,
+      ReplicaRequest request,
+      Duration timeout,
+      Consumer<ReplicaReply> onReply) {
+    long deadlineNanos = siteClient.getDeadlineNanos(timeout);
+    members.forEach(
+        member -> siteClient.callAcrossRestart(member, request, deadlineNanos, onReply));
+  }
+
+  private List<Address> listMembers() {
+    int site = siteClient.environment().address().site();
+    return directory.getLayout().register().members().stream()
+        .map(node -> new Address(site, node, 0))
+        .toList();
+  }
+}

@@ -1,0 +1,105 @@
+package io.curie.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.protocol.ErrorCode;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Value;
+import io.curie.shard.catalog.Credential;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes 0, 1 and 2 hold the system table, and all five are control members. */
+final class CatalogFreshnessTest {
+  private static final String TOKEN_HASH = Credential.hashToken("secret");
+  private static final Request REVOCATION =
+      new Request.Admin("credential.revoke", Value.from(Map.of("name", "lab")));
+
+  private final FakeSite site = new FakeSite(5, 1, 10, 1);
+
+  @BeforeEach
+  void createToken() {
+    Value arguments = Value.from(Map.of("name", "lab", "role", "read", "token_hash", TOKEN_HASH));
+    site.execute(new Request.Admin("credential.create", arguments), Response.Admin.class);
+  }
+
+  private void cutLinks(int node, int... peers) {
+    for (int peer : peers) {
+      site.cutLinks.addAll(List.of(List.of(node, peer), List.of(peer, node)));
+    }
+  }
+
+  private boolean acceptsToken(int node) {
+    RequestRouter router = site.getRouter(node);
+    return router.isCatalogFresh()
+        && router.getCatalog().getCredentials().findValid(TOKEN_HASH, site.getLayout(), 0) != null;
+  }
+
+  @Test
+  void revocationReachesNodeThatIsCutOffFromTheSystemPartition() {
+    cutLinks(4, 0, 1);
+    site.damagedReplicas.add(List.of(2, 0));
+    site.runFor(Duration.ofSeconds(10));
+    assertThat(acceptsToken(4)).isTrue();
+
+    assertThat(site.execute(0, REVOCATION)).isInstanceOf(Response.Admin.class);
+    site.runFor(Duration.ofSeconds(2));
+    assertThat(acceptsToken(4)).isFalse();
+    assertThat(site.getRouter(4).isCatalogFresh()).isTrue();
+  }
+
+  @Test
+  void restartedNodeAcceptsTokensWithoutTheSystemPartition() {
+    site.stoppedNodes.addAll(List.of(0, 1));
+    site.crashNode(3, /* isWiped= */ false);
+    assertThat(acceptsToken(3)).isFalse();
+    site.runFor(Duration.ofSeconds(1));
+    assertThat(acceptsToken(3)).isTrue();
+  }
+
+  @Test
+  void copyNeverExpiresWhileOnlyTheSystemPartitionIsDown() {
+    site.stoppedNodes.addAll(List.of(0, 1));
+    for (int step = 0; step < 1000; step++) {
+      site.runFor(Duration.ofMillis(10));
+      assertThat(acceptsToken(3)).isTrue();
+    }
+  }
+
+  private void revokeWithoutNodes3And4() {
+    site.stoppedNodes.addAll(List.of(3, 4));
+    assertThat(site.execute(0, REVOCATION)).isInstanceOf(Response.Admin.class);
+    site.stoppedNodes.clear();
+    site.stoppedNodes.addAll(List.of(0, 1));
+  }
+
+  @Test
+  void revocationSurvivesCrashOfItsOnlyReachableCopy() {
+    revokeWithoutNodes3And4();
+    site.crashNode(2, /* isWiped= */ false);
+    site.runFor(Duration.ofSeconds(2));
+    assertThat(acceptsToken(4)).isFalse();
+    assertThat(site.getRouter(4).isCatalogFresh()).isTrue();
+  }
+
+  @Test
+  void wipedMemberDoesNotCountTowardTheMajority() {
+    revokeWithoutNodes3And4();
+    site.crashNode(2, /* isWiped= */ true);
+    site.runFor(Duration.ofSeconds(10));
+    assertThat(List.of(2, 3, 4)).noneMatch(this::acceptsToken);
+  }
+
+  @Test
+  void revocationIsNotAcknowledgedWithoutMajorityOfControlMembers() {
+    cutLinks(0, 2, 3, 4);
+    assertThat(site.execute(0, REVOCATION))
+        .isInstanceOfSatisfying(
+            Response.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+  }
+}

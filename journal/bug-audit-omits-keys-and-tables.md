@@ -1,0 +1,9 @@
+# The audit log omitted keys, tables and some requests
+
+- **Found by** an independent tester of security.
+- **Symptom.** A backup's events had no keys, a drop did not name its table, and a forbidden read of definitions or a malformed request left no event. By the code, so did
+  a bulk that a crash interrupted.
+- **Cause.** Events ignored the arguments and results of administrative requests, and were made only from responses.
+- **Fix.** They include those tables and keys. Forbidden and unparsed requests are recorded, and a bulk that is running at a flush is recorded as `started`.
+- **Cost.** A backup now adds each of its keys to the log, as an export does. Not measured.
+- **Tests.** `GatewayTest.auditsAdministrativeAndRefusedRequests` and `auditsWriteThatIsStillRunning`.
