@@ -8,7 +8,7 @@
 | Where it waits | Check |
 | --- | --- |
 | A client socket, the listener's backlog, a connection's queue | After a stall, `StallDetector` marks each connection that may have existed during it, and the gateway closes it unserved. |
-| The router, for a version, the catalog or the first sync | The dispatcher compares the time with the request's arrival. |
+| The router, for a version, the catalog or the first sync | The dispatcher compares the time with the request's arrival. So does each write of a definition, which an independent tester found unchecked. |
 | Between attempts, or for a channel | Nothing is sent past the call's deadline. |
 | Between two nodes | A call echoes the time that its server last announced, and the server refuses an old one. |
 

@@ -1,6 +1,7 @@
 package io.curie.crdt;
 
 import io.curie.protocol.ByteReader;
+import io.curie.protocol.CurieException;
 import io.curie.protocol.Encoded;
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.FieldEdit;
@@ -84,6 +85,13 @@ public sealed interface Mutation {
   /** Removes everything, including concurrent and later writes. */
   @Tag(2)
   record Erase() implements Mutation {}
+
+  /**
+   * Stands for a write whose context the gateway refused. An earlier attempt may have been applied,
+   * which only the partition can tell.
+   */
+  @Tag(7)
+  record Refuse(CurieException error) implements Mutation {}
 
   /** Returns {@code update} without protection. */
   static Mutation of(Update update) {

@@ -82,6 +82,7 @@ final class MutationEvaluator {
                   stamp,
                   restartSequence)
               .evaluateDelete();
+      case Mutation.Refuse refuse -> throw refuse.error();
       case Mutation.Erase _ -> {
         var erasure =
             new DeltaBuilder(record, null, true, Mutation.Rules.CURRENT, stamp, restartSequence);

@@ -2,8 +2,6 @@ package io.curie.protocol;
 
 import io.curie.protocol.Encoded.Tag;
 import io.curie.protocol.Encoded.With;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -51,17 +49,7 @@ public sealed interface Request {
 
     /** Returns a 16-byte digest of everything but the idempotency key. */
     default byte[] computeDigest() {
-      ByteWriter writer = RequestCodec.encode(this, new ByteWriter(256));
-      // The key is the last component. Writing it again gives its length.
-      int size = writer.size();
-      int keySize = IdempotencyKeyCodec.encode(idempotencyKey(), writer).size() - size;
-      try {
-        MessageDigest digest = MessageDigest.getInstance("SHA-256");
-        digest.update(writer.array(), 0, size - keySize);
-        return Arrays.copyOf(digest.digest(), 16);
-      } catch (NoSuchAlgorithmException e) {
-        throw new IllegalStateException("every JVM provides SHA-256", e);
-      }
+      return WriteDigests.compute(this);
     }
   }
 

@@ -35,7 +35,7 @@ public record Update(
    * Is added to the requirement of an update with a flag other than {@link #KEEP_FLAG}. Version
    * 0.1.0 then refuses the update, instead of reading that flag as {@code keep}.
    */
-  private static final int NEWER_FLAGS_BIT = 0x40;
+  static final int NEWER_FLAGS_BIT = 0x40;
 
   private static final Comparator<FieldEdit> PATH_ORDER = Comparator.comparing(FieldEdit::path);
   private static final List<Requirement> REQUIREMENTS = List.of(Requirement.values());

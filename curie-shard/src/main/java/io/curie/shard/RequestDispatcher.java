@@ -60,7 +60,7 @@ final class RequestDispatcher {
     gets = new GetService(siteClient, localExecutor.records());
     writes = new WriteService(siteClient, renderer.contextAuthenticator());
     queries = new QueryService(siteClient, epochs, tokens, localExecutor.counter());
-    catalogService = new CatalogService(siteClient, catalogs, new CatalogWriter(writes, null));
+    catalogService = new CatalogService(siteClient, catalogs, new CatalogWriter(writes));
     drops = new TableDropService(catalogService, queries);
     credentials =
         new CredentialService(catalogService, directory, siteClient.environment().clock());
@@ -119,7 +119,7 @@ final class RequestDispatcher {
       executeAdmin(admin, callback);
       return;
     }
-    var writer = new CatalogWriter(writes, keyed);
+    var writer = new CatalogWriter(writes, keyed, () -> siteClient.hasPassed(deadlineNanos));
     new RequestDispatcher(this, writer)
         .dispatch(
             keyed.request(),

@@ -107,13 +107,20 @@ final class WriteTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writeThatWaitedThroughLongPauseIsNeverProposed(boolean hasVersion) {
+  @ValueSource(strings = {"plain", "after", "definition"})
+  void writeThatWaitedThroughLongPauseIsNeverProposed(String kind) {
     for (int step = 0; step < 100; step++) {
       byte[] version = site.update("other", Update.builder().set("step", step)).version();
       Request write = increment("key" + step, 1, "paused");
       List<Response> responses =
-          site.submit(0, hasVersion ? new Request.After(List.of(version), write) : write);
+          site.submit(
+              0,
+              switch (kind) {
+                case "after" -> new Request.After(List.of(version), write);
+                case "definition" ->
+                    new Request.Keyed("paused", new Request.PutTable("table" + step, true));
+                default -> write;
+              });
       site.runFor(Duration.ofNanos(50_000L * step));
       int proposalCount = site.proposalCount;
       site.pauseFor(Duration.ofMinutes(11));

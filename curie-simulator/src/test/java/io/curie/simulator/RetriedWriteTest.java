@@ -12,6 +12,7 @@ import io.curie.runtime.Tuning;
 import io.curie.shard.rpc.RequestMessage;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -51,6 +52,17 @@ final class RetriedWriteTest {
               failure -> assertThat(failure.code()).isEqualTo(ErrorCode.IDEMPOTENCY_KEY_REUSED));
     }
     assertThat(script.awaitTotalCount()).isEqualTo(3);
+  }
+
+  @Test
+  void retryWhoseContextIsNoLongerAcceptedGetsTheFirstResult() {
+    var key = new IdempotencyKey.Serial(new UUID(1, 2), 0);
+    script.call(0, createIncrement("a", key));
+    Update retry = Update.builder().increment("count", 1).context(new byte[40]).build();
+
+    assertThat(script.call(0, new Request.UpdateRecord(TABLE, "a", retry, key)))
+        .isInstanceOf(Response.Written.class);
+    assertThat(script.awaitTotalCount()).isOne();
   }
 
   @Test

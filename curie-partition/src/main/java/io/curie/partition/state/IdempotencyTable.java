@@ -94,7 +94,10 @@ final class IdempotencyTable {
       }
     }
     OutcomeGroup outcomes = openGroup(id.group());
-    return outcomes.hasOtherDigest(id.bodyDigest()) ? KEY_REUSED : outcomes.find(id.slot());
+    boolean isReused =
+        outcomes.hasOtherDigest(id.bodyDigest())
+            && (version2Id == null || outcomes.hasOtherDigest(version2Id.bodyDigest()));
+    return isReused ? KEY_REUSED : outcomes.find(id.slot());
   }
 
   /** Prepares a {@link #findOutcome}; see {@link Store#load}. */

@@ -80,6 +80,16 @@ final class IdempotencyTableTest {
     assertThat(table.findOutcome(id.withVersion2Id(key, 5, recordKey, 78)).failure()).isNotNull();
   }
 
+  @Test
+  void bulkRetriedAfterUpgradeFinishesItsFirstRecord() {
+    var key = new IdempotencyKey.Named("bulk");
+    var recordKey = RecordKey.of("cases", "case");
+    WriteId secondId = WriteId.of(key, 1, recordKey, 1).withVersion2Id(key, 1, recordKey, 77);
+    table.openGroup(secondId.group()).add(0, Outcome.of(77, null));
+
+    assertThat(table.findOutcome(secondId)).isNull();
+  }
+
   private static WriteId createId(int source, int number) {
     return WriteId.of(new IdempotencyKey.Serial(new UUID(0, source), 0), number);
   }

@@ -14,8 +14,10 @@ import io.curie.protocol.Response.Failure;
 import io.curie.protocol.Value;
 import io.curie.shard.catalog.Catalog;
 import io.curie.shard.record.WriteService;
+import io.curie.shard.rpc.CallServer;
 import io.curie.shard.rpc.LeaderWrite;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +40,21 @@ public final class CatalogWriter {
 
   private final WriteService writes;
   private final WriteId.@Nullable Group group;
+  private final BooleanSupplier isExpired;
   private boolean hasWritten;
 
-  public CatalogWriter(WriteService writes, Request.@Nullable Keyed request) {
+  /** Creates a writer that any number of requests without a key may share. */
+  public CatalogWriter(WriteService writes) {
     this.writes = writes;
-    group = request == null ? null : hashRequest(request);
+    group = null;
+    isExpired = () -> false;
+  }
+
+  /** Creates the writer of one attempt, which writes nothing more once it {@code isExpired}. */
+  public CatalogWriter(WriteService writes, Request.Keyed request, BooleanSupplier isExpired) {
+    this.writes = writes;
+    this.isExpired = isExpired;
+    group = hashRequest(request);
   }
 
   private static WriteId.Group hashRequest(Request request) {
@@ -98,7 +110,12 @@ public final class CatalogWriter {
             writeFrom(index + 1, requests, digest, onSuccess, onFailure);
           }
         };
-    if (group == null) {
+    if (isExpired.getAsBoolean()) {
+      onFailure.accept(
+          index == 0
+              ? CallServer.EXPIRED
+              : new Failure(ErrorCode.OUTCOME_UNKNOWN, CallServer.EXPIRED.message()));
+    } else if (group == null) {
       writes.write(SYSTEM_TABLE, requests.get(index), onResult);
     } else {
       writes.write(SYSTEM_TABLE, requests.get(index), WriteId.of(group, index, digest), onResult);

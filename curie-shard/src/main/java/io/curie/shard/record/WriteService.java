@@ -2,6 +2,7 @@ package io.curie.shard.record;
 
 import com.google.common.hash.Hashing;
 import io.curie.crdt.ContextAuthenticator;
+import io.curie.crdt.Mutation;
 import io.curie.crdt.RecordKey;
 import io.curie.partition.state.WriteCommand;
 import io.curie.partition.state.WriteId;
@@ -71,12 +72,12 @@ public final class WriteService {
       int operationIndex,
       Consumer<? super Response.WriteResult> callback) {
     var key = RecordKey.of(table.name(), operation.key());
+    WriteId id = ids.get(operationIndex, key);
     WriteCommand command;
     try {
-      command = commandFactory.createCommand(table, key, operation, ids.get(operationIndex, key));
+      command = commandFactory.createCommand(table, key, operation, id);
     } catch (CurieException e) {
-      callback.accept(Response.Failure.of(e));
-      return;
+      command = new WriteCommand(key, new Mutation.Refuse(e), null, id);
     }
     int partition = siteClient.getPartition(table.name(), operation.key());
     var request = new ReplicaRequest.WriteRecord(partition, command);
