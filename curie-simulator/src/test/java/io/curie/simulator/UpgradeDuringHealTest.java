@@ -19,11 +19,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Starts two sites from the disks that the simulator of release 0.1.0 left when all nodes crashed
- * during a heal. The replicas of a partition have checkpoints in different phases.
+ * Starts two sites from the disks that the simulator of an earlier release left when all nodes
+ * crashed during a heal. The replicas of a partition have checkpoints in different phases.
  *
  * <p>400 records had {@code visits=1}. During the split site 1 deleted every tenth; it opened the
- * others and added 1 to them, and site 0 added 10.
+ * others and added 1 to them, and site 0 added 10. In the images with conflicts, site 0 had also
+ * closed them, a little earlier.
  */
 final class UpgradeDuringHealTest {
   static List<Path> listImages() throws IOException {

@@ -1,0 +1,60 @@
+package io.curie.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.curie.protocol.Request;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.runtime.Tuning;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Measures a step's work by its allocations, which unlike its time do not depend on the machine.
+ */
+final class LargeUpdateStepTest {
+  private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+  private long allocatedBytes;
+  private long maxStepBytes;
+
+  @Test
+  @ExpectedToFail(
+      value = "an update is evaluated and applied in one step, which stalls its shard",
+      withExceptions = AssertionError.class)
+  void largeUpdateIsAppliedInSteps() {
+    var sites = new ScriptedCluster(1, 1, Tuning.DEFAULT);
+    Map<String, Integer> members =
+        IntStream.range(0, 50_000).boxed().collect(Collectors.toMap(String::valueOf, _ -> 1));
+    Update update = Update.builder().set("members", members).build();
+    List<Response> responses = new ArrayList<>();
+    sites.cluster.submit(
+        0, new Request.UpdateRecord(Schema.TABLE, "case", update, null), responses::add);
+    allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+
+    sites
+        .cluster
+        .getEvents()
+        .runUntil(
+            () -> {
+              recordStep();
+              return !responses.isEmpty();
+            },
+            Duration.ofSeconds(30));
+
+    assertThat(maxStepBytes).isLessThan(16 << 20);
+  }
+
+  private void recordStep() {
+    long totalBytes = threads.getCurrentThreadAllocatedBytes();
+    maxStepBytes = Math.max(maxStepBytes, totalBytes - allocatedBytes);
+    allocatedBytes = totalBytes;
+  }
+}
