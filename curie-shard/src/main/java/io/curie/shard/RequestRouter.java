@@ -143,7 +143,7 @@ public final class RequestRouter {
     executor =
         new ReplicaExecutor(
             new RecordExecutor(partitions, monitor, readBatcher, renderer, limits),
-            new QueryExecutor(work, readBatcher, renderer, records, catalogs, limits),
+            new QueryExecutor(scheduler, work, readBatcher, renderer, records, catalogs, limits),
             new SiteCounter(siteClient, epochs),
             new TermDirectory(siteClient, epochs),
             new TermExecutor(environment, epochs, readBatcher, records.getIndexes()),

@@ -27,6 +27,13 @@ final class InvalidDefinitionTest {
   }
 
   @Test
+  void indexOfOversizedFieldNameIsRefused() {
+    List<FieldPath> fields = List.of(FieldPath.of("x".repeat(1 << 20)));
+
+    verifyRefusal(new Request.PutIndex(Schema.TABLE, "long", fields), ErrorCode.TOO_LARGE);
+  }
+
+  @Test
   void storedIndexOfEmptyFieldNameIsIgnored() {
     Value definitions =
         Value.from(

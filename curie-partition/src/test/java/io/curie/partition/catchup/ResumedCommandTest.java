@@ -14,16 +14,20 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.CatchUpMessage.Position;
 import io.curie.partition.catchup.CatchUpMessage.RowChunk;
 import io.curie.partition.state.Command;
+import io.curie.partition.state.PartitionSnapshot;
 import io.curie.partition.state.PartitionState;
 import io.curie.partition.stream.DeltaRun;
 import io.curie.protocol.ByteWriter;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Update;
+import io.curie.records.IndexDefinition;
 import io.curie.records.RecordStore;
 import io.curie.runtime.Tuning;
 import io.curie.storage.MemoryStorage;
 import io.curie.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Commands that a replica continues after a restart or an upgrade. */
@@ -45,11 +49,7 @@ final class ResumedCommandTest implements PartitionState.Listener {
     restart();
 
     advance(2, 2, List.of(new Pin(11, 1, 1, createVector(1, 1))), null);
-    while (state.hasRemainingWork()) {
-      assertThat(store.getBufferedBytes()).isLessThan(2 << 20);
-      restart();
-      state.continueCommand(() -> false);
-    }
+    finishWithRestarts();
 
     assertThat(sequencesAtPins).containsExactly(30L);
     assertThat(state.getEpochNumber()).isEqualTo(2);
@@ -81,24 +81,7 @@ final class ResumedCommandTest implements PartitionState.Listener {
     var catchUp = new CatchUp(CATCH_UP_ID, 1, 0, empty, empty);
     stageDelta(1, 1);
     advance(1, 0, List.of(), catchUp);
-    List<Row> rows = new ArrayList<>();
-    for (int sequence = 1; sequence <= 3; sequence++) {
-      rows.add(
-          new Row(getKey(sequence), CrdtRecord.EMPTY.apply(createDelta(sequence)).diff(empty)));
-    }
-    var end = new Position(3, getKey(3), false, true);
-    state.apply(
-        new Command.StageVersion1Rows(
-            new RowChunk(
-                0,
-                CATCH_UP_ID,
-                CATCH_UP_ID,
-                0,
-                empty.with(REMOTE_ACTOR, 3),
-                null,
-                end,
-                0,
-                Row.encodeAll(rows))));
+    state.apply(new Command.StageVersion1Rows(createChunk(3)));
 
     advance(2, 1, List.of(), catchUp);
     advance(
@@ -107,6 +90,51 @@ final class ResumedCommandTest implements PartitionState.Listener {
 
     assertThat(state.getRows().getPhase()).isEqualTo(StagedRows.Phase.IDLE);
     verifyRecords(3);
+  }
+
+  @Test
+  void committedStepsOfCatchUpRunInPartsAcrossRestarts() {
+    VersionVector empty = VersionVector.EMPTY;
+    advance(1, 0, List.of(), new CatchUp(CATCH_UP_ID, 1, 0, empty, empty));
+    state.apply(new Command.StageRows(PlannedChunk.withoutPlans(createChunk(40))));
+    finishWithRestarts();
+    advance(
+        2, 1, List.of(), new CatchUp(CATCH_UP_ID, 1, 2, createVector(1, 0), createVector(2, 1)));
+
+    state.apply(new Command.ApplyRows(96, false));
+    finishWithRestarts();
+
+    assertThat(state.getRows().getPhase()).isEqualTo(StagedRows.Phase.IDLE);
+    verifyRecords(40);
+  }
+
+  @Test
+  void snapshotChunkWithManyPostingsIsInstalledInParts() {
+    var source = new RecordStore(store, 1 << 16);
+    List<Integer> codes = IntStream.range(0, 1000).boxed().toList();
+    for (int sequence = 1; sequence <= 12; sequence++) {
+      Update update = Update.builder().set("a", codes).set("b", sequence + "x".repeat(200)).build();
+      Delta delta =
+          CrdtRecord.EMPTY.evaluate(Mutation.of(update), null, new Dot(ACTOR, sequence), 0);
+      source.apply(0, getKey(sequence), CrdtRecord.EMPTY, List.of(delta));
+    }
+    var target = new RecordStore(new MemoryStorage().openStore(Runnable::run), 64 << 20);
+    target
+        .getIndexes()
+        .setDefinitions(
+            List.of(new IndexDefinition("cases", "ab", FieldPath.parseAll(List.of("a", "b")))));
+    assertThat(target.getIndexes().buildStep()).isTrue();
+
+    var snapshot = new PartitionSnapshot(store, 0, 64 << 10);
+    for (byte[] chunk = snapshot.readChunk(); chunk != null; ) {
+      byte[] remainder = PartitionSnapshot.installChunk(target, 0, chunk, () -> {});
+      // A step ends with the record that exceeds its budget.
+      assertThat(target.getStore().getBufferedBytes()).isLessThan(3 << 20);
+      target.getStore().checkpoint(() -> {});
+      chunk = remainder == null ? snapshot.readChunk() : remainder;
+    }
+
+    assertThat(RecordStore.scan(target.getStore(), 0, "cases", null, 100).records()).hasSize(12);
   }
 
   @Override
@@ -132,6 +160,28 @@ final class ResumedCommandTest implements PartitionState.Listener {
     state.save();
     store.checkpoint(() -> {});
     state = openState();
+  }
+
+  private void finishWithRestarts() {
+    assertThat(state.hasRemainingWork()).isTrue();
+    while (state.hasRemainingWork()) {
+      assertThat(store.getBufferedBytes()).isLessThan(2 << 20);
+      restart();
+      state.continueCommand(() -> false);
+    }
+  }
+
+  private static RowChunk createChunk(int rowCount) {
+    VersionVector empty = VersionVector.EMPTY;
+    List<Row> rows = new ArrayList<>();
+    for (int sequence = 1; sequence <= rowCount; sequence++) {
+      rows.add(
+          new Row(getKey(sequence), CrdtRecord.EMPTY.apply(createDelta(sequence)).diff(empty)));
+    }
+    var end = new Position(rowCount, getKey(rowCount), false, true);
+    VersionVector sequences = empty.with(REMOTE_ACTOR, rowCount);
+    return new RowChunk(
+        0, CATCH_UP_ID, CATCH_UP_ID, 0, sequences, null, end, 0, Row.encodeAll(rows));
   }
 
   private void stageDelta(int sequence, long epoch) {

@@ -43,6 +43,9 @@ public final class Catalog {
   /** Replaces the marker of a drop when its table is created again. */
   public static final Value RECREATED = Value.from(List.of("recreated"));
 
+  /** Of one index. Every shard holds all definitions, and receives them in one message. */
+  private static final int MAX_FIELD_NAMES_LENGTH = 4096;
+
   /** Separates a record's key from the index of one of its concurrent values. */
   private static final String VALUE_SEPARATOR = "#";
 
@@ -175,6 +178,10 @@ public final class Catalog {
   /** Throws {@link CurieException} if the stored names of {@code fields} could not be parsed. */
   public static Value toDefinition(List<FieldPath> fields) {
     List<String> fieldNames = fields.stream().map(FieldPath::toString).toList();
+    if (fieldNames.stream().mapToInt(String::length).sum() > MAX_FIELD_NAMES_LENGTH) {
+      throw CurieException.tooLarge(
+          "the names in fields have more than " + MAX_FIELD_NAMES_LENGTH + " characters");
+    }
     if (!FieldPath.parseAll(fieldNames).equals(fields)) {
       throw CurieException.invalidRequest("fields has a path without a dotted name");
     }

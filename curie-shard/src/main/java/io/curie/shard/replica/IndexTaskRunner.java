@@ -9,6 +9,7 @@ import io.curie.records.IndexQuery;
 import io.curie.records.IndexStore;
 import io.curie.records.IndexTask;
 import io.curie.records.RecordStore;
+import io.curie.runtime.Scheduler;
 import io.curie.runtime.memory.MemoryPool;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
@@ -20,6 +21,7 @@ import io.curie.shard.rpc.ReplyBudget.Reservation;
 import io.curie.shard.rpc.ReplyLimits;
 import io.curie.storage.NonBlockingReader;
 import io.curie.storage.Store;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;
@@ -37,6 +39,7 @@ final class IndexTaskRunner {
   private static final int MAX_ABORT_COUNT = 8;
 
   private static final int MAX_WAITING_COUNT = 256;
+  private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
 
   /** What a request reads; see {@link ReadBatcher#await} for {@code minEpoch}. */
   record Selection(IndexDefinition index, Where where, BitSet partitions, long minEpoch) {}
@@ -49,6 +52,7 @@ final class IndexTaskRunner {
   record Result<T extends IndexTask>(
       T task, IndexQuery query, Replicas replicas, boolean isDelayed) {}
 
+  private final Scheduler scheduler;
   private final WorkScheduler work;
   private final ReadBatcher readBatcher;
   private final Store store;
@@ -59,11 +63,13 @@ final class IndexTaskRunner {
   private final Queue<Run<?>> waitingRuns = new ArrayDeque<>();
 
   IndexTaskRunner(
+      Scheduler scheduler,
       WorkScheduler work,
       ReadBatcher readBatcher,
       RecordStore records,
       CatalogCache catalogs,
       ReplyLimits limits) {
+    this.scheduler = scheduler;
     this.work = work;
     this.readBatcher = readBatcher;
     this.catalogs = catalogs;
@@ -156,7 +162,14 @@ final class IndexTaskRunner {
       result.task().close();
       if (waitingRuns.size() < MAX_WAITING_COUNT) {
         waitingRuns.add(this);
+        scheduler.schedule(WAIT_TIMEOUT, this::failIfWaiting);
       } else {
+        onFailure.accept(new ReplicaReply.Failed(ReplyBudget.OVERLOADED));
+      }
+    }
+
+    void failIfWaiting() {
+      if (waitingRuns.remove(this)) {
         onFailure.accept(new ReplicaReply.Failed(ReplyBudget.OVERLOADED));
       }
     }

@@ -12,6 +12,7 @@ import io.curie.records.IndexQuery;
 import io.curie.records.KeyedRecord;
 import io.curie.records.RecordBatch;
 import io.curie.records.RecordStore;
+import io.curie.runtime.Scheduler;
 import io.curie.runtime.work.WorkClass;
 import io.curie.runtime.work.WorkScheduler;
 import io.curie.shard.catalog.cache.CatalogCache;
@@ -55,6 +56,7 @@ public final class QueryExecutor {
   private final RecordStore records;
 
   public QueryExecutor(
+      Scheduler scheduler,
       WorkScheduler work,
       ReadBatcher readBatcher,
       RecordRenderer renderer,
@@ -65,7 +67,7 @@ public final class QueryExecutor {
     this.readBatcher = readBatcher;
     this.renderer = renderer;
     this.limits = limits;
-    indexTasks = new IndexTaskRunner(work, readBatcher, records, catalogs, limits);
+    indexTasks = new IndexTaskRunner(scheduler, work, readBatcher, records, catalogs, limits);
     this.records = records;
   }
 
