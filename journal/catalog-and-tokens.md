@@ -34,7 +34,7 @@ record needs nothing permanent, but that record could never be deleted after its
 
 For restores, leaving the credentials out does not work: absence means deletion, so the other sites would delete their valid tokens. A flag
 in the restored site's control state does not reach the empty sites that copy from it. A suspension is therefore a replicated record too,
-written before the backup is admitted. It lists the incarnations in the backup's vector, and any of them that still runs deletes it. Causal
+written before the backup is admitted. A site that [already accepted the token](bug-restore-suspends-wrong-tokens.md) deletes it. Causal
 order then puts that site's revocations before the confirmation.
 
 A site that is rolled back as a whole has the same gap, but merges nothing, so no site can confirm its tokens. Suspension records would

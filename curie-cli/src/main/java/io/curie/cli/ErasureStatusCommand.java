@@ -4,6 +4,7 @@ import io.curie.cli.api.ErasureReport;
 import io.curie.cli.text.TextTable;
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,8 +30,13 @@ final class ErasureStatusCommand extends BaseCommand {
         paramLabel = "SECONDS",
         arity = "0..1",
         fallbackValue = "3600",
-        description = "Wait until every site has purged the record (at most ${FALLBACK-VALUE} s).")
-    int seconds;
+        description =
+            "Wait until every site has purged the record (at most ${FALLBACK-VALUE} s). Without the option, erase waits 60 s; with 0, it asks no site.")
+    private @Nullable Integer seconds;
+
+    Duration getTimeout(Duration defaultTimeout) {
+      return seconds == null ? defaultTimeout : Duration.ofSeconds(seconds);
+    }
   }
 
   @Override
@@ -38,7 +44,7 @@ final class ErasureStatusCommand extends BaseCommand {
     printReport(
         this,
         ErasureReport.awaitPurge(
-            target.connectToAllSites(), table, key, Duration.ofSeconds(waitOption.seconds)));
+            target.connectToAllSites(), table, key, waitOption.getTimeout(Duration.ZERO)));
   }
 
   /** Prints {@code report}, and fails unless it is complete. */

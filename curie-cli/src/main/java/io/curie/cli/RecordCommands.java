@@ -90,8 +90,8 @@ final class RecordCommands {
       }
       checkRecordExists();
       super.run();
-      if (waitOption.seconds > 0) {
-        Duration timeout = Duration.ofSeconds(waitOption.seconds);
+      Duration timeout = waitOption.getTimeout(Duration.ofSeconds(60));
+      if (timeout.isPositive()) {
         ErasureStatusCommand.printReport(
             this, ErasureReport.awaitPurge(target.connectToAllSites(), table, key, timeout));
       }

@@ -1,5 +1,6 @@
 package io.curie.cli;
 
+import io.curie.cli.api.ApiException;
 import io.curie.cli.api.ApiRequest;
 import io.curie.protocol.AdminOperation;
 import io.curie.server.ClusterInitializer;
@@ -59,7 +60,15 @@ final class TokenCommand {
       if (lifetimeDays != null) {
         arguments.put("expires_in_s", Duration.ofDays(lifetimeDays).toSeconds());
       }
-      send(ApiRequest.administer(operation, arguments));
+      try {
+        send(ApiRequest.administer(operation, arguments));
+      } catch (ApiException e) {
+        // The token may be the only valid one of its name now.
+        if (e.getCode().equals("outcome_unknown")) {
+          printResult(token);
+        }
+        throw e;
+      }
       printResult(token);
     }
   }

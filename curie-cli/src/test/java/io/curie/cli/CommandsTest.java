@@ -37,8 +37,8 @@ final class CommandsTest extends TlsClusterFixture {
     execute("get missing k").assertFailure(3, "unknown_table");
     execute("erase edits mistyped --yes --wait").assertFailure(3, "nothing was erased");
     execute("update edits mistyped --set a=b").assertSuccess();
-    execute("erase edits erased --yes --allow-absent").assertSuccess();
-    execute("erase edits erased --yes").assertSuccess();
+    execute("erase edits erased --yes --allow-absent --wait 0").assertSuccess();
+    assertThat(execute("erase edits erased --yes").assertSuccess().output()).contains("purged");
     execute("update edits erased --set a=b").assertFailure(1, "erased");
   }
 

@@ -84,7 +84,7 @@ final class RecoveryTest {
     List<String> expectedScan = scanFields(0);
     update(1, "x", "{'set':{'status':'open'}}");
     execute("delete cases y -s 1").assertSuccess();
-    execute("erase cases erased --yes -s 1").assertSuccess();
+    execute("erase cases erased --yes --wait 0 -s 1").assertSuccess();
     execute("token revoke revoked -s 1").assertSuccess();
 
     wipeSite(0);
@@ -193,7 +193,7 @@ final class RecoveryTest {
     assertConvergence();
     execute("backup create " + backups).assertSuccess();
     update(0, "case", "{'unset':['address','symptoms','count','status']}");
-    execute("erase cases filler7 --yes").assertSuccess();
+    execute("erase cases filler7 --yes --wait 0").assertSuccess();
 
     for (int attempt = 0; attempt < 2; attempt++) {
       assertThat(execute("backup restore-table " + backups + " cases repair").getLines().getLast())
@@ -326,7 +326,7 @@ final class RecoveryTest {
         .anyMatch(name -> name.endsWith(".sst"))
         .anyMatch(name -> name.endsWith(".wal"));
 
-    execute("erase cases patient --yes").assertSuccess();
+    execute("erase cases patient --yes --wait 0").assertSuccess();
     Polling.waitUntil(
         "the connected sites have purged the record",
         TIMEOUT,

@@ -28,6 +28,12 @@ public interface StateMachine<R> {
   R apply(byte[] command);
 
   /**
+   * Reports an uncommitted command that has left this replica's log, but not its files. {@code
+   * command} is empty if a replay has omitted its data.
+   */
+  default void onCommandTruncated(byte[] command) {}
+
+  /**
    * Returns whether the last command has left work for {@link #continueCommand}. Saved states and
    * snapshots include that work. Meanwhile only commands that {@link #mayOvertake} are applied.
    * Read barriers do complete, so the state machine must account for that work in its reads.

@@ -256,6 +256,15 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
   }
 
   @Override
+  public void onCommandTruncated(byte[] command) {
+    if (isCleared || command.length == 0) {
+      requestPurge();
+    } else {
+      state.discardCommand(Command.fromBytes(command));
+    }
+  }
+
+  @Override
   public boolean clearStep() {
     closeState();
     return PartitionSnapshot.clearStep(services.records(), partition);
@@ -484,6 +493,11 @@ final class PartitionReplica implements Partition, StateMachine<Optional<ApplyRe
     @Override
     public void onErasedData() {
       requestPurge();
+    }
+
+    @Override
+    public void onErasedKeyChanged(RecordKey key) {
+      services.purges().addKey(partition, key);
     }
   }
 }

@@ -178,7 +178,7 @@ public final class PartitionReplicas implements Partitions, Maintenance, Purger.
   @Override
   public boolean isPurged(int partition, RecordKey key) {
     PartitionView state = findState(partition);
-    return !services.purges().contains(partition)
+    return !services.purges().contains(partition, key)
         && (state == null ? get(partition) == null : state.holdsOnlyErasure(key));
   }
 

@@ -29,6 +29,10 @@ final class RecordList {
   private record Sublist(int partition, Visibility visibility) {}
 
   private final Multiset<Sublist> entryCounts = HashMultiset.create();
+
+  /** The entries of internal tables, whose names start with an underscore. */
+  private final Multiset<Sublist> internalCounts = HashMultiset.create();
+
   private final Store store;
   private final int listId;
   private final Predicate<CrdtRecord> predicate;
@@ -41,8 +45,7 @@ final class RecordList {
       byte[] namespace = getNamespace(listId, visibility);
       try (StoreCursor cursor = store.openPrefixCursor(StoreTable.POSTINGS, namespace)) {
         while (cursor.next()) {
-          entryCounts.add(
-              new Sublist(StoreKeys.readPartition(cursor.getKey(), namespace.length), visibility));
+          countEntry(cursor.getKey(), namespace.length, visibility, 1);
         }
       }
     }
@@ -72,12 +75,21 @@ final class RecordList {
     if (from != to && from != Visibility.NEITHER) {
       store.delete(
           StoreTable.POSTINGS, StoreKeys.concatenate(getNamespace(listId, from), storeKey));
-      entryCounts.remove(new Sublist(StoreKeys.readPartition(storeKey, 0), from));
+      countEntry(storeKey, 0, from, -1);
     }
     if (from != to && to != Visibility.NEITHER) {
       byte[] rowKey = StoreKeys.concatenate(getNamespace(listId, to), storeKey);
       store.insert(StoreTable.POSTINGS, rowKey, new byte[0]);
-      entryCounts.add(new Sublist(StoreKeys.readPartition(storeKey, 0), to));
+      countEntry(storeKey, 0, to, 1);
+    }
+  }
+
+  /** Adds {@code change} to the counts of the store key at {@code offset} of {@code bytes}. */
+  private void countEntry(byte[] bytes, int offset, Visibility visibility, int change) {
+    var sublist = new Sublist(StoreKeys.readPartition(bytes, offset), visibility);
+    entryCounts.setCount(sublist, Math.max(0, entryCounts.count(sublist) + change));
+    if (RecordKeys.decode(bytes, offset).getTable().startsWith("_")) {
+      internalCounts.setCount(sublist, Math.max(0, internalCounts.count(sublist) + change));
     }
   }
 
@@ -97,10 +109,11 @@ final class RecordList {
     return readKeys(reader, listId, visible, partition, table, after, limit);
   }
 
-  /** Returns the number of keys of all tables that are visible in {@code generation}. */
+  /** Returns the number of keys of users' tables that are visible in {@code generation}. */
   int countKeys(int partition, Generation generation) {
     return listVisibilities(generation.phase() == Generation.Phase.PUBLISHED).stream()
-        .mapToInt(visibility -> entryCounts.count(new Sublist(partition, visibility)))
+        .map(visibility -> new Sublist(partition, visibility))
+        .mapToInt(sublist -> entryCounts.count(sublist) - internalCounts.count(sublist))
         .sum();
   }
 

@@ -70,6 +70,40 @@ final class PurgeTest {
   }
 
   @Test
+  void purgeRewritesTheOutputOfRunningCompaction() throws Exception {
+    String marker = createTerm();
+    byte[] erasedKey = {0, 0, 127};
+    try (var storage = new RocksStorage(32 << 20);
+        Store store = storage.openStore(directory, tasks::add)) {
+      store.put(StoreTable.RECORDS, erasedKey, marker.getBytes(ISO_8859_1));
+      await(store::checkpoint);
+      // The eighth file starts a compaction. For the snapshot, its second output keeps the marker.
+      try (var _ = store.openSnapshot()) {
+        store.delete(StoreTable.RECORDS, erasedKey);
+        for (byte fileIndex = 1; fileIndex < 8; fileIndex++) {
+          for (byte keyIndex = 0; keyIndex < 100; keyIndex++) {
+            byte[] value = new byte[110_000];
+            random.nextBytes(value);
+            store.put(StoreTable.RECORDS, new byte[] {0, 0, keyIndex, fileIndex}, value);
+          }
+          await(store::checkpoint);
+        }
+        while (countDataFiles() == 8) {
+          Thread.sleep(1);
+        }
+      }
+      await(onPurged -> store.purge(List.of(0), onPurged));
+    }
+    assertThat(findFiles(List.of(marker))).isEmpty();
+  }
+
+  private long countDataFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> file.toString().endsWith(".sst")).count();
+    }
+  }
+
+  @Test
   void noBoundKeepsARemovedTerm() {
     Store store = new MemoryStorage().openStore(Runnable::run);
     var records = new RecordStore(store, 200_000);

@@ -23,6 +23,7 @@ final class CertificateReloader implements AutoCloseable {
   private final TlsContexts contexts;
   private final ScheduledExecutorService executor;
   private List<String> lastContents;
+  private String lastFailure = "";
 
   CertificateReloader(NodeConfig.Tls files, Endpoint ownEndpoint) {
     this.files = files;
@@ -44,16 +45,21 @@ final class CertificateReloader implements AutoCloseable {
     return contexts;
   }
 
-  private void reloadIfChanged() {
+  synchronized void reloadIfChanged() {
     try {
       List<String> contents = readContents();
       if (!contents.equals(lastContents)) {
-        lastContents = contents;
+        // Files that fail are tried again, because a certificate may not be valid yet.
         contexts.replaceWith(loadContexts());
+        lastContents = contents;
+        lastFailure = "";
         LOG.info("reloaded the TLS files, valid until {}", contexts.getCertificateExpiry());
       }
     } catch (IOException | RuntimeException e) {
-      LOG.warn("keeping the previous TLS files: {}", e.toString());
+      if (!lastFailure.equals(e.toString())) {
+        lastFailure = e.toString();
+        LOG.warn("keeping the previous TLS files: {}", lastFailure);
+      }
     }
   }
 

@@ -4,18 +4,27 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.curie.server.net.Endpoint;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Date;
 import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +87,41 @@ final class CertificateTest {
     Files.writeString(config.tls().caCertificate(), "");
     appendCertificate(config.tls().caCertificate(), AUTHORITY_NAME);
     assertThat(TestSupport.loadTls(config).getCertificateExpiry()).isEqualTo(tomorrow);
+  }
+
+  @Test
+  void loadsCertificateOnceItBecomesValid() throws Exception {
+    try (var reloader =
+        new CertificateReloader(config.tls(), Endpoint.parse(config.node().peerEndpoint()))) {
+      var old = (X509CertificateHolder) readPem(config.tls().certificate());
+      PrivateKey authorityKey =
+          new JcaPEMKeyConverter()
+              .getPrivateKey((PrivateKeyInfo) readPem(directory.resolve("ca-key.pem")));
+      Instant start = Instant.now().plusSeconds(3);
+      var builder =
+          new X509v3CertificateBuilder(
+              old.getIssuer(),
+              BigInteger.ONE,
+              Date.from(start),
+              Date.from(tomorrow),
+              old.getSubject(),
+              old.getSubjectPublicKeyInfo());
+      builder.addExtension(old.getExtension(Extension.subjectAlternativeName));
+      try (var writer = new JcaPEMWriter(Files.newBufferedWriter(config.tls().certificate()))) {
+        writer.writeObject(
+            builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKey)));
+      }
+      reloader.reloadIfChanged();
+      Thread.sleep(Duration.between(Instant.now(), start));
+      reloader.reloadIfChanged();
+      assertThat(reloader.getContexts().getCertificateExpiry()).isEqualTo(tomorrow);
+    }
+  }
+
+  private static Object readPem(Path file) throws IOException {
+    try (var parser = new PEMParser(Files.newBufferedReader(file))) {
+      return parser.readObject();
+    }
   }
 
   private void appendCertificate(Path file, String subject) throws Exception {

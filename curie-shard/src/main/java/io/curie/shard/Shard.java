@@ -57,6 +57,7 @@ public final class Shard {
   private final GroupHost groups;
   private final Scrubber scrubber;
   private final Purger purger;
+  private final MajorityMonitor majorityMonitor;
 
   public Shard(Environment host, WriteAheadLog log, Store store, CacheBudget caches) {
     records = new RecordStore(store, caches);
@@ -67,6 +68,7 @@ public final class Shard {
     filter = new MessageFilter(environment.cluster(), address);
     control = new ControlPlane(environment, store);
     EpochService epochs = control.getEpochService();
+    majorityMonitor = new MajorityMonitor(environment, epochs);
     SiteDirectory directory = control.getDirectory();
     work = new WorkScheduler(environment.clock(), environment.scheduler(), this::isStoreBehind);
     var services =
@@ -119,6 +121,7 @@ public final class Shard {
     router.start(control::reportIndexedEpoch);
     scrubber.start(control::reportScrub);
     purger.start();
+    majorityMonitor.start();
   }
 
   /** Handles a message from the authenticated shard {@code sender}. */
@@ -158,7 +161,7 @@ public final class Shard {
 
   /** Returns whether the shard has joined its site and can serve requests. */
   public boolean isReady() {
-    return control.isReady();
+    return control.isReady() && majorityMonitor.hasMajority();
   }
 
   /**

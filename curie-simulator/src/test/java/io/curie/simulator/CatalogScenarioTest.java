@@ -151,9 +151,7 @@ final class CatalogScenarioTest {
 
   @Test
   void tokensOfLostSitesStaySuspendedEverywhereUntilEnabled() {
-    String lostSites = AdminArguments.encode(VersionVector.EMPTY.with(2, 9)::encode);
-    List<String> hashes = List.of(Credential.hashToken("restored"));
-    call(0, createAdmin("suspend", Map.of("vector", lostSites, "token_hashes", hashes)));
+    suspendToken(0, "restored", VersionVector.EMPTY.with(2, 9));
     call(0, createToken("clinic", "write", "restored"));
     script.runSeconds(5);
     assertThat(listStates(1)).containsExactly("clinic=suspended");
@@ -161,6 +159,119 @@ final class CatalogScenarioTest {
     call(1, createAdmin("enable", Map.of("name", "clinic")));
     script.runSeconds(3);
     assertThat(listStates(0)).containsExactly("clinic=valid");
+  }
+
+  @Test
+  void restoreSuspendsNoTokenThatItsSiteHolds() {
+    call(0, createToken("operator", "admin", "held"));
+    script.isolate(0);
+    suspendToken(0, "held", VersionVector.EMPTY.with(2, 9));
+    assertThat(listStates(0)).containsExactly("operator=valid");
+  }
+
+  @Test
+  void siteThatHeldATokenConfirmsItWithoutEverRefusingIt() {
+    splitSites();
+    call(1, createToken("clinic", "write", "held"));
+    suspendToken(0, "held", VersionVector.EMPTY.with(getActor(1), 1));
+    script.runSeconds(3);
+    script.heal();
+    for (int step = 0; step < 200; step++) {
+      script.runSeconds(0.05);
+      assertThat(listStates(1)).containsExactly("clinic=valid");
+    }
+    assertThat(listStates(0)).containsExactly("clinic=valid");
+  }
+
+  @Test
+  void siteThatNeverHeldATokenDoesNotConfirmIt() {
+    splitSites();
+    suspendToken(0, "restored", VersionVector.EMPTY.with(getActor(1), 1));
+    call(0, createToken("clinic", "write", "restored"));
+    healSites();
+    assertThat(listStates(1)).containsExactly("clinic=suspended");
+  }
+
+  @Test
+  void rotationRestoresNoRemovedField() {
+    call(
+        0,
+        createAdmin(
+            "create",
+            Map.of(
+                "name",
+                "map",
+                "role",
+                "count",
+                "fields",
+                List.of("status", "patient_id"),
+                "token_hash",
+                Credential.hashToken("first"))));
+    call(
+        0,
+        createAdmin(
+            "rotate",
+            Map.of(
+                "name",
+                "map",
+                "fields",
+                List.of("status"),
+                "grace_s",
+                200,
+                "expires_in_s",
+                100,
+                "token_hash",
+                Credential.hashToken("second"))));
+    Response rotation =
+        call(
+            0,
+            createAdmin(
+                "rotate",
+                Map.of(
+                    "name",
+                    "map",
+                    "grace_s",
+                    0,
+                    "expires_in_s",
+                    900,
+                    "token_hash",
+                    Credential.hashToken("third"))));
+    assertThat(((Response.Admin) rotation).result().asMap())
+        .containsEntry("fields", Value.from(List.of("status")));
+  }
+
+  @Test
+  void onlyRetryOfAppliedTokenOperationSucceeds() {
+    for (Request request :
+        List.of(
+            createToken("clinic", "write", "first"),
+            rotateToken("clinic", "second"),
+            createAdmin("revoke", Map.of("name", "clinic")))) {
+      call(0, new Request.Keyed("retried", request));
+      List<Value> credentials = listCredentials(0);
+      call(0, new Request.Keyed("retried", request));
+      assertThat(script.call(0, new Request.Keyed("other", request)))
+          .isInstanceOf(Response.Failure.class);
+      assertThat(listCredentials(0)).isEqualTo(credentials);
+    }
+  }
+
+  private int getActor(int site) {
+    var identity =
+        (Response.Admin) call(site, new Request.Admin("salvage.identify", Value.from(Map.of())));
+    return (int) identity.result().asMap().get("actor").asLong();
+  }
+
+  private void suspendToken(int site, String token, VersionVector backupVector) {
+    call(
+        site,
+        createAdmin(
+            "suspend",
+            Map.of(
+                "vector",
+                AdminArguments.encode(backupVector::encode),
+                "token_hashes",
+                List.of(Credential.hashToken(token)))));
   }
 
   private void splitSites() {

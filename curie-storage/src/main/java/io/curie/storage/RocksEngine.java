@@ -212,7 +212,9 @@ final class RocksEngine implements Engine {
     RocksTask compaction =
         () -> {
           try (var options = new CompactRangeOptions()) {
-            options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+            // kForceOptimized skips the output of a running compaction, which may serve a closed
+            // snapshot.
+            options.setBottommostLevelCompaction(BottommostLevelCompaction.kForce);
             pacer.setCompactingManually(true);
             retryWhileOutOfSpace(
                 () -> database.compactRange(getFamily(table), from, toExclusive, options),

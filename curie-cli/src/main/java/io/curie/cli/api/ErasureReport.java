@@ -20,7 +20,7 @@ public record ErasureReport(Map<String, SiteState> sites) {
    */
   public record SiteState(String state, String detail) {}
 
-  /** Asks every site, except unreachable ones that another site lists as retired. */
+  /** Asks every site, except unreachable ones that all others list as retired. */
   public static ErasureReport read(Map<String, ApiClient> clients, String table, String key)
       throws IOException {
     ApiRequest request =

@@ -8,11 +8,12 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Finds the sites that a command over all sites skips: those that are unreachable, and that another
- * site lists as retired. A reachable site is never skipped, because it may have been rebuilt.
+ * Finds the sites that a command over all sites skips: those that are unreachable, and that every
+ * reachable site lists as retired. Any other may have been rebuilt.
  */
 public final class RetiredSites {
   private final Set<String> retiredNames = new HashSet<>();
+  private final Set<String> activeNames = new HashSet<>();
   private final Set<String> unreachableNames = new HashSet<>();
 
   RetiredSites() {}
@@ -33,10 +34,13 @@ public final class RetiredSites {
 
   /** Records the peers that the site of {@code client} lists as retired. */
   void readStatus(ApiClient client) throws IOException {
-    for (JsonNode peer : client.send(ApiRequest.getStatus()).path("peers")) {
-      if (peer.path("link").asText().equals("retired")) {
-        retiredNames.add(peer.path("site").asText());
-      }
+    recordStatus(client.send(ApiRequest.getStatus()));
+  }
+
+  void recordStatus(JsonNode status) {
+    for (JsonNode peer : status.path("peers")) {
+      boolean isRetired = peer.path("link").asText().equals("retired");
+      (isRetired ? retiredNames : activeNames).add(peer.path("site").asText());
     }
   }
 
@@ -51,6 +55,7 @@ public final class RetiredSites {
   Set<String> getSkippedNames() {
     var names = new TreeSet<>(unreachableNames);
     names.retainAll(retiredNames);
+    names.removeAll(activeNames);
     return names;
   }
 }

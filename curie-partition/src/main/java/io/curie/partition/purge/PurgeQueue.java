@@ -1,14 +1,18 @@
 package io.curie.partition.purge;
 
+import io.curie.crdt.RecordKey;
 import io.curie.protocol.ByteWriter;
 import io.curie.storage.Store;
 import io.curie.storage.StoreCursor;
 import io.curie.storage.StoreKeys;
 import io.curie.storage.StoreTable;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The partitions for which this shard's files may hold erased data. Each has a row {@code 'e' +
@@ -18,41 +22,67 @@ import java.util.function.Predicate;
 public final class PurgeQueue {
   private static final byte[] KEY_PREFIX = {'e'};
 
+  private static final int MAX_SCOPE_KEY_COUNT = 64;
+
+  /** The erased records of a partition whose data may be in the files. */
+  private static final class Scope {
+    final Set<RecordKey> keys = new HashSet<>();
+    boolean hasAllKeys;
+  }
+
   private final Store store;
-  private final Set<Integer> waitingPartitions = new TreeSet<>();
-  private final Set<Integer> purgingPartitions = new TreeSet<>();
+  private final Map<Integer, Scope> waitingPartitions = new TreeMap<>();
+  private final Map<Integer, Scope> purgingPartitions = new TreeMap<>();
 
   public PurgeQueue(Store store) {
     this.store = store;
     try (StoreCursor cursor = store.openPrefixCursor(StoreTable.METADATA, KEY_PREFIX)) {
       while (cursor.next()) {
-        waitingPartitions.add(StoreKeys.readPartition(cursor.getKey(), KEY_PREFIX.length));
+        var scope = new Scope();
+        scope.hasAllKeys = true;
+        waitingPartitions.put(StoreKeys.readPartition(cursor.getKey(), KEY_PREFIX.length), scope);
       }
     }
   }
 
   public void add(int partition) {
-    if (waitingPartitions.add(partition)) {
-      store.put(StoreTable.METADATA, getRowKey(partition), new byte[0]);
+    openScope(partition).hasAllKeys = true;
+  }
+
+  /** Like {@link #add}, but the partition's other erased records still count as purged. */
+  public void addKey(int partition, RecordKey key) {
+    Scope scope = openScope(partition);
+    if (scope.keys.size() < MAX_SCOPE_KEY_COUNT) {
+      scope.keys.add(key);
+    } else {
+      scope.hasAllKeys = true;
     }
   }
 
-  public boolean contains(int partition) {
-    return waitingPartitions.contains(partition) || purgingPartitions.contains(partition);
+  private Scope openScope(int partition) {
+    if (!waitingPartitions.containsKey(partition)) {
+      store.put(StoreTable.METADATA, getRowKey(partition), new byte[0]);
+    }
+    return waitingPartitions.computeIfAbsent(partition, _ -> new Scope());
+  }
+
+  public boolean contains(int partition, RecordKey key) {
+    return Stream.of(waitingPartitions.get(partition), purgingPartitions.get(partition))
+        .anyMatch(scope -> scope != null && (scope.hasAllKeys || scope.keys.contains(key)));
   }
 
   /** Returns the waiting partitions that match {@code isReady}, which now count as purging. */
   List<Integer> startBatch(Predicate<Integer> isReady) {
-    List<Integer> batch = waitingPartitions.stream().filter(isReady).toList();
-    batch.forEach(waitingPartitions::remove);
-    purgingPartitions.addAll(batch);
+    List<Integer> batch = waitingPartitions.keySet().stream().filter(isReady).toList();
+    batch.forEach(
+        partition -> purgingPartitions.put(partition, waitingPartitions.remove(partition)));
     return batch;
   }
 
   /** Removes the purging partitions, except those that were added again meanwhile. */
   void finishBatch() {
-    for (int partition : purgingPartitions) {
-      if (!waitingPartitions.contains(partition)) {
+    for (int partition : purgingPartitions.keySet()) {
+      if (!waitingPartitions.containsKey(partition)) {
         store.delete(StoreTable.METADATA, getRowKey(partition));
       }
     }

@@ -66,11 +66,17 @@ public final class PartitionState implements PartitionView {
 
     /** Reports that the replica's logs or files may hold data of an erased record. */
     void onErasedData();
+
+    /** Like {@link #onErasedData}, if only the record {@code key} is concerned. */
+    default void onErasedKeyChanged(RecordKey key) {
+      onErasedData();
+    }
   }
 
   private final int partition;
   private final int partitionCount;
   private final Listener listener;
+  private final PurgeTrigger purges;
   private final Store store;
   private final RecordStore records;
   private final DeltaLog deltas;
@@ -110,6 +116,7 @@ public final class PartitionState implements PartitionView {
     this.partition = partition;
     this.partitionCount = partitionCount;
     this.listener = listener;
+    purges = new PurgeTrigger(records, partition, listener);
     store = records.getStore();
     byte[] row = store.get(StoreTable.METADATA, getMetadataKey(partition));
     ByteReader saved = row == null ? null : new ByteReader(row);
@@ -418,9 +425,11 @@ public final class PartitionState implements PartitionView {
       case Command.StartFeedBranch(long id) -> feedLineage.startBranch(feed.getPosition(), id);
       case Command.StartBranch start -> startBranch(start);
       case Command.StageDeltas(DeltaRun run, long branchId) -> {
+        long receivedSequence = deltas.getReceivedSequence(run.actor());
         if (!getClosedActors().contains(run.actor())) {
           deltas.stage(run, branchId);
         }
+        purges.discardDeltasOutside(run, receivedSequence, deltas.getReceivedSequence(run.actor()));
       }
       case Command.StageRows stage -> rows.stage(stage.chunk());
       case Command.StageVersion1Rows stage -> rows.stageVersion1(stage.chunk());
@@ -441,14 +450,14 @@ public final class PartitionState implements PartitionView {
       ReadContext context = write.context();
       CrdtRecord before = rows.readForUpdate(write.key());
       if (context != null && before.isBehind(context, deltas.getAppliedSequences())) {
-        purgeIfErased(before);
+        purges.purgeIfErased(write.key(), before);
         // Not recorded, so that a retry succeeds once the changes have arrived.
         return ApplyResult.reject(
             ErrorCode.SITE_BEHIND,
             "context has changes to this record that this site has not received");
       }
       if (context != null && branches.hasDivergedFrom(context, write.mutation())) {
-        purgeIfErased(before);
+        purges.purgeIfErased(write.key(), before);
         return ApplyResult.reject(
             ErrorCode.PRECONDITION_FAILED,
             "context is from another branch of a rolled-back site; read the record again");
@@ -459,7 +468,7 @@ public final class PartitionState implements PartitionView {
               evaluate(write.key(), before, write.mutation(), context, timestampMillis));
       idempotency.openGroup(id.group()).add(id.slot(), outcome);
     } else {
-      purgeIfErased(records.get(partition, write.key()));
+      purges.purgeIfErased(write.key());
     }
     CurieException error = outcome.getError();
     return error == null ? new ApplyResult.Applied() : new ApplyResult.Rejected(error);
@@ -503,7 +512,7 @@ public final class PartitionState implements PartitionView {
     try {
       delta = before.evaluate(mutation, context, dot, timestampMillis, restartSequence);
     } catch (CurieException rejection) {
-      purgeIfErased(before);
+      purges.purgeIfErased(key, before);
       return rejection;
     }
     if (!delta.isEmpty()) {
@@ -642,17 +651,15 @@ public final class PartitionState implements PartitionView {
     }
   }
 
-  /** A change to an erased record has no effect, but it brings field data into the logs. */
-  private void purgeIfErased(CrdtRecord record) {
-    if (record.isErased()) {
-      listener.onErasedData();
-    }
+  /** Handles a {@code command} that was logged, but is never applied. */
+  public void discardCommand(Command command) {
+    purges.discardCommand(command);
   }
 
   /** Returns whether {@code keyDeltas} have changed the record. */
   private boolean applyDeltas(RecordKey key, CrdtRecord before, List<Delta> keyDeltas) {
     CrdtRecord after = rows.applyDeltas(key, before, keyDeltas);
-    purgeIfErased(after);
+    purges.purgeIfErased(key, after);
     return !after.equals(before);
   }
 

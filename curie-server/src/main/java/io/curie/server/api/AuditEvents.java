@@ -73,7 +73,8 @@ final class AuditEvents {
     return Map.of();
   }
 
-  private static @Nullable String getTable(Request request) {
+  /** Returns the table that {@code request} names, if the name is valid. */
+  static @Nullable String getTable(Request request) {
     return switch (request) {
       case Request.TableRequest tableRequest -> tableRequest.table();
       case Request.Admin admin -> findName(admin, "table");

@@ -1,5 +1,6 @@
 package io.curie.server.api;
 
+import io.curie.protocol.AdminOperation;
 import io.curie.protocol.ErrorCode;
 import io.curie.protocol.Limits;
 import io.curie.protocol.ReadOnlyOperations;
@@ -213,8 +214,11 @@ public final class Gateway {
     }
 
     @Nullable Failure findRefusal() {
-      String table =
-          request instanceof Request.TableRequest tableRequest ? tableRequest.table() : null;
+      // Whoever may erase in a table may follow the purge. Other administration needs all tables.
+      boolean isClusterWide =
+          request instanceof Request.Admin admin
+              && admin.findOperation() != AdminOperation.ERASURE_STATUS;
+      String table = isClusterWide ? null : AuditEvents.getTable(request);
       boolean isAllowed = operation.isAllowed(credential, table);
       if (audit != null && (operation != Operation.DESCRIBE || !isAllowed) && audit.isFull()) {
         return OVERLOADED;

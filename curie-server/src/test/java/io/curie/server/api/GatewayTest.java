@@ -10,11 +10,14 @@ import io.curie.crdt.VersionVector;
 import io.curie.partition.catchup.BackupPage;
 import io.curie.partition.catchup.BackupPageCodec;
 import io.curie.partition.catchup.Row;
+import io.curie.protocol.Condition;
 import io.curie.protocol.ErrorCode;
+import io.curie.protocol.FieldPath;
 import io.curie.protocol.Request;
 import io.curie.protocol.Response;
 import io.curie.protocol.Update;
 import io.curie.protocol.Value;
+import io.curie.protocol.Where;
 import io.curie.runtime.memory.MemoryBudget;
 import io.curie.server.audit.AuditLog;
 import io.curie.server.audit.AuditLogTest;
@@ -38,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class GatewayTest implements Backend {
   private static final Response PAGE = new Response.KeyPage(List.of("case-17"), null);
@@ -51,6 +55,7 @@ final class GatewayTest implements Backend {
   private AuditLog auditLog;
   private Gateway gateway;
   private Role role = Role.ADMIN;
+  private List<String> tables = List.of();
   private boolean isCatalogFresh = true;
   private Consumer<Response> responder;
   private Consumer<Boolean> refreshCallback;
@@ -156,7 +161,7 @@ final class GatewayTest implements Backend {
         Map.of("page", AdminArguments.encode(writer -> BackupPageCodec.encode(page, writer))));
     runAdmin("erasure.status", Map.of("table", "cases", "key", "case-18"), Map.of());
     runAdmin("table.drop", Map.of("table", "contacts"), Map.of());
-    role = Role.COUNT;
+    tables = List.of("statistics");
     startRequest(new Request.ListIndexes("cases"));
     runOnLoop(() -> gateway.auditInvalidRequest(session, ErrorCode.TOO_LARGE));
 
@@ -168,6 +173,36 @@ final class GatewayTest implements Backend {
             "operation:admin,table:contacts,target:table.drop,result:ok,keys:[]}",
             "operation:describe,table:cases,result:forbidden,keys:[]}",
             "operation:unparsed,result:too_large,keys:[]}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "erasure.status, cases, false",
+    "erasure.status, other, true",
+    "table.drop, cases, true"
+  })
+  void adminOfTableMayOnlyReadItsErasureStatus(
+      String operation, String table, boolean isForbidden) {
+    tables = List.of("cases");
+    startRequest(
+        new Request.Admin(operation, Value.from(Map.of("table", table, "key", "case-17"))));
+    assertThat(responder == null).isEqualTo(isForbidden);
+  }
+
+  @Test
+  @ExpectedToFail("a count token can bisect a range of dates down to one person's")
+  void countTokenCannotSingleOutBirthDate() {
+    role = Role.COUNT;
+    Where firstHalf =
+        new Where(
+            Map.of(
+                FieldPath.of("birth_date"),
+                new Condition.Range(null, new Condition.Bound(Value.of("1961-07-01"), true))));
+    startRequest(new Request.Count("cases", "by_birth_date", firstHalf, null));
+    if (responder != null) {
+      runOnLoop(() -> responder.accept(new Response.Counts(1, List.of(), false, Map.of())));
+    }
+    assertThat(responses).singleElement().isInstanceOf(Response.Failure.class);
   }
 
   @Test
@@ -188,7 +223,6 @@ final class GatewayTest implements Backend {
 
   @Override
   public Credential findCredential(String tokenHash, long nowMillis) {
-    List<String> tables = role == Role.COUNT ? List.of("statistics") : List.of();
     return role == null ? null : new Credential("clinic", role, tables, List.of(), tokenHash);
   }
 

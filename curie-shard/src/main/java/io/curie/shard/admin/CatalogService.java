@@ -169,6 +169,16 @@ public final class CatalogService {
                 response instanceof Failure ? response : new Response.Admin(Value.from(result))));
   }
 
+  /** Writes {@code changes}, which the shards notice at their next refresh. */
+  void writeChanges(List<CatalogChange> changes, Consumer<Response> callback) {
+    writer.writeChanges(changes, () -> callback.accept(new Response.Done()), callback);
+  }
+
+  /** See {@link CatalogWriter#runIfRepeated}. */
+  void runIfRepeated(Runnable action, Failure refusal, Consumer<Response> callback) {
+    writer.runIfRepeated(action, refusal, callback);
+  }
+
   private void syncAndRespond(Consumer<Response> callback) {
     syncAllShards(/* awaitsBuild= */ true, _ -> publishCatalog(callback));
   }

@@ -78,6 +78,27 @@ public final class CatalogWriter {
     }
   }
 
+  /**
+   * Runs {@code action} if an earlier attempt of the request has written, and otherwise passes
+   * {@code refusal} on.
+   */
+  void runIfRepeated(Runnable action, Failure refusal, Consumer<Response> callback) {
+    if (group == null) {
+      callback.accept(refusal);
+      return;
+    }
+    writeChanges(
+        List.of(NO_CHANGE),
+        () -> callback.accept(refusal),
+        failure -> {
+          if (failure.equals(SUPERSEDED)) {
+            action.run();
+          } else {
+            callback.accept(isTransient(failure) ? failure : refusal);
+          }
+        });
+  }
+
   private static boolean isTransient(Response response) {
     return response instanceof Failure failure && LeaderWrite.isTransient(failure.code());
   }

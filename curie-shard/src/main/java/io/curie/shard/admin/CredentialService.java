@@ -20,7 +20,6 @@ import io.curie.shard.catalog.Role;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The administrative operations on credentials. docs/security.md lists their arguments. */
 public final class CredentialService {
@@ -58,32 +58,96 @@ public final class CredentialService {
             callback.accept(new Response.Admin(Value.from(describeAll(current))));
             return;
           }
-          Plan plan =
-              switch (operation) {
-                case CREDENTIAL_CREATE -> planCreation(current, arguments);
-                case CREDENTIAL_ROTATE -> planRotation(current, arguments);
-                case CREDENTIAL_REVOKE -> planRevocation(current, arguments);
-                case CREDENTIAL_SUSPEND -> planSuspension(arguments);
-                case CREDENTIAL_ENABLE -> planEnabling(current, arguments);
-                default ->
-                    throw new IllegalArgumentException(
-                        "another service has operation=" + operation);
-              };
+          Plan plan;
+          try {
+            plan = planOperation(operation, current, arguments);
+          } catch (CurieException refusal) {
+            if (refusal.getCode() != ErrorCode.PRECONDITION_FAILED
+                && refusal.getCode() != ErrorCode.NOT_FOUND) {
+              throw refusal;
+            }
+            // The request's own earlier attempt may have added the token, or removed the name.
+            Plan rest = planCompletion(operation, current, arguments);
+            if (rest == null) {
+              throw refusal;
+            }
+            catalogService.runIfRepeated(
+                () -> catalogService.applyChanges(rest.changes(), rest.result(), callback),
+                Response.Failure.of(refusal),
+                callback);
+            return;
+          }
           catalogService.applyChanges(plan.changes(), plan.result(), callback);
         });
   }
 
-  /** Ends the suspensions of other sites' restores that this incarnation has outlived. */
-  public void confirmSuspendedTokens(Credentials current) {
-    if (isConfirming || !directory.hasLayout() || directory.getLayout().isRolledBack()) {
+  private Plan planOperation(
+      AdminOperation operation, Credentials current, AdminArguments arguments) {
+    return switch (operation) {
+      case CREDENTIAL_CREATE -> planCreation(current, arguments);
+      case CREDENTIAL_ROTATE -> planRotation(current, arguments);
+      case CREDENTIAL_REVOKE -> planRevocation(current, arguments);
+      case CREDENTIAL_SUSPEND -> planSuspension(current, arguments);
+      case CREDENTIAL_ENABLE -> planEnabling(current, arguments);
+      default -> throw new IllegalArgumentException("another service has operation=" + operation);
+    };
+  }
+
+  /**
+   * Returns what an earlier attempt has left to do, or null if {@code current} lacks its effect.
+   */
+  private @Nullable Plan planCompletion(
+      AdminOperation operation, Credentials current, AdminArguments arguments) {
+    String name = getName(arguments);
+    if (operation == AdminOperation.CREDENTIAL_REVOKE) {
+      return new Plan(List.of(), Map.of("name", name));
+    }
+    for (Credential issued : current.getNamed(name)) {
+      if (issued.tokenHash().equals(arguments.getString("token_hash"))) {
+        List<Credential> others =
+            current.getNamed(name).stream().filter(other -> !other.equals(issued)).toList();
+        boolean replacesOthers =
+            operation == AdminOperation.CREDENTIAL_ROTATE
+                && !current.isReplaced(issued.tokenHash());
+        List<CatalogChange> changes =
+            replacesOthers ? listExpiries(current, others, arguments) : List.of();
+        boolean isSuspended = current.isSuspended(issued.tokenHash(), directory.getLayout());
+        return addApprovals(
+            new Plan(changes, describe(issued)), isSuspended ? List.of(issued) : List.of());
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Records the tokens that this incarnation accepts, and ends other sites' suspensions of them.
+   */
+  public void confirmSuspendedTokens(Credentials cached) {
+    if (isConfirming || !directory.hasLayout() || listConfirmations(cached).isEmpty()) {
       return;
     }
-    List<String> keys = current.getConfirmableSuspensionKeys(directory.getLayout().actor());
-    if (!keys.isEmpty()) {
-      isConfirming = true;
-      catalogService.applyChanges(
-          keys.stream().map(CatalogChange::delete).toList(), _ -> isConfirming = false);
+    isConfirming = true;
+    Consumer<Response> onDone = _ -> isConfirming = false;
+    catalogService.withCurrentCatalog(
+        onDone,
+        catalog ->
+            catalogService.writeChanges(listConfirmations(catalog.getCredentials()), onDone));
+  }
+
+  private List<CatalogChange> listConfirmations(Credentials current) {
+    SiteLayout layout = directory.getLayout();
+    if (layout.isRolledBack() || !layout.isOpen()) {
+      return List.of();
     }
+    List<CatalogChange> changes = new ArrayList<>();
+    current
+        .getConfirmableSuspensionKeys(layout.actor())
+        .forEach(key -> changes.add(CatalogChange.delete(key)));
+    Value accepted = current.findAcceptedUpdate(layout);
+    if (accepted != null) {
+      changes.add(CatalogChange.put(Credentials.getAcceptedKey(layout.actor()), accepted));
+    }
+    return changes;
   }
 
   private Plan planCreation(Credentials current, AdminArguments arguments) {
@@ -104,7 +168,8 @@ public final class CredentialService {
     }
     // The time distinguishes the lineages of a token that is created again after its revocation.
     List<String> lineages = List.of(credential.tokenHash() + "-" + clock.getWallMillis());
-    Value definition = Credentials.toDefinition(credential, getExpiryMillis(arguments), lineages);
+    Value definition =
+        Credentials.toDefinition(credential, getExpiryMillis(arguments), lineages, List.of());
     String key = Credentials.getCreationKey(credential.name());
     var creation = new CatalogChange(key, definition, Requirement.ABSENT);
     return addApprovals(new Plan(List.of(creation), describe(credential)), List.of(credential));
@@ -114,9 +179,17 @@ public final class CredentialService {
   private Plan planRotation(Credentials current, AdminArguments arguments) {
     arguments.checkNames("name", "fields", "token_hash", "expires_in_s", "grace_s");
     List<Credential> predecessors = getNamed(current, arguments);
-    Credential template = chooseTemplate(current, predecessors);
+    String successorHash = getUnusedHash(current, arguments);
+    Credential template = chooseTemplate(predecessors);
+    List<Credential> unreplaced =
+        predecessors.stream().filter(each -> !current.isReplaced(each.tokenHash())).toList();
+    // Concurrent rotations leave several, and the successor exceeds none of them.
+    List<Credential> latest = unreplaced.isEmpty() ? predecessors : unreplaced;
+    List<FieldPath> commonFields = new ArrayList<>(latest.getFirst().fields());
+    latest.forEach(each -> commonFields.retainAll(each.fields()));
     if (!arguments.contains("expires_in_s")
-        && current.getExpiryMillis(template.tokenHash()) != Long.MAX_VALUE) {
+        && latest.stream()
+            .anyMatch(each -> current.getExpiryMillis(each.tokenHash()) != Long.MAX_VALUE)) {
       throw CurieException.invalidRequest(
           "token %s expires, so its successor needs expires_in_s (--expires-in-days)"
               .formatted(template.name()));
@@ -126,24 +199,26 @@ public final class CredentialService {
             template.name(),
             template.role(),
             template.tables(),
-            getFields(arguments, template.role(), template.fields()),
-            getUnusedHash(current, arguments));
+            getFields(arguments, template.role(), commonFields),
+            successorHash);
+    List<String> requiredHashes =
+        predecessors.stream().map(Credential::tokenHash).filter(current::isVersion1).toList();
     List<CatalogChange> changes = new ArrayList<>();
     changes.add(
         CatalogChange.put(
             Credentials.getRotationKey(successor),
             Credentials.toDefinition(
-                successor, getExpiryMillis(arguments), current.getLineages(successor.name()))));
-    long graceEndMillis = getDeadlineMillis(arguments, "grace_s");
+                successor,
+                getExpiryMillis(arguments),
+                current.getLineages(successor.name()),
+                requiredHashes)));
+    changes.addAll(listExpiries(current, predecessors, arguments));
     List<String> expiredKeys = new ArrayList<>();
     List<String> liveKeys = new ArrayList<>();
     for (Credential predecessor : predecessors) {
       String hash = predecessor.tokenHash();
-      if (current.getExpiryMillis(hash) > graceEndMillis) {
-        changes.add(
-            CatalogChange.put(Credentials.getExpiryKey(hash), Value.from(List.of(graceEndMillis))));
-      }
-      (hasExpired(current, hash) ? expiredKeys : liveKeys).addAll(current.getKeys(hash));
+      boolean isObsolete = hasExpired(current, hash) && !requiredHashes.contains(hash);
+      (isObsolete ? expiredKeys : liveKeys).addAll(current.getKeys(hash));
     }
     // Tokens that were created concurrently share a record, which stays until all have expired.
     if (expiredKeys.stream().noneMatch(liveKeys::contains)) {
@@ -152,12 +227,23 @@ public final class CredentialService {
     return addApprovals(new Plan(changes, describe(successor)), List.of(successor));
   }
 
-  /** Returns the predecessor that expires last, which no earlier rotation has replaced. */
-  private static Credential chooseTemplate(Credentials current, List<Credential> predecessors) {
-    Credential template =
-        predecessors.stream()
-            .max(Comparator.comparingLong(each -> current.getExpiryMillis(each.tokenHash())))
-            .orElseThrow();
+  /** Marks {@code predecessors} as replaced, and ends them with the grace period at the latest. */
+  private List<CatalogChange> listExpiries(
+      Credentials current, List<Credential> predecessors, AdminArguments arguments) {
+    long graceEndMillis = getDeadlineMillis(arguments, "grace_s");
+    return predecessors.stream()
+        .map(Credential::tokenHash)
+        .filter(hash -> !current.isReplaced(hash) || current.getExpiryMillis(hash) > graceEndMillis)
+        .map(
+            hash ->
+                CatalogChange.put(
+                    Credentials.getExpiryKey(hash), Value.from(List.of(graceEndMillis))))
+        .toList();
+  }
+
+  /** Returns a predecessor whose role and tables all others share. */
+  private static Credential chooseTemplate(List<Credential> predecessors) {
+    Credential template = predecessors.getFirst();
     for (Credential other : predecessors) {
       if (other.role() != template.role() || !other.tables().equals(template.tables())) {
         throw new CurieException(
@@ -214,7 +300,8 @@ public final class CredentialService {
     return new Plan(changes, plan.result());
   }
 
-  private Plan planSuspension(AdminArguments arguments) {
+  /** A restore cannot revive a token that the site holds anyway. */
+  private static Plan planSuspension(Credentials current, AdminArguments arguments) {
     arguments.checkNames("vector", "token_hashes");
     VersionVector vector = arguments.decode("vector", VersionVector::decode);
     List<Integer> actors = IntStream.range(0, vector.size()).mapToObj(vector::getActor).toList();
@@ -222,10 +309,11 @@ public final class CredentialService {
     String backupId = Long.toHexString(Catalog.computeDigest(definition));
     List<CatalogChange> changes =
         arguments.getStrings("token_hashes").stream()
+            .filter(hash -> !current.containsToken(hash))
             .map(hash -> Credentials.getSuspensionKey(checkHash(hash), backupId))
             .map(key -> CatalogChange.put(key, definition))
             .toList();
-    return new Plan(actors.contains(directory.getLayout().actor()) ? List.of() : changes, Map.of());
+    return new Plan(changes, Map.of());
   }
 
   private Map<String, ?> describeAll(Credentials current) {

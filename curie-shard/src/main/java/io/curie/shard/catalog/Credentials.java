@@ -8,9 +8,11 @@ import io.curie.protocol.Value;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,20 +21,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * credential/NAME[/HASH]  [role, [table, ...], tokenHash, [field, ...], expiryMillis,
- *                          [lineage, ...]]
+ *                          [lineage, ...], [requiredHash, ...]]
  * revocation/LINEAGE      []
  * expiry/HASH             [expiryMillis]
  * suspension/HASH/BACKUP  [actor, ...]
+ * accepted/ACTOR          [hashPrefix, ...]
  * approval/HASH/ACTOR     [actor]
  * </pre>
  *
  * <p>A credential's record is never rewritten, because that would undo a concurrent revocation. So
  * a rotation's earlier expiry and a restore's suspension are records of their own. A suspension
- * lists the incarnations that existed at its backup: one that still runs knows the later
- * revocations, and deletes the suspension causally after them.
+ * precedes the restored credential in every site, so a site that lists the token as accepted had it
+ * from another source. Such a site ignores the suspension, and deletes it causally after the
+ * revocations that it knows.
  *
  * <p>A creation starts a lineage, and a rotation inherits those of its predecessors. A revocation
- * names lineages, and so also ends the tokens that a concurrent rotation issued.
+ * names lineages, and so also ends the tokens that a concurrent rotation issued. Release 0.1.0
+ * revoked by deletion alone, so the successors of its tokens require their records, which no
+ * rotation deletes.
  *
  * <p>A rolled-back incarnation may have lost any revocation, and receives no more. It suspends each
  * token that has no approval for its actor. Other incarnations ignore that approval.
@@ -43,6 +49,9 @@ public final class Credentials {
   private static final String REVOCATION = "revocation";
   private static final String SUSPENSION = "suspension";
   private static final String APPROVAL = "approval";
+  private static final String ACCEPTED = "accepted";
+  private static final int HASH_PREFIX_LENGTH = 16;
+  private static final int REQUIRED_HASHES_INDEX = 6;
 
   /** Release 0.1.0 wrote no fields, expiry or lineages. Its token's hash is the lineage. */
   private static final int MIN_ITEM_COUNT = 3;
@@ -52,7 +61,8 @@ public final class Credentials {
   private final Map<String, Long> expiryMillisByHash = new HashMap<>();
   private final SetMultimap<String, String> keysByHash = LinkedHashMultimap.create();
   private final SetMultimap<String, String> suspensionKeysByHash = LinkedHashMultimap.create();
-  private final SetMultimap<Integer, String> suspensionKeysByActor = LinkedHashMultimap.create();
+  private final SetMultimap<String, String> acceptedPrefixesByKey = LinkedHashMultimap.create();
+  private final Set<String> version1Hashes = new HashSet<>();
   private final SetMultimap<String, String> lineagesByHash = LinkedHashMultimap.create();
   private final SetMultimap<String, Credential> successorsByLineage = LinkedHashMultimap.create();
 
@@ -76,14 +86,19 @@ public final class Credentials {
       case SUSPENSION -> {
         keysByHash.put(parts[1], key);
         suspensionKeysByHash.put(parts[1], key);
-        items.forEach(actor -> suspensionKeysByActor.put((int) actor.asLong(), key));
       }
+      case ACCEPTED -> acceptedPrefixesByKey.putAll(key, Catalog.toStrings(items));
       case APPROVAL -> keysByHash.put(parts[1], key);
       default -> {} // Written by a newer version during a rolling upgrade.
     }
   }
 
   private void addCredential(String key, String name, List<Value> items) {
+    if (items.size() > REQUIRED_HASHES_INDEX
+        && !version1Hashes.containsAll(
+            Catalog.toStrings(items.get(REQUIRED_HASHES_INDEX).asList()))) {
+      return;
+    }
     String hash = items.get(2).asString();
     List<FieldPath> fields = List.of();
     List<String> lineages = List.of(hash);
@@ -91,6 +106,8 @@ public final class Credentials {
       fields = FieldPath.parseAll(Catalog.toStrings(items.get(3).asList()));
       expiryMillisByHash.merge(hash, items.get(4).asLong(), Math::min);
       lineages = Catalog.toStrings(items.get(5).asList());
+    } else {
+      version1Hashes.add(hash);
     }
     Role role = Role.fromWireName(items.get(0).asString());
     var credential =
@@ -140,7 +157,7 @@ public final class Credentials {
   }
 
   public boolean isSuspended(String tokenHash, SiteLayout layout) {
-    return suspensionKeysByHash.containsKey(tokenHash)
+    return (suspensionKeysByHash.containsKey(tokenHash) && !isAccepted(tokenHash, layout.actor()))
         || (layout.isRolledBack()
             && !keysByHash.containsEntry(tokenHash, getApprovalKey(tokenHash, layout.actor())));
   }
@@ -156,7 +173,42 @@ public final class Credentials {
 
   /** Returns the keys of the suspensions that the incarnation {@code actor} may end. */
   public List<String> getConfirmableSuspensionKeys(int actor) {
-    return List.copyOf(suspensionKeysByActor.get(actor));
+    return suspensionKeysByHash.entries().stream()
+        .filter(entry -> isAccepted(entry.getKey(), actor))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private boolean isAccepted(String tokenHash, int actor) {
+    return acceptedPrefixesByKey.containsEntry(
+        getAcceptedKey(actor), tokenHash.substring(0, HASH_PREFIX_LENGTH));
+  }
+
+  /** Returns the site's list of accepted tokens, or null if the stored one is current. */
+  public @Nullable Value findAcceptedUpdate(SiteLayout layout) {
+    Set<String> prefixes = new TreeSet<>();
+    for (String hash : credentialsByHash.keySet()) {
+      if (!isSuspended(hash, layout)) {
+        prefixes.add(hash.substring(0, HASH_PREFIX_LENGTH));
+      }
+    }
+    return prefixes.equals(acceptedPrefixesByKey.get(getAcceptedKey(layout.actor())))
+        ? null
+        : Value.from(List.copyOf(prefixes));
+  }
+
+  /** Returns whether a rotation has given the token a successor. */
+  public boolean isReplaced(String tokenHash) {
+    return keysByHash.containsEntry(tokenHash, getExpiryKey(tokenHash));
+  }
+
+  /** Returns whether release 0.1.0 created the token. */
+  public boolean isVersion1(String tokenHash) {
+    return version1Hashes.contains(tokenHash);
+  }
+
+  public static String getAcceptedKey(int actor) {
+    return ACCEPTED + "/" + Integer.toHexString(actor);
   }
 
   /** Returns whether all concurrent values of the record {@code key} apply. */
@@ -189,7 +241,10 @@ public final class Credentials {
   }
 
   public static Value toDefinition(
-      Credential credential, long expiryMillis, List<String> lineages) {
+      Credential credential,
+      long expiryMillis,
+      List<String> lineages,
+      List<String> requiredHashes) {
     return Value.from(
         List.of(
             credential.role().getWireName(),
@@ -197,6 +252,7 @@ public final class Credentials {
             credential.tokenHash(),
             Catalog.toDefinition(credential.fields()),
             expiryMillis,
-            lineages));
+            lineages,
+            requiredHashes));
   }
 }

@@ -1,0 +1,58 @@
+package io.curie.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.curie.crdt.Mutation;
+import io.curie.crdt.RecordKey;
+import io.curie.partition.state.WriteCommand;
+import io.curie.partition.state.WriteId;
+import io.curie.protocol.Limits;
+import io.curie.protocol.Request;
+import io.curie.protocol.Requirement;
+import io.curie.protocol.Response;
+import io.curie.protocol.Update;
+import io.curie.protocol.Value;
+import io.curie.shard.catalog.Catalog;
+import io.curie.shard.catalog.Credential;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class Version1TokenTest {
+  private static final RecordKey KEY = RecordKey.of(Limits.SYSTEM_TABLE, "credential/clinic");
+
+  private final FakeSite site = new FakeSite(3, 1, 2, 1);
+
+  @Test
+  void deletionByVersion1RevokesTheSuccessors() {
+    Value definition = Value.from(List.of("admin", List.of(), Credential.hashToken("first")));
+    writeRecord(1, Mutation.of(Update.builder().set(Catalog.DEFINITION_FIELD, definition).build()));
+    for (String token : List.of("second", "third")) {
+      runAdmin(
+          "credential.rotate",
+          Map.of("name", "clinic", "grace_s", 0, "token_hash", Credential.hashToken(token)));
+    }
+    assertThat(findCredential("third")).isNotNull();
+
+    writeRecord(2, new Mutation.Delete(Requirement.NONE, Mutation.Protection.NONE));
+    assertThat(findCredential("third")).isNull();
+  }
+
+  private Credential findCredential(String token) {
+    site.runFor(Duration.ofSeconds(2));
+    return site.getRouter(0)
+        .getCatalog()
+        .getCredentials()
+        .findValid(Credential.hashToken(token), site.getLayout(), site.getWallMillis());
+  }
+
+  private void runAdmin(String operation, Map<String, ?> arguments) {
+    site.execute(new Request.Admin(operation, Value.from(arguments)), Response.Admin.class);
+  }
+
+  private void writeRecord(int number, Mutation mutation) {
+    WriteId id = WriteId.of(new WriteId.Group(1, 1, 0), number, 0);
+    site.groups.getFirst().apply(new WriteCommand(KEY, mutation, null, id));
+  }
+}

@@ -1,0 +1,8 @@
+# A second rotation gave a count token back a removed field
+
+- **Found by** an independent tester of security.
+- **Symptom.** After a rotation had narrowed `--field`, with a lifetime below the grace period, the next token listed patient ids.
+- **Cause.** A rotation copied the fields of the token that expires last.
+- **Fix.** Each rotation marks all predecessors as replaced. The successor gets the fields that all unreplaced tokens share.
+- **Cost.** None.
+- **Test.** `CatalogScenarioTest.rotationRestoresNoRemovedField`.
